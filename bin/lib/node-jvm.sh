@@ -1,0 +1,59 @@
+# shellcheck shell=bash
+# Derives a node's JVM options from its memory setting. Sourced by bin/tessaline.
+# The heap gets 3/8 of the setting and network buffers 1/8; the node gives storage the other half.
+
+readonly DEFAULT_MEMORY_MIB=2048
+readonly SMALL_NODE_MAX_MIB=512
+# Both the heap and the network buffers must hold several values of the maximum size.
+readonly MIN_POOL_MIB=64
+
+# Prints the memory setting from the arguments of `start`, or else from its config file.
+get_memory_setting() {
+  local memory='' config_file=''
+  while (($#)); do
+    case $1 in
+      --memory) memory=${2:-} ;;
+      --memory=*) memory=${1#*=} ;;
+      --config) config_file=${2:-} ;;
+      --config=*) config_file=${1#*=} ;;
+    esac
+    shift
+  done
+  if [[ -z $memory && -f $config_file && -r $config_file ]]; then
+    memory=$(LC_ALL=C sed -nE 's/^[^#[:alnum:]]*memory[[:space:]]*=([^#]*).*/\1/p' "$config_file")
+  fi
+  echo "${memory//[[:space:]\"\']/}"
+}
+
+# Prints the size $1 in MiB. An invalid size gives the default, and the node then reports it.
+convert_to_mib() {
+  shopt -s nocasematch
+  if [[ ! $1 =~ ^([0-9]{1,15})([kmgt]?)(i?b)?$ ]]; then
+    echo "$DEFAULT_MEMORY_MIB"
+    return
+  fi
+  local count=$((10#${BASH_REMATCH[1]}))
+  case ${BASH_REMATCH[2]} in
+    t) echo $((count << 20)) ;;
+    g) echo $((count << 10)) ;;
+    m) echo "$count" ;;
+    k) echo $((count >> 10)) ;;
+    *) echo $((count >> 20)) ;;
+  esac
+}
+
+# Appends to the array jvm_options. $@: the arguments of `start`.
+add_node_jvm_options() {
+  local memory_mib heap_mib direct_mib
+  memory_mib=$(convert_to_mib "$(get_memory_setting "$@")")
+  heap_mib=$((memory_mib * 3 / 8 > MIN_POOL_MIB ? memory_mib * 3 / 8 : MIN_POOL_MIB))
+  direct_mib=$((memory_mib / 8 > MIN_POOL_MIB ? memory_mib / 8 : MIN_POOL_MIB))
+  jvm_options+=("-Xmx${heap_mib}m" "-XX:MaxDirectMemorySize=${direct_mib}m" -XX:+ExitOnOutOfMemoryError)
+  if ((memory_mib <= SMALL_NODE_MAX_MIB)); then
+    # No collector threads, few compiler threads and few malloc arenas, whatever the core count.
+    jvm_options+=(-XX:+UseSerialGC -Xms16m -XX:CICompilerCount=2 -XX:TrimNativeHeapInterval=10000)
+    export MALLOC_ARENA_MAX=${MALLOC_ARENA_MAX:-2}
+  else
+    jvm_options+=(-XX:+UseG1GC "-Xms${heap_mib}m" -XX:MaxGCPauseMillis=5)
+  fi
+}
