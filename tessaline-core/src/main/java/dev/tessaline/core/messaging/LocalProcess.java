@@ -1,0 +1,45 @@
+package dev.tessaline.core.messaging;
+
+import dev.tessaline.core.ring.NodeId;
+import java.util.function.LongSupplier;
+
+/** The identity of this process. The control loop writes it; any thread reads it. */
+public final class LocalProcess {
+    private final long processId;
+    private final LongSupplier durablePosition;
+    private volatile ProcessStamp identity;
+
+    public LocalProcess(long processId, LongSupplier durablePosition) {
+        this.processId = processId;
+        this.durablePosition = durablePosition;
+        this.identity = new ProcessStamp(ProcessStamp.NO_CLUSTER, NodeId.NONE, processId, 0, 0);
+    }
+
+    /** Sets what messages say of this process. {@code generation} must be durable, or a restart could reuse it. */
+    public void setIdentity(long clusterId, NodeId nodeId, long generation) {
+        identity = new ProcessStamp(clusterId, nodeId, processId, generation, 0);
+    }
+
+    public long getProcessId() {
+        return processId;
+    }
+
+    public long getClusterId() {
+        return identity.clusterId();
+    }
+
+    public NodeId getNodeId() {
+        return identity.nodeId();
+    }
+
+    public long getGeneration() {
+        return identity.generation();
+    }
+
+    /** Returns the stamp for a message that is sent now. */
+    public ProcessStamp createStamp() {
+        ProcessStamp current = identity;
+        return new ProcessStamp(
+                current.clusterId(), current.nodeId(), processId, current.generation(), durablePosition.getAsLong());
+    }
+}

@@ -1,0 +1,12 @@
+package dev.tessaline.core.messaging;
+
+import dev.tessaline.core.wire.Encodable;
+
+/** A message between nodes. The transport encodes it before {@link Transport#send} returns. */
+public interface Message extends Encodable {
+    /**
+     * Returns the byte that selects the receiver's handler. Packages use these values: messaging 0, node 1-15, gossip
+     * 16-31, liveness 32-47, ownership 48-79, replication 80-111 and repair 112-143.
+     */
+    int getType();
+}

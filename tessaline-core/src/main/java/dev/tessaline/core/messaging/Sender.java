@@ -1,0 +1,15 @@
+package dev.tessaline.core.messaging;
+
+import dev.tessaline.core.ring.NodeId;
+
+/** The origin of a received message. It may be retained, and is confined to the loop that received the message. */
+public interface Sender {
+    ProcessStamp getStamp();
+
+    /** Sends {@code message} to the event loop that sent the received message, on the same lane. */
+    void reply(Message message);
+
+    default NodeId getNodeId() {
+        return getStamp().nodeId();
+    }
+}

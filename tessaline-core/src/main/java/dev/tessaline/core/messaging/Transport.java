@@ -1,0 +1,19 @@
+package dev.tessaline.core.messaging;
+
+import dev.tessaline.core.ring.NodeAddress;
+
+/**
+ * Sends messages from one event loop, to which it is confined. A message may be lost, duplicated, delayed or
+ * reordered, and is dropped when the queue to its destination is full. The node at an address may not be the one
+ * that the caller expects, so replies are attributed by {@link Sender#getStamp}. A node may send to its own address.
+ */
+public interface Transport {
+    /** The largest encoded message on {@link Lane#DATAGRAM}; with its envelope it takes at most 1,400 bytes. */
+    int MAX_DATAGRAM_PAYLOAD_BYTES = 1320;
+
+    /** The largest encoded message on the other lanes. */
+    int MAX_MESSAGE_BYTES = 16 << 20;
+
+    /** Sends {@code message}. Data loops use {@link Lane#DATA} and the control loop uses the other lanes. */
+    void send(Lane lane, NodeAddress destination, Message message);
+}

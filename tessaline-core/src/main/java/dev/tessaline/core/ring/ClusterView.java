@@ -1,0 +1,20 @@
+package dev.tessaline.core.ring;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** This node's current knowledge of the members. Any thread may call the getters. */
+public interface ClusterView {
+    /** Returns the member, departed or not, or null if gossip has not reported it yet. */
+    @Nullable
+    Member getMember(NodeId id);
+
+    /** Returns an immutable snapshot of all members in id order, departed ones included. */
+    List<Member> getMembers();
+
+    /** Returns false for a member that is DOWN, stopped, departed or unknown. */
+    boolean isUp(NodeId id);
+
+    /** Runs {@code listener} on the control loop after each batch of membership or liveness changes. */
+    void addListener(Runnable listener);
+}

@@ -1,0 +1,57 @@
+package dev.tessaline.core.ring;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** An immutable copy of an {@link IntervalMap}, for lookups from any thread. */
+public final class IntervalSnapshot<V> {
+    private final long[] firstTokens;
+    private final List<V> values;
+
+    IntervalSnapshot(long[] firstTokens, List<V> values) {
+        this.firstTokens = firstTokens;
+        this.values = values;
+    }
+
+    /** Returns the index of the last element of {@code sortedTokens} that is at most {@code token}, or -1. */
+    static int findFloorIndex(long[] sortedTokens, long token) {
+        int index = Arrays.binarySearch(sortedTokens, token);
+        return index >= 0 ? index : -index - 2;
+    }
+
+    public V get(long token) {
+        return values.get(findFloorIndex(firstTokens, token));
+    }
+
+    /** Returns the whole interval that contains {@code token}. */
+    public Interval<V> getInterval(long token) {
+        return clipInterval(findFloorIndex(firstTokens, token), TokenRange.ALL);
+    }
+
+    /** Returns the intervals that cover {@code range}, clipped to it, in ascending order. */
+    public List<Interval<V>> getIntervals(TokenRange range) {
+        List<Interval<V>> intervals = new ArrayList<>();
+        int lastIndex = findFloorIndex(firstTokens, range.last());
+        for (int index = findFloorIndex(firstTokens, range.first()); index <= lastIndex; index++) {
+            intervals.add(clipInterval(index, range));
+        }
+        return intervals;
+    }
+
+    /** Returns the tokens whose value satisfies {@code predicate}. */
+    public RangeSet findRanges(Predicate<V> predicate) {
+        return RangeSet.of(getIntervals(TokenRange.ALL).stream()
+                .filter(interval -> predicate.test(interval.value()))
+                .map(Interval::range)
+                .toList());
+    }
+
+    private Interval<V> clipInterval(int index, TokenRange bounds) {
+        long last = index + 1 < firstTokens.length ? firstTokens[index + 1] - 1 : Long.MAX_VALUE;
+        return new Interval<>(
+                new TokenRange(Math.max(firstTokens[index], bounds.first()), Math.min(last, bounds.last())),
+                values.get(index));
+    }
+}

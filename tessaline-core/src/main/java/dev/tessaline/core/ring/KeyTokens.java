@@ -1,0 +1,68 @@
+package dev.tessaline.core.ring;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.stream.IntStream;
+
+/**
+ * Maps keys to tokens. Measured from the start of the ring, a token has the key's Redis hash slot in its top 14 bits
+ * and XXH3 of the key in the rest, so each slot is one contiguous range.
+ */
+public final class KeyTokens {
+    public static final int SLOT_COUNT = 1 << 14;
+    private static final int HASH_BITS = 50;
+    private static final long HASH_MASK = (1L << HASH_BITS) - 1;
+    private static final int CRC16_POLYNOMIAL = 0x1021;
+    private static final Hasher64 HASHER = Hashing.xxh3_64();
+    private static final int[] CRC16_TABLE =
+            IntStream.range(0, 256).map(KeyTokens::computeByteCrc).toArray();
+
+    private KeyTokens() {}
+
+    public static long computeToken(byte[] key) {
+        return getFirstToken(computeSlot(key)) | (HASHER.hashBytesToLong(key) & HASH_MASK);
+    }
+
+    /** Returns CRC16 of the key, or of its first non-empty {@code {tag}}, modulo the slot count. */
+    public static int computeSlot(byte[] key) {
+        int start = findByte(key, '{', 0) + 1;
+        int end = findByte(key, '}', start);
+        if (end >= key.length || end == start) {
+            start = 0;
+            end = key.length;
+        }
+        int crc = 0;
+        for (int index = start; index < end; index++) {
+            crc = (crc << 8) ^ CRC16_TABLE[((crc >>> 8) ^ key[index]) & 0xFF];
+        }
+        return crc & (SLOT_COUNT - 1);
+    }
+
+    public static int getSlot(long token) {
+        return (int) ((token ^ Long.MIN_VALUE) >>> HASH_BITS);
+    }
+
+    public static TokenRange getSlotRange(int slot) {
+        return new TokenRange(getFirstToken(slot), getFirstToken(slot) | HASH_MASK);
+    }
+
+    private static long getFirstToken(int slot) {
+        return ((long) slot << HASH_BITS) ^ Long.MIN_VALUE;
+    }
+
+    private static int findByte(byte[] key, char value, int fromIndex) {
+        int index = fromIndex;
+        while (index < key.length && key[index] != value) {
+            index++;
+        }
+        return index;
+    }
+
+    private static int computeByteCrc(int value) {
+        int crc = value << 8;
+        for (int bit = 0; bit < Byte.SIZE; bit++) {
+            crc = (crc & 0x8000) == 0 ? crc << 1 : (crc << 1) ^ CRC16_POLYNOMIAL;
+        }
+        return crc & 0xFFFF;
+    }
+}

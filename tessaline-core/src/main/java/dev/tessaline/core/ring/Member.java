@@ -1,0 +1,76 @@
+package dev.tessaline.core.ring;
+
+import dev.tessaline.core.wire.Encodable;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.core.wire.WireWriter;
+import java.util.regex.Pattern;
+
+/**
+ * The gossiped state of one node.
+ *
+ * @param rack the index of the node's rack in {@link ClusterIdentity#rackNames}
+ * @param generation rises with each start of the node
+ * @param version rises with each change within a generation
+ * @param processId the random id of the process that published this state
+ */
+public record Member(
+        NodeId id,
+        String name,
+        int rack,
+        NodeAddress address,
+        NodeState state,
+        TokenChoices tokens,
+        long generation,
+        long version,
+        long processId)
+        implements Encodable {
+    public static final int RACK_COUNT = 3;
+    private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
+
+    public Member {
+        checkName("name", name);
+        if (rack < 0 || rack >= RACK_COUNT) {
+            throw new IllegalArgumentException("rack must be in [0, %d), got %d".formatted(RACK_COUNT, rack));
+        }
+    }
+
+    /** Rejects {@code value} unless it is a valid node name or rack name. */
+    public static void checkName(String parameter, String value) {
+        if (!NAME_PATTERN.matcher(value).matches()) {
+            throw new IllegalArgumentException(
+                    "%s must be 1 to 63 letters, digits, '.', '_' or '-' and start with a letter or digit, got '%s'"
+                            .formatted(parameter, value));
+        }
+    }
+
+    public static Member decode(WireReader reader) {
+        return new Member(
+                NodeId.decode(reader),
+                reader.readString(),
+                reader.readByte(),
+                NodeAddress.decode(reader),
+                reader.readEnum(NodeState.values()),
+                TokenChoices.decode(reader),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readLong());
+    }
+
+    /** Returns the next version of this member, in {@code newState}. */
+    public Member withState(NodeState newState) {
+        return new Member(id, name, rack, address, newState, tokens, generation, version + 1, processId);
+    }
+
+    @Override
+    public void encode(WireWriter writer) {
+        id.encode(writer);
+        writer.writeString(name);
+        writer.writeByte(rack);
+        address.encode(writer);
+        writer.writeEnum(state);
+        tokens.encode(writer);
+        writer.writeVarLong(generation);
+        writer.writeVarLong(version);
+        writer.writeLong(processId);
+    }
+}

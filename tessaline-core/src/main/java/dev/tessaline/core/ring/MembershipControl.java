@@ -1,0 +1,12 @@
+package dev.tessaline.core.ring;
+
+import dev.tessaline.core.runtime.Completion;
+
+/** Changes gossiped membership. Each change is durable before it is gossiped. Confined to the control loop. */
+public interface MembershipControl {
+    /** Publishes a new lifecycle state of the local node. */
+    void publishState(NodeState state, Completion onDurable);
+
+    /** Publishes the permanent removal of another node. */
+    void publishRemoval(NodeId id, Completion onDurable);
+}

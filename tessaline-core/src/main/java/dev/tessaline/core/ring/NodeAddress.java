@@ -1,0 +1,59 @@
+package dev.tessaline.core.ring;
+
+import dev.tessaline.core.wire.Encodable;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.core.wire.WireWriter;
+
+/** The host and client port of a node. Its other ports follow from the client port. */
+public record NodeAddress(String host, int port) implements Encodable {
+    private static final int PEER_PORT_OFFSET = 1000;
+    private static final int HTTP_PORT_OFFSET = 2000;
+    private static final int MAX_HOST_LENGTH = 253;
+    public static final int MAX_PORT = 65535 - HTTP_PORT_OFFSET;
+
+    public NodeAddress {
+        if (host.isEmpty() || host.length() > MAX_HOST_LENGTH || !host.chars().allMatch(NodeAddress::isHostCharacter)) {
+            throw new IllegalArgumentException("host must be a host name or an IP address, got '%s'".formatted(host));
+        }
+        if (port < 1 || port > MAX_PORT) {
+            throw new IllegalArgumentException("port must be in [1, %d], got %d".formatted(MAX_PORT, port));
+        }
+    }
+
+    private static boolean isHostCharacter(int character) {
+        return character < 128 && (Character.isLetterOrDigit(character) || ".-_:%".indexOf(character) >= 0);
+    }
+
+    /** Parses {@code HOST:PORT} or {@code [IPV6]:PORT}. */
+    public static NodeAddress parse(String text) {
+        int colonIndex = text.lastIndexOf(':');
+        String port = text.substring(colonIndex + 1);
+        if (colonIndex < 0 || !port.matches("[0-9]{1,9}")) {
+            throw new IllegalArgumentException("address must be HOST:PORT, got '%s'".formatted(text));
+        }
+        return new NodeAddress(text.substring(0, colonIndex).replaceAll("^\\[(.*)]$", "$1"), Integer.parseInt(port));
+    }
+
+    public static NodeAddress decode(WireReader reader) {
+        return new NodeAddress(reader.readString(), reader.readVarInt());
+    }
+
+    public int getPeerPort() {
+        return port + PEER_PORT_OFFSET;
+    }
+
+    public int getHttpPort() {
+        return port + HTTP_PORT_OFFSET;
+    }
+
+    @Override
+    public void encode(WireWriter writer) {
+        writer.writeString(host);
+        writer.writeVarInt(port);
+    }
+
+    @Override
+    public String toString() {
+        return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
+    }
+}

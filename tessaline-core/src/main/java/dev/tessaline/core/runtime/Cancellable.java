@@ -1,0 +1,7 @@
+package dev.tessaline.core.runtime;
+
+/** A timer or an operation that its event loop can cancel. After {@link #cancel} its callback does not run. */
+@FunctionalInterface
+public interface Cancellable {
+    void cancel();
+}

@@ -1,0 +1,36 @@
+package dev.tessaline.core.store;
+
+import dev.tessaline.core.wire.Encodable;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** Metadata changes that become durable together. The last change of a key wins. */
+public final class MetadataBatch {
+    private final Map<String, byte[]> puts = new LinkedHashMap<>();
+    private final Set<String> deletes = new LinkedHashSet<>();
+
+    public void put(String key, Encodable value) {
+        deletes.remove(key);
+        puts.put(key, value.toBytes());
+    }
+
+    public void delete(String key) {
+        puts.remove(key);
+        deletes.add(key);
+    }
+
+    public Map<String, byte[]> getPuts() {
+        return Collections.unmodifiableMap(puts);
+    }
+
+    public Set<String> getDeletes() {
+        return Collections.unmodifiableSet(deletes);
+    }
+
+    public boolean isEmpty() {
+        return puts.isEmpty() && deletes.isEmpty();
+    }
+}

@@ -1,0 +1,25 @@
+package dev.tessaline.core.store;
+
+import dev.tessaline.core.wire.Encodable;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/** A stored record without the bytes of its value. */
+public record RecordHeader(Key key, Version version, boolean tombstone, long expiresAtMillis) implements Encodable {
+    public static RecordHeader decode(WireReader reader) {
+        return new RecordHeader(Key.decode(reader), Version.decode(reader), reader.readBoolean(), reader.readVarLong());
+    }
+
+    public boolean supersedes(@Nullable RecordHeader other) {
+        return other == null || VersionedValue.supersedes(version, tombstone, other.version, other.tombstone);
+    }
+
+    @Override
+    public void encode(WireWriter writer) {
+        key.encode(writer);
+        version.encode(writer);
+        writer.writeBoolean(tombstone);
+        writer.writeVarLong(expiresAtMillis);
+    }
+}

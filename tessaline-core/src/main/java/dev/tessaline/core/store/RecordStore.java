@@ -1,0 +1,60 @@
+package dev.tessaline.core.store;
+
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.runtime.Completion;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One event loop's session with the node's records. It is confined to that loop, and callbacks run there; those of
+ * {@link #read} and {@link #readHeader} may run before the method returns.
+ *
+ * <p>A mutation becomes visible to all sessions once it is durable, and before its completion runs. The mutations of
+ * one session take effect in call order. A failed mutation may or may not take effect. A read sees every mutation
+ * that was visible when it was requested. Failures are {@link StorageException}s.
+ */
+public interface RecordStore {
+    void read(Key key, Callback<@Nullable VersionedValue> callback);
+
+    /** Reads a record without its value. */
+    void readHeader(Key key, Callback<@Nullable RecordHeader> callback);
+
+    /** Stores {@code value} if it supersedes the present one. Success means that it or a later value is durable. */
+    void write(Key key, VersionedValue value, Completion completion);
+
+    /**
+     * Merges each record as {@link #write} does, not atomically. It completes only after all earlier mutations of this
+     * session, so an empty list waits for those.
+     */
+    void writeAll(List<KeyedValue> records, Completion completion);
+
+    /**
+     * Reads the records in {@code range} that follow {@code afterKey}, tombstones included. The page ends with the record
+     * that brings the sum of {@link KeyedValue#getSizeBytes} to {@code maxBytes} or more.
+     */
+    void scan(TokenRange range, @Nullable Key afterKey, int maxBytes, Callback<Page<KeyedValue>> callback);
+
+    /** Reads up to {@code maxCount} headers, as {@link #scan} reads records. */
+    void scanHeaders(TokenRange range, @Nullable Key afterKey, int maxCount, Callback<Page<RecordHeader>> callback);
+
+    /** Like {@link #scanHeaders}, but reads only tombstones and values with an expiry, at a cost in proportion to those. */
+    void scanPurgeCandidates(
+            TokenRange range, @Nullable Key afterKey, int maxCount, Callback<Page<RecordHeader>> callback);
+
+    /** Erases every record in {@code ranges}. The change log does not report erasures. */
+    void deleteRanges(RangeSet ranges, Completion completion);
+
+    /** Erases the record of each header's key, unless that record supersedes the header. */
+    void purge(List<RecordHeader> headers, Completion completion);
+
+    /** Returns a cursor such that every write up to it is visible, and every completed write is at or before it. */
+    ChangeCursor getChangeCursor();
+
+    /**
+     * Reads about {@code maxCount} of the writes to {@code ranges} that took effect after {@code cursor}, oldest first.
+     * The result is null if the bounded log no longer reaches the cursor, or the cursor is not of this store's history.
+     */
+    void readChanges(ChangeCursor cursor, RangeSet ranges, int maxCount, Callback<@Nullable ChangePage> callback);
+}

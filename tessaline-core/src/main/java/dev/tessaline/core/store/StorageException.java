@@ -1,0 +1,12 @@
+package dev.tessaline.core.store;
+
+/** A storage operation failed: an I/O error, a full disk, a full queue or corrupt data. */
+public final class StorageException extends Exception {
+    public StorageException(String message) {
+        super(message);
+    }
+
+    public StorageException(String message, Throwable cause) {
+        super(message, cause);
+    }
+}

@@ -1,0 +1,77 @@
+package dev.tessaline.core.store;
+
+import dev.tessaline.core.wire.Encodable;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.core.wire.WireWriter;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a replica holds for one key. Nobody modifies the array.
+ *
+ * @param value null for a tombstone
+ * @param expiresAtMillis Unix time of the expiry, or {@link #NO_EXPIRY}
+ */
+@SuppressWarnings("ArrayRecordComponent") // A wrapper would cost an allocation per request; equals compares contents.
+public record VersionedValue(Version version, byte @Nullable [] value, long expiresAtMillis) implements Encodable {
+    public static final int MAX_VALUE_BYTES = 8 << 20;
+    public static final long NO_EXPIRY = 0;
+
+    public static VersionedValue createTombstone(Version version) {
+        return new VersionedValue(version, null, NO_EXPIRY);
+    }
+
+    public static VersionedValue decode(WireReader reader) {
+        Version version = Version.decode(reader);
+        int lengthPlusOne = reader.readVarInt(MAX_VALUE_BYTES + 1);
+        return lengthPlusOne == 0
+                ? createTombstone(version)
+                : new VersionedValue(version, reader.readRaw(lengthPlusOne - 1), reader.readVarLong());
+    }
+
+    /** The merge rule: the higher version wins, and a tombstone replaces an expired value of the same version. */
+    public static boolean supersedes(Version version, boolean tombstone, Version otherVersion, boolean otherTombstone) {
+        int order = version.compareTo(otherVersion);
+        return order > 0 || (order == 0 && tombstone && !otherTombstone);
+    }
+
+    public boolean supersedes(@Nullable VersionedValue other) {
+        return other == null || supersedes(version, isTombstone(), other.version, other.isTombstone());
+    }
+
+    public boolean isTombstone() {
+        return value == null;
+    }
+
+    public int getValueLength() {
+        return value == null ? 0 : value.length;
+    }
+
+    @Override
+    public void encode(WireWriter writer) {
+        version.encode(writer);
+        writer.writeVarInt(value == null ? 0 : value.length + 1);
+        if (value != null) {
+            writer.writeRaw(value, 0, value.length);
+            writer.writeVarLong(expiresAtMillis);
+        }
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof VersionedValue that
+                && version.equals(that.version)
+                && expiresAtMillis == that.expiresAtMillis
+                && Arrays.equals(value, that.value);
+    }
+
+    @Override
+    public int hashCode() {
+        return version.hashCode();
+    }
+
+    @Override
+    public String toString() {
+        return version + (value == null ? " tombstone" : " " + value.length + " bytes");
+    }
+}
