@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's current knowledge of the members. Any thread may call the getters. */
 public interface ClusterView {
+    /** Returns the token map of the members. It is the same instance until the map changes. */
+    TokenMap getTokenMap();
+
     /** Returns the member, departed or not, or null if gossip has not reported it yet. */
     @Nullable
     Member getMember(NodeId id);

@@ -1,0 +1,100 @@
+package dev.tessaline.core.ring;
+
+import java.util.Arrays;
+
+/**
+ * Chooses a new node's tokens so that the nodes of its rack own equal shares of the ring.
+ *
+ * <p>Tokens are chosen one at a time. Each candidate would take a segment from one node, its donor. The allocator
+ * picks the candidate that leaves the smallest sum of squared errors, where the new node is expected to have gained its
+ * share pro rata and the other nodes to hold equal parts of the rest. The result depends only on the arguments, and
+ * concurrent joiners need no agreement because their candidates are hashes of their own ids. See
+ * journal/token-allocation.md.
+ */
+public final class TokenAllocator {
+    private final NodeId id;
+    private final SortedTokens rackTokens;
+    private final double[] ownerships;
+    private final long[] sortedOwnTokens;
+    private int chosenCount;
+    private double ownFraction;
+
+    private TokenAllocator(RackRing ring, NodeId id, int tokenCount) {
+        this.id = id;
+        this.rackTokens = ring.getTokens();
+        this.ownerships = ring.copyOwnerships();
+        this.sortedOwnTokens = new long[tokenCount];
+    }
+
+    /** Returns the tokens for node {@code id}, which is not in {@code map} yet and joins {@code rack}. */
+    public static TokenChoices chooseTokens(TokenMap map, NodeId id, int rack, int tokenCount) {
+        if (tokenCount < 1 || tokenCount > TokenChoices.MAX_TOKEN_COUNT) {
+            throw new IllegalArgumentException(
+                    "tokenCount must be in [1, %d], got %d".formatted(TokenChoices.MAX_TOKEN_COUNT, tokenCount));
+        }
+        int[] choices = new int[tokenCount];
+        RackRing ring = map.getRackRing(rack).removeLeavingNodes();
+        if (!ring.isEmpty()) {
+            TokenAllocator allocator = new TokenAllocator(ring, id, tokenCount);
+            Arrays.setAll(choices, _ -> allocator.chooseNextToken());
+        }
+        return TokenChoices.of(choices);
+    }
+
+    private int chooseNextToken() {
+        double expectedOwnFraction = (chosenCount + 1.0) / sortedOwnTokens.length / (ownerships.length + 1);
+        double expectedDonorFraction = (1 - expectedOwnFraction) / ownerships.length;
+        int bestChoice = 0;
+        double lowestCost = Double.POSITIVE_INFINITY;
+        for (int choice = 0; choice < TokenChoices.CANDIDATE_COUNT; choice++) {
+            long token = Placement.computeToken(id, chosenCount, choice);
+            int segment = rackTokens.findCeilingIndex(token);
+            double gain = computeGain(token, segment);
+            double donorError = ownerships[rackTokens.getNodeIndex(segment)] - expectedDonorFraction;
+            // Half of the change in the sum of squared errors when gain moves from the donor to the new node.
+            double cost = gain * (gain + ownFraction - expectedOwnFraction - donorError);
+            if (cost < lowestCost) {
+                lowestCost = cost;
+                bestChoice = choice;
+            }
+        }
+        addToken(Placement.computeToken(id, chosenCount, bestChoice));
+        return bestChoice;
+    }
+
+    /** Returns the fraction of the ring that the new node gains from {@code token}, which lies in {@code segment}. */
+    private double computeGain(long token, int segment) {
+        int tokenCount = rackTokens.size();
+        double gain = computeDistance(rackTokens.getToken((segment + tokenCount - 1) % tokenCount), token);
+        if (chosenCount == 0) {
+            return gain;
+        }
+        int ownIndex = findOwnCeilingIndex(token);
+        double distanceToDonor = computeDistance(token, rackTokens.getToken(segment % tokenCount));
+        if (computeDistance(token, sortedOwnTokens[ownIndex % chosenCount]) < distanceToDonor) {
+            return 0;
+        }
+        return Math.min(gain, computeDistance(sortedOwnTokens[(ownIndex + chosenCount - 1) % chosenCount], token));
+    }
+
+    private void addToken(long token) {
+        int segment = rackTokens.findCeilingIndex(token);
+        double gain = computeGain(token, segment);
+        ownerships[rackTokens.getNodeIndex(segment)] -= gain;
+        ownFraction += gain;
+        int ownIndex = findOwnCeilingIndex(token);
+        System.arraycopy(sortedOwnTokens, ownIndex, sortedOwnTokens, ownIndex + 1, chosenCount - ownIndex);
+        sortedOwnTokens[ownIndex] = token;
+        chosenCount++;
+    }
+
+    private int findOwnCeilingIndex(long token) {
+        int index = Arrays.binarySearch(sortedOwnTokens, 0, chosenCount, token);
+        return index >= 0 ? index : -index - 1;
+    }
+
+    /** Returns the clockwise distance between two tokens as a fraction of the ring. */
+    private static double computeDistance(long fromToken, long toToken) {
+        return ((toToken - fromToken) >>> 1) * 0x1p-63;
+    }
+}
