@@ -1,0 +1,4 @@
+package dev.tessaline.checker;
+
+/** A {@link Violation} before its key and time are attached. */
+record Anomaly(Violation.Kind kind, String description) {}
