@@ -1,0 +1,172 @@
+package dev.tessaline.simulator.disk;
+
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.runtime.EventLoop;
+import dev.tessaline.core.store.ChangeCursor;
+import dev.tessaline.core.store.ChangePage;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.MetadataBatch;
+import dev.tessaline.core.store.MetadataStore;
+import dev.tessaline.core.store.Page;
+import dev.tessaline.core.store.RecordHeader;
+import dev.tessaline.core.store.RecordStore;
+import dev.tessaline.core.store.VersionedValue;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Spliterator;
+import java.util.Spliterators;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One event loop's stores on a {@link SimulatedDisk}. It uses the freedom that the interfaces allow: a point read is
+ * answered inline or later, and a delayed read shows the disk as of its request or as of its callback.
+ */
+public final class DiskSession implements RecordStore, MetadataStore {
+    private static final double INLINE_READ_PROBABILITY = 0.7;
+
+    private final SimulatedDisk disk;
+    private final EventLoop loop;
+    private final MutationQueue mutations;
+    private final RandomGenerator random;
+
+    DiskSession(SimulatedDisk disk, EventLoop loop, MutationQueue mutations, RandomGenerator random) {
+        this.disk = disk;
+        this.loop = loop;
+        this.mutations = mutations;
+        this.random = random;
+    }
+
+    @Override
+    public NavigableMap<String, byte[]> load(String prefix) {
+        return disk.getImage().getMetadata(prefix);
+    }
+
+    @Override
+    public void write(MetadataBatch batch, Completion onDurable) {
+        mutations.submitMutation(() -> disk.getImage().writeMetadata(batch), onDurable);
+    }
+
+    @Override
+    public void write(Key key, VersionedValue value, Completion completion) {
+        writeAll(List.of(new KeyedValue(key, value)), completion);
+    }
+
+    @Override
+    public void writeAll(List<KeyedValue> records, Completion completion) {
+        mutations.submitMutation(() -> records.forEach(disk::mergeRecord), completion);
+    }
+
+    @Override
+    public void deleteRanges(RangeSet ranges, Completion completion) {
+        mutations.submitMutation(() -> disk.eraseRecords(image -> image.deleteRanges(ranges)), completion);
+    }
+
+    @Override
+    public void purge(List<RecordHeader> headers, Completion completion) {
+        mutations.submitMutation(() -> disk.eraseRecords(image -> headers.forEach(image::purgeRecord)), completion);
+    }
+
+    @Override
+    public void read(Key key, Callback<@Nullable VersionedValue> callback) {
+        disk.countReads(1);
+        if (random.nextDouble() < INLINE_READ_PROBABILITY) {
+            callback.onSuccess(disk.getImage().getValue(key));
+        } else {
+            this.<@Nullable VersionedValue>readLater(() -> disk.getImage().getValue(key), callback);
+        }
+    }
+
+    @Override
+    public void readHeader(Key key, Callback<@Nullable RecordHeader> callback) {
+        read(
+                key,
+                Callback.<@Nullable VersionedValue>of(
+                        value -> callback.onSuccess(value == null ? null : new KeyedValue(key, value).getHeader()),
+                        callback::onFailure));
+    }
+
+    @Override
+    public void scan(TokenRange range, @Nullable Key afterKey, int maxBytes, Callback<Page<KeyedValue>> callback) {
+        readLater(() -> readPage(streamRecords(range, afterKey), KeyedValue::getSizeBytes, maxBytes), callback);
+    }
+
+    @Override
+    public void scanHeaders(
+            TokenRange range, @Nullable Key afterKey, int maxCount, Callback<Page<RecordHeader>> callback) {
+        readLater(() -> readPage(streamHeaders(range, afterKey), _ -> 1, maxCount), callback);
+    }
+
+    @Override
+    public void scanPurgeCandidates(
+            TokenRange range, @Nullable Key afterKey, int maxCount, Callback<Page<RecordHeader>> callback) {
+        Predicate<RecordHeader> isCandidate =
+                header -> header.tombstone() || header.expiresAtMillis() != VersionedValue.NO_EXPIRY;
+        readLater(() -> readPage(streamHeaders(range, afterKey).filter(isCandidate), _ -> 1, maxCount), callback);
+    }
+
+    @Override
+    public ChangeCursor getChangeCursor() {
+        return disk.getImage().getChangeLog().getCursor();
+    }
+
+    @Override
+    public void readChanges(
+            ChangeCursor cursor, RangeSet ranges, int maxCount, Callback<@Nullable ChangePage> callback) {
+        this.<@Nullable ChangePage>readLater(
+                () -> {
+                    ChangePage page = disk.getImage().getChangeLog().readChanges(cursor, ranges, maxCount);
+                    disk.countReads(page == null ? 0 : page.changes().size());
+                    return page;
+                },
+                callback);
+    }
+
+    void losePower() {
+        mutations.losePower();
+    }
+
+    private Stream<KeyedValue> streamRecords(TokenRange range, @Nullable Key afterKey) {
+        // A sub-map's own stream would first count all its entries.
+        Iterator<Map.Entry<Key, VersionedValue>> entries =
+                disk.getImage().selectRecords(range, afterKey).entrySet().iterator();
+        return StreamSupport.stream(Spliterators.spliteratorUnknownSize(entries, Spliterator.ORDERED), false)
+                .map(entry -> new KeyedValue(entry.getKey(), entry.getValue()));
+    }
+
+    private Stream<RecordHeader> streamHeaders(TokenRange range, @Nullable Key afterKey) {
+        return streamRecords(range, afterKey).map(KeyedValue::getHeader);
+    }
+
+    private <T> Page<T> readPage(Stream<T> source, ToLongFunction<T> itemSize, int maxSize) {
+        List<T> items = new ArrayList<>();
+        Iterator<T> iterator = source.iterator();
+        for (long size = 0; iterator.hasNext() && (items.isEmpty() || size < maxSize); ) {
+            items.add(iterator.next());
+            size += itemSize.applyAsLong(items.getLast());
+        }
+        disk.countReads(items.size());
+        return new Page<>(items, !iterator.hasNext());
+    }
+
+    private <T extends @Nullable Object> void readLater(Supplier<T> reader, Callback<T> callback) {
+        if (random.nextBoolean()) {
+            T result = reader.get();
+            loop.schedule(disk.drawLatency(), () -> callback.onSuccess(result));
+        } else {
+            loop.schedule(disk.drawLatency(), () -> callback.onSuccess(reader.get()));
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package dev.tessaline.simulator.disk;
+
+import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.runtime.EventLoop;
+import dev.tessaline.core.store.StorageException;
+import dev.tessaline.simulator.time.Scheduler;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.random.RandomGenerator;
+
+/** The unsynced mutations of one session. Each sync commits those that were submitted before it started. */
+final class MutationQueue {
+    private static final double FAILED_MUTATION_EFFECT_PROBABILITY = 0.25;
+
+    private final SimulatedDisk disk;
+    private final Scheduler scheduler;
+    private final EventLoop loop;
+    private final RandomGenerator random;
+    private final Queue<Mutation> unsynced = new ArrayDeque<>();
+    private boolean closed;
+
+    private record Mutation(Runnable effect, Completion completion) {}
+
+    MutationQueue(SimulatedDisk disk, Scheduler scheduler, EventLoop loop, RandomGenerator random) {
+        this.disk = disk;
+        this.scheduler = scheduler;
+        this.loop = loop;
+        this.random = random;
+    }
+
+    void submitMutation(Runnable effect, Completion completion) {
+        if (!closed) {
+            unsynced.add(new Mutation(effect, completion));
+            if (unsynced.size() == 1) {
+                startSync();
+            }
+        }
+    }
+
+    void losePower() {
+        closed = true;
+        for (int count = random.nextInt(unsynced.size() + 1); count > 0 && !disk.isFull(); count--) {
+            unsynced.remove().effect.run();
+        }
+        unsynced.clear();
+    }
+
+    private void startSync() {
+        int mutationCount = unsynced.size();
+        scheduler.schedule(disk.drawLatency(), () -> finishSync(mutationCount));
+    }
+
+    private void finishSync(int mutationCount) {
+        for (int index = 0; index < mutationCount && !closed; index++) {
+            Mutation mutation = unsynced.remove();
+            StorageException failure =
+                    disk.isFull() ? new StorageException("no space left on the simulated disk") : null;
+            if (failure == null || random.nextDouble() < FAILED_MUTATION_EFFECT_PROBABILITY) {
+                mutation.effect.run();
+            }
+            loop.execute(() -> mutation.completion.onComplete(failure));
+        }
+        if (!unsynced.isEmpty()) {
+            startSync();
+        }
+    }
+}

@@ -1,0 +1,147 @@
+package dev.tessaline.simulator.disk;
+
+import dev.tessaline.core.store.DiskCondition;
+import dev.tessaline.core.store.DiskInspection;
+import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.simulator.time.Scheduler;
+import dev.tessaline.simulator.time.VirtualEventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * The disk of one host, which outlives its processes. A mutation is durable, and visible, only after a random sync
+ * latency. A crash keeps a random prefix of each session's unsynced mutations and drops the rest.
+ */
+public final class SimulatedDisk {
+    public static final Duration DEFAULT_LATENCY = Duration.ofMillis(1);
+    private static final int DEFAULT_CHANGE_LOG_CAPACITY = 1 << 20;
+
+    private final Scheduler scheduler;
+    private final RandomGenerator random;
+    private final List<DiskSession> sessions = new ArrayList<>();
+    private DiskImage image = new DiskImage();
+    private DiskCondition condition = DiskCondition.INTACT;
+    private Consumer<KeyedValue> writeListener = _ -> {};
+    private Runnable erasureListener = () -> {};
+    private long meanLatencyNanos = DEFAULT_LATENCY.toNanos();
+    private int changeLogCapacity = DEFAULT_CHANGE_LOG_CAPACITY;
+    private boolean full;
+    private long readRecordCount;
+
+    public SimulatedDisk(Scheduler scheduler, RandomGenerator random) {
+        this.scheduler = scheduler;
+        this.random = random;
+    }
+
+    /** Opens the stores of one event loop. The first session after a crash starts a change log epoch. */
+    public DiskSession openSession(VirtualEventLoop loop) {
+        if (sessions.isEmpty()) {
+            image.getChangeLog().startEpoch(random.nextLong());
+        }
+        sessions.add(new DiskSession(this, loop, new MutationQueue(this, scheduler, loop, random), random));
+        return sessions.getLast();
+    }
+
+    /** Ends all sessions as a power loss does. */
+    public void losePower() {
+        List<DiskSession> openSessions = List.copyOf(sessions);
+        sessions.clear();
+        openSessions.forEach(DiskSession::losePower);
+    }
+
+    public DiskInspection inspect() {
+        return new DiskInspection(condition, () -> condition = DiskCondition.INTACT);
+    }
+
+    /** Returns the live durable contents; {@link DiskImage#copy} takes a snapshot. */
+    public DiskImage getImage() {
+        return image;
+    }
+
+    public void wipe() {
+        replaceImage(new DiskImage(), DiskCondition.INTACT);
+    }
+
+    /** Restores a file-level backup, which storage recognizes as a copy. */
+    public void restoreCopy(DiskImage snapshot) {
+        replaceImage(snapshot.copy(), DiskCondition.COPIED);
+    }
+
+    /** Restores a block-level snapshot, which storage cannot tell from an intact disk. */
+    public void rollBack(DiskImage snapshot) {
+        replaceImage(snapshot.copy(), DiskCondition.INTACT);
+    }
+
+    /** Discards a random half of the records, and reports corruption at the next opening. */
+    public void corrupt() {
+        replaceImage(image, DiskCondition.CORRUPT);
+        image.discardRecords(_ -> random.nextBoolean());
+    }
+
+    /** Sets the mean latency of a sync, and of a read that is not served from memory. */
+    public void setLatency(Duration meanLatency) {
+        meanLatencyNanos = meanLatency.toNanos();
+    }
+
+    /** While the disk is full every mutation fails, and some of the failed ones still take effect. */
+    public void setFull(boolean full) {
+        this.full = full;
+    }
+
+    public boolean isFull() {
+        return full;
+    }
+
+    public void setChangeLogCapacity(int changeCount) {
+        changeLogCapacity = changeCount;
+        image.getChangeLog().truncate(changeCount);
+    }
+
+    /** Makes {@code record} durable at once, if it supersedes the present one. */
+    public void mergeRecord(KeyedValue record) {
+        if (image.mergeRecord(record)) {
+            image.getChangeLog().truncate(changeLogCapacity);
+        }
+        writeListener.accept(record);
+    }
+
+    /** Sets the listener for each record that is merged, whether or not it supersedes the present one. */
+    public void setWriteListener(Consumer<KeyedValue> listener) {
+        writeListener = listener;
+    }
+
+    /** Sets the listener that runs after each range deletion or purge. */
+    public void setErasureListener(Runnable listener) {
+        erasureListener = listener;
+    }
+
+    /** Returns how many records, headers and change log entries all sessions have read. */
+    public long getReadRecordCount() {
+        return readRecordCount;
+    }
+
+    void eraseRecords(Consumer<DiskImage> erasure) {
+        erasure.accept(image);
+        erasureListener.run();
+    }
+
+    void countReads(int recordCount) {
+        readRecordCount += recordCount;
+    }
+
+    Duration drawLatency() {
+        return Duration.ofNanos((long) (meanLatencyNanos * random.nextExponential()));
+    }
+
+    private void replaceImage(DiskImage newImage, DiskCondition newCondition) {
+        if (!sessions.isEmpty()) {
+            throw new IllegalStateException(
+                    "the disk has %d open sessions; crash its process first".formatted(sessions.size()));
+        }
+        image = newImage;
+        condition = newCondition;
+    }
+}

@@ -1,0 +1,96 @@
+package dev.tessaline.simulator.environment;
+
+import dev.tessaline.core.ring.NodeAddress;
+import dev.tessaline.simulator.disk.SimulatedDisk;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** A machine with an address, a disk and a wall clock. It runs at most one process at a time. */
+public final class SimulatedHost {
+    /** The true wall time at the start of every simulation: 2026-01-01T00:00:00Z. */
+    public static final long START_WALL_TIME_MICROS = 1_767_225_600_000_000L;
+
+    private static final int CLIENT_PORT = 7379;
+
+    private final Simulation simulation;
+    private final NodeAddress address;
+    private final SimulatedDisk disk;
+    private final SimulatedMetrics metrics = new SimulatedMetrics();
+    private final TrafficCounter sentTraffic = new TrafficCounter();
+    private @Nullable SimulatedProcess process;
+    private long clockSkewNanos;
+
+    SimulatedHost(Simulation simulation, String name) {
+        this.simulation = simulation;
+        this.address = new NodeAddress(name, CLIENT_PORT);
+        this.disk = new SimulatedDisk(simulation.getScheduler(), simulation.createRandom());
+    }
+
+    /** Starts a process with a control loop and {@code dataLoopCount} data loops, on which nothing runs yet. */
+    public SimulatedProcess startProcess(int dataLoopCount) {
+        if (process != null) {
+            throw new IllegalStateException("host %s already runs a process".formatted(this));
+        }
+        process = new SimulatedProcess(simulation, this, dataLoopCount);
+        return process;
+    }
+
+    /** Ends the process, if any, as a power loss does. Messages that it has sent stay in flight. */
+    public void crash() {
+        if (process != null) {
+            process.stop();
+            process = null;
+            disk.losePower();
+        }
+    }
+
+    /** Freezes every event loop of the process for {@code duration}. Its clocks keep running. */
+    public void pause(Duration duration) {
+        getProcess().getLoops().forEach(loop -> loop.eventLoop().pause(duration));
+    }
+
+    /** Steps the wall clock to the true time plus {@code skew}. */
+    public void setClockSkew(Duration skew) {
+        clockSkewNanos = skew.toNanos();
+    }
+
+    public long getWallTimeMicros() {
+        return START_WALL_TIME_MICROS + (simulation.getScheduler().getTimeNanos() + clockSkewNanos) / 1000;
+    }
+
+    public boolean isRunning() {
+        return process != null;
+    }
+
+    public SimulatedProcess getProcess() {
+        if (process == null) {
+            throw new IllegalStateException("host %s runs no process".formatted(this));
+        }
+        return process;
+    }
+
+    public String getName() {
+        return address.host();
+    }
+
+    public NodeAddress getAddress() {
+        return address;
+    }
+
+    public SimulatedDisk getDisk() {
+        return disk;
+    }
+
+    public SimulatedMetrics getMetrics() {
+        return metrics;
+    }
+
+    public TrafficCounter getSentTraffic() {
+        return sentTraffic;
+    }
+
+    @Override
+    public String toString() {
+        return getName();
+    }
+}
