@@ -1,0 +1,185 @@
+package dev.tessaline.server.transport;
+
+import dev.tessaline.core.messaging.Lane;
+import dev.tessaline.core.messaging.Message;
+import dev.tessaline.core.messaging.MessageDispatcher;
+import dev.tessaline.core.ring.NodeAddress;
+import dev.tessaline.core.runtime.Cancellable;
+import dev.tessaline.core.wire.WireWriter;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * The peer connections of one event loop, to which it is confined. It opens a connection at the first message for a
+ * destination and lane, and flushes each connection once per loop turn.
+ */
+final class ConnectionPool {
+    /** Messages for a destination are dropped for this long after its connection failed. */
+    private static final Duration RECONNECT_DELAY = Duration.ofMillis(50);
+
+    /** A connection may always queue this much, so that frozen peers cannot starve the others. */
+    private static final int RESERVED_QUEUE_BYTES = 16 << 10;
+
+    private static final int REUSED_BUFFER_BYTES = 128 << 10;
+    private static final int MAX_SPARE_FRAMES = 32;
+
+    private final NetworkContext network;
+    private final NettyEventLoop loop;
+    private final int loopIndex;
+    private final long queueLimitBytes;
+    private final MessageDispatcher dispatcher;
+    private final Map<Route, PeerConnection> outboundConnections = new HashMap<>();
+    private final Set<PeerConnection> openConnections = new HashSet<>();
+    private final Queue<PeerConnection> unflushedConnections = new ArrayDeque<>();
+    private final ArrayDeque<WireWriter> spareFrames = new ArrayDeque<>();
+    private final byte[] receiveBuffer = new byte[REUSED_BUFFER_BYTES];
+    private Cancellable activityTimer = () -> {};
+    private long queuedBytes;
+
+    private record Route(Lane lane, NodeAddress destination) {}
+
+    ConnectionPool(NetworkContext network, NettyEventLoop loop, int loopIndex, long queueLimitBytes) {
+        this.network = network;
+        this.loop = loop;
+        this.loopIndex = loopIndex;
+        this.queueLimitBytes = queueLimitBytes;
+        this.dispatcher = new MessageDispatcher(network.localProcess());
+    }
+
+    NettyEventLoop getLoop() {
+        return loop;
+    }
+
+    MessageDispatcher getDispatcher() {
+        return dispatcher;
+    }
+
+    void send(Lane lane, NodeAddress destination, Message message) {
+        PeerConnection connection = outboundConnections.get(new Route(lane, destination));
+        if (connection == null) {
+            connection = openConnection(new Route(lane, destination));
+        }
+        connection.send(message);
+    }
+
+    private PeerConnection openConnection(Route route) {
+        long openedNanos = System.nanoTime();
+        PeerConnection connection = addConnection(
+                route.lane(),
+                () -> loop.schedule(
+                        RECONNECT_DELAY.minusNanos(System.nanoTime() - openedNanos),
+                        () -> outboundConnections.remove(route)));
+        outboundConnections.put(route, connection);
+        network.resolver().resolve(route.destination(), loop, address -> connect(connection, route, address));
+        return connection;
+    }
+
+    private void connect(PeerConnection connection, Route route, InetSocketAddress address) {
+        PeerNetworkSettings.Tls tls = network.settings().tls();
+        Handshake handshake =
+                new Handshake(network, new Handshake.Purpose(route.lane(), loopIndex), (channel, _, _) -> {
+                    if (tls != null) {
+                        channel.pipeline()
+                                .addLast(tls.clientContext()
+                                        .newHandler(
+                                                channel.alloc(),
+                                                route.destination().host(),
+                                                address.getPort()));
+                    }
+                    connection.startFrames();
+                });
+        Bootstrap bootstrap = new Bootstrap()
+                .group(loop.getNettyLoop())
+                .channel(EventLoops.SOCKET_CHANNEL)
+                .handler(handshake);
+        InetAddress listenHost = network.settings().listenAddress().getAddress();
+        if (!listenHost.isAnyLocalAddress() && !listenHost.equals(InetAddress.getLoopbackAddress())) {
+            // Firewall rules then see one source address for the node's connections and datagrams.
+            bootstrap.localAddress(listenHost, 0);
+        }
+        connection.attachChannel(bootstrap.connect(address).channel());
+    }
+
+    /** Completes the handshake of an accepted channel that is now registered with this loop. */
+    void acceptChannel(Channel channel, Lane lane, byte[] localProof) {
+        var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(localProof));
+        PeerNetworkSettings.Tls tls = network.settings().tls();
+        if (tls != null) {
+            channel.pipeline().addLast(tls.serverContext().newHandler(channel.alloc()));
+        }
+        PeerConnection connection = addConnection(lane, () -> {});
+        connection.attachChannel(channel);
+        connection.startFrames();
+    }
+
+    private PeerConnection addConnection(Lane lane, Runnable onClosed) {
+        if (openConnections.isEmpty()) {
+            activityTimer = loop.scheduleRepeatedly(
+                    PeerConnection.CHECK_INTERVAL,
+                    () -> List.copyOf(openConnections).forEach(PeerConnection::checkActivity));
+        }
+        PeerConnection connection = new PeerConnection(this, network, lane, onClosed);
+        openConnections.add(connection);
+        network.monitor().addConnections(1);
+        return connection;
+    }
+
+    void removeConnection(PeerConnection connection) {
+        openConnections.remove(connection);
+        network.monitor().addConnections(-1);
+        if (openConnections.isEmpty()) {
+            activityTimer.cancel();
+        }
+    }
+
+    /** A connection may queue as much as is still free, so no peer takes more than half of the limit. */
+    boolean hasQueueCapacity(long connectionQueuedBytes) {
+        return connectionQueuedBytes < Math.max(RESERVED_QUEUE_BYTES, queueLimitBytes - queuedBytes);
+    }
+
+    void addQueuedBytes(long delta) {
+        queuedBytes += delta;
+    }
+
+    /** Returns a buffer for the next frame of {@code connection}, which is flushed at the end of this loop turn. */
+    WireWriter acquireFrame(PeerConnection connection) {
+        if (unflushedConnections.isEmpty()) {
+            loop.execute(this::flushConnections);
+        }
+        unflushedConnections.add(connection);
+        return spareFrames.isEmpty() ? new WireWriter(1024) : spareFrames.pop();
+    }
+
+    void releaseFrame(WireWriter frame) {
+        if (spareFrames.size() < MAX_SPARE_FRAMES && frame.getBuffer().length <= REUSED_BUFFER_BYTES) {
+            spareFrames.push(frame);
+        }
+    }
+
+    private void flushConnections() {
+        while (!unflushedConnections.isEmpty()) {
+            unflushedConnections.remove().flush();
+        }
+    }
+
+    /** Dispatches the messages of a received frame and returns their count. */
+    int dispatchFrame(ByteBuf frame, Consumer<Message> replyPath) {
+        int length = frame.readableBytes();
+        byte[] bytes = length <= receiveBuffer.length ? receiveBuffer : new byte[length];
+        frame.readBytes(bytes, 0, length);
+        return FrameCodec.dispatchFrame(bytes, length, dispatcher, replyPath);
+    }
+}

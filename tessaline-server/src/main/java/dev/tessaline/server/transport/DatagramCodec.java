@@ -1,0 +1,61 @@
+package dev.tessaline.server.transport;
+
+import dev.tessaline.core.messaging.Message;
+import dev.tessaline.core.messaging.ProcessStamp;
+import dev.tessaline.core.wire.WireFormatException;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.core.wire.WireWriter;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import javax.crypto.Mac;
+
+/**
+ * Encodes and authenticates datagrams. Not thread-safe.
+ *
+ * <pre>version:1 ProcessStamp type:1 body tag:16</pre>
+ *
+ * The tag is HMAC-SHA256 of the preceding bytes under the cluster secret, truncated. Datagrams have no handshake, so
+ * they use the lowest supported wire version.
+ */
+final class DatagramCodec {
+    static final int MAX_DATAGRAM_BYTES = 1400;
+    private static final int TAG_BYTES = 16;
+
+    private final Mac mac;
+
+    DatagramCodec(ClusterSecret secret) {
+        mac = secret.createMac();
+    }
+
+    record Datagram(ProcessStamp stamp, int type, WireReader body) {}
+
+    byte[] encode(ProcessStamp stamp, Message message) {
+        WireWriter writer = new WireWriter();
+        writer.writeByte(WireVersion.MIN);
+        stamp.encode(writer);
+        writer.writeByte(message.getType());
+        message.encode(writer);
+        writer.writeRaw(computeTag(writer.getBuffer(), writer.size()), 0, TAG_BYTES);
+        if (writer.size() > MAX_DATAGRAM_BYTES) {
+            throw new IllegalStateException("a datagram must be at most %d bytes, got %d for message type %d"
+                    .formatted(MAX_DATAGRAM_BYTES, writer.size(), message.getType()));
+        }
+        return writer.toByteArray();
+    }
+
+    Datagram decode(byte[] bytes) {
+        WireReader reader = new WireReader(bytes);
+        WireReader content = reader.readSlice(bytes.length - TAG_BYTES);
+        if (!MessageDigest.isEqual(computeTag(bytes, content.getRemainingBytes()), reader.readRaw(TAG_BYTES))) {
+            throw new WireFormatException("datagram was not authenticated with this node's cluster secret");
+        }
+        int version = content.readByte();
+        WireVersion.negotiate(version, version);
+        return new Datagram(ProcessStamp.decode(content), content.readByte(), content);
+    }
+
+    private byte[] computeTag(byte[] bytes, int length) {
+        mac.update(bytes, 0, length);
+        return Arrays.copyOf(mac.doFinal(), TAG_BYTES);
+    }
+}

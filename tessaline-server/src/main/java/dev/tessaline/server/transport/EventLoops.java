@@ -1,0 +1,63 @@
+package dev.tessaline.server.transport;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.DatagramChannel;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioDatagramChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** The threads of a node: one control loop and a fixed number of data loops. */
+public final class EventLoops implements AutoCloseable {
+    public static final Class<? extends ServerSocketChannel> SERVER_CHANNEL = NioServerSocketChannel.class;
+    public static final Class<? extends SocketChannel> SOCKET_CHANNEL = NioSocketChannel.class;
+    static final Class<? extends DatagramChannel> DATAGRAM_CHANNEL = NioDatagramChannel.class;
+
+    private final EventLoopGroup controlGroup;
+    private final EventLoopGroup dataGroup;
+    private final NettyEventLoop controlLoop;
+    private final List<NettyEventLoop> dataLoops;
+
+    /** Creates the loops. {@code fatalErrorHandler} receives what a task throws, and should stop the process. */
+    public EventLoops(int dataLoopCount, Consumer<Throwable> fatalErrorHandler) {
+        controlGroup = createGroup("control", 1);
+        dataGroup = createGroup("data", dataLoopCount);
+        controlLoop = new NettyEventLoop(controlGroup.next(), fatalErrorHandler);
+        dataLoops = Stream.generate(dataGroup::next)
+                .limit(dataLoopCount)
+                .map(loop -> new NettyEventLoop(loop, fatalErrorHandler))
+                .toList();
+    }
+
+    private static EventLoopGroup createGroup(String name, int threadCount) {
+        return new MultiThreadIoEventLoopGroup(threadCount, new DefaultThreadFactory(name), NioIoHandler.newFactory());
+    }
+
+    public NettyEventLoop getControlLoop() {
+        return controlLoop;
+    }
+
+    public List<NettyEventLoop> getDataLoops() {
+        return dataLoops;
+    }
+
+    /** Returns the data loops as a group that assigns channels to them in turn. */
+    public EventLoopGroup getDataGroup() {
+        return dataGroup;
+    }
+
+    /** Closes every channel and waits for the threads to end. Must not be called from one of them. */
+    @Override
+    public void close() {
+        dataGroup.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
+        controlGroup.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+}

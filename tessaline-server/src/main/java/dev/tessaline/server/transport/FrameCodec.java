@@ -1,0 +1,71 @@
+package dev.tessaline.server.transport;
+
+import dev.tessaline.core.messaging.Message;
+import dev.tessaline.core.messaging.MessageDispatcher;
+import dev.tessaline.core.messaging.ProcessStamp;
+import dev.tessaline.core.messaging.Sender;
+import dev.tessaline.core.messaging.Transport;
+import dev.tessaline.core.wire.WireFormatException;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.core.wire.WireWriter;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+
+/**
+ * The frames of a peer connection. A frame holds the messages of one loop turn; one without messages acknowledges
+ * receipt.
+ *
+ * <pre>length:4 crc32c:4 ProcessStamp (type:1 bodyLength:4 body)*</pre>
+ *
+ * The length and the checksum each cover all bytes after themselves.
+ */
+final class FrameCodec {
+    /** A frame takes no further message once it has this size. */
+    static final int TARGET_FRAME_BYTES = 48 << 10;
+
+    static final int MAX_FRAME_BYTES = Transport.MAX_MESSAGE_BYTES + 2 * TARGET_FRAME_BYTES;
+    private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+    private FrameCodec() {}
+
+    static void beginFrame(WireWriter frame, ProcessStamp stamp) {
+        frame.truncate(0);
+        frame.writeLong(0);
+        stamp.encode(frame);
+    }
+
+    static void appendMessage(WireWriter frame, Message message) {
+        frame.writeByte(message.getType());
+        frame.writeInt(0);
+        int bodyOffset = frame.size();
+        message.encode(frame);
+        frame.setInt(bodyOffset - Integer.BYTES, frame.size() - bodyOffset);
+    }
+
+    static void finishFrame(WireWriter frame) {
+        frame.setInt(0, frame.size() - Integer.BYTES);
+        frame.setInt(Integer.BYTES, computeChecksum(frame.getBuffer(), frame.size()));
+    }
+
+    /** Verifies the frame in the first {@code length} bytes, dispatches its messages, and returns their count. */
+    static int dispatchFrame(byte[] bytes, int length, MessageDispatcher dispatcher, Consumer<Message> replyPath) {
+        WireReader reader = new WireReader(bytes, 0, length);
+        reader.skip(Integer.BYTES);
+        if (reader.readInt() != computeChecksum(bytes, length)) {
+            throw new WireFormatException("checksum mismatch in a frame of %d bytes".formatted(length));
+        }
+        Sender sender = new ReplyingSender(ProcessStamp.decode(reader), replyPath);
+        dispatcher.reportSender(sender);
+        int messageCount = 0;
+        for (; reader.getRemainingBytes() > 0; messageCount++) {
+            dispatcher.dispatch(sender, reader.readByte(), reader.readSlice(reader.readInt()));
+        }
+        return messageCount;
+    }
+
+    private static int computeChecksum(byte[] frame, int length) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(frame, HEADER_BYTES, length - HEADER_BYTES);
+        return (int) checksum.getValue();
+    }
+}

@@ -1,0 +1,166 @@
+package dev.tessaline.server.transport;
+
+import dev.tessaline.core.messaging.Lane;
+import dev.tessaline.core.messaging.ProcessStamp;
+import dev.tessaline.core.wire.WireFormatException;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.core.wire.WireWriter;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.List;
+import javax.crypto.Mac;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens a peer connection: agrees on a wire version, and proves in both directions knowledge of the cluster secret.
+ *
+ * <pre>
+ * opener:   hello = magic:4 minVersion:1 maxVersion:1 tls:1 lane:1 loopIndex:1 clusterId:8 nonce:16
+ * acceptor: hello
+ * opener:   proof = HMAC-SHA256(secret, role:1 openerHello acceptorHello)
+ * acceptor: proof
+ * </pre>
+ *
+ * TLS, if configured, and then frames follow. The opener proves first, so a stranger obtains nothing against which
+ * to test guesses of the secret. The opener is silent until the last step, so the acceptor can move the channel to
+ * another event loop before it.
+ */
+final class Handshake extends ByteToMessageDecoder {
+    private static final int MAGIC = 0x5453_4C4E;
+    private static final int NONCE_BYTES = 16;
+    private static final int HELLO_BYTES = 17 + NONCE_BYTES;
+    private static final int PROOF_BYTES = 32;
+    private static final int TIMEOUT_SECONDS = 10;
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    /** What the opener uses the connection for: a lane, and the index of its data loop. */
+    record Purpose(Lane lane, int loopIndex) {}
+
+    /** Takes over an authenticated channel. An acceptor must still send {@code localProof}. */
+    @FunctionalInterface
+    interface Listener {
+        void onAuthenticated(Channel channel, Purpose purpose, byte[] localProof);
+    }
+
+    private final NetworkContext network;
+    private final boolean opener;
+    private final Listener listener;
+    private Purpose purpose;
+    private byte[] localHello = {};
+    private byte[] peerHello = {};
+
+    /** Creates the opener's side, or the acceptor's if {@code purpose} is null. */
+    Handshake(NetworkContext network, @Nullable Purpose purpose, Listener listener) {
+        this.network = network;
+        this.opener = purpose != null;
+        this.purpose = purpose != null ? purpose : new Purpose(Lane.CONTROL, 0);
+        this.listener = listener;
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        context.pipeline().addFirst(new ReadTimeoutHandler(TIMEOUT_SECONDS));
+        if (opener) {
+            sendHello(context);
+        }
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+        try {
+            if (peerHello.length == 0) {
+                receiveHello(context, input);
+            } else if (input.readableBytes() >= PROOF_BYTES) {
+                receiveProof(context, input);
+            }
+        } catch (WireFormatException e) {
+            input.skipBytes(input.readableBytes());
+            network.monitor().recordRejection(context.channel().remoteAddress(), e.getMessage());
+            var _ = context.close();
+        }
+    }
+
+    private void sendHello(ChannelHandlerContext context) {
+        WireWriter writer = new WireWriter();
+        writer.writeInt(MAGIC);
+        writer.writeByte(WireVersion.MIN);
+        writer.writeByte(WireVersion.MAX);
+        writer.writeBoolean(network.settings().tls() != null);
+        writer.writeEnum(purpose.lane());
+        writer.writeByte(purpose.loopIndex());
+        writer.writeLong(network.localProcess().getClusterId());
+        byte[] nonce = new byte[NONCE_BYTES];
+        RANDOM.nextBytes(nonce);
+        writer.writeRaw(nonce, 0, NONCE_BYTES);
+        localHello = writer.toByteArray();
+        var _ = context.writeAndFlush(Unpooled.wrappedBuffer(localHello));
+    }
+
+    private void receiveHello(ChannelHandlerContext context, ByteBuf input) {
+        if (input.readableBytes() >= Integer.BYTES && input.getInt(input.readerIndex()) != MAGIC) {
+            throw new WireFormatException("connection to the peer port does not speak the peer protocol");
+        }
+        if (input.readableBytes() < HELLO_BYTES) {
+            return;
+        }
+        byte[] hello = ByteBufUtil.getBytes(input.readSlice(HELLO_BYTES));
+        if (!opener) {
+            // The answer precedes validation, so that both sides can log the cause of a mismatch.
+            sendHello(context);
+        }
+        Purpose requestedPurpose = validateHello(new WireReader(hello));
+        peerHello = hello;
+        if (opener) {
+            var _ = context.writeAndFlush(Unpooled.wrappedBuffer(computeProof(true)));
+        } else {
+            purpose = requestedPurpose;
+        }
+    }
+
+    private Purpose validateHello(WireReader hello) {
+        hello.skip(Integer.BYTES);
+        WireVersion.negotiate(hello.readByte(), hello.readByte());
+        if (hello.readBoolean() != (network.settings().tls() != null)) {
+            throw new WireFormatException("peer TLS is enabled on only one side");
+        }
+        Purpose requestedPurpose = new Purpose(hello.readEnum(Lane.values()), hello.readByte());
+        long peerClusterId = hello.readLong();
+        long clusterId = network.localProcess().getClusterId();
+        if (peerClusterId != clusterId
+                && peerClusterId != ProcessStamp.NO_CLUSTER
+                && clusterId != ProcessStamp.NO_CLUSTER) {
+            throw new WireFormatException(
+                    "peer belongs to cluster %016x and this node to %016x".formatted(peerClusterId, clusterId));
+        }
+        return requestedPurpose;
+    }
+
+    private void receiveProof(ChannelHandlerContext context, ByteBuf input) {
+        byte[] proof = ByteBufUtil.getBytes(input.readSlice(input.readableBytes()));
+        if (!MessageDigest.isEqual(computeProof(!opener), proof)) {
+            throw new WireFormatException("connection was not authenticated with this node's cluster secret");
+        }
+        context.pipeline().remove(ReadTimeoutHandler.class);
+        context.pipeline().remove(this);
+        listener.onAuthenticated(context.channel(), purpose, computeProof(opener));
+    }
+
+    private byte[] computeProof(boolean ofOpener) {
+        Mac mac = network.settings().secret().createMac();
+        mac.update((byte) (ofOpener ? 'O' : 'A'));
+        mac.update(opener ? localHello : peerHello);
+        return mac.doFinal(opener ? peerHello : localHello);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        var _ = context.close();
+    }
+}

@@ -1,0 +1,51 @@
+package dev.tessaline.server.transport;
+
+import dev.tessaline.core.runtime.Cancellable;
+import dev.tessaline.core.runtime.EventLoop;
+import io.netty.util.concurrent.ScheduledFuture;
+import java.time.Duration;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Runs core tasks on a Netty event loop. A task that throws has violated an invariant, which is fatal. */
+public final class NettyEventLoop implements EventLoop {
+    private final io.netty.channel.EventLoop nettyLoop;
+    private final Consumer<Throwable> fatalErrorHandler;
+
+    NettyEventLoop(io.netty.channel.EventLoop nettyLoop, Consumer<Throwable> fatalErrorHandler) {
+        this.nettyLoop = nettyLoop;
+        this.fatalErrorHandler = fatalErrorHandler;
+    }
+
+    public io.netty.channel.EventLoop getNettyLoop() {
+        return nettyLoop;
+    }
+
+    public void reportFatalError(Throwable cause) {
+        fatalErrorHandler.accept(cause);
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        try {
+            nettyLoop.execute(() -> runTask(task));
+        } catch (RejectedExecutionException _) {
+            // The loop has stopped with its node, so nothing waits for the task.
+        }
+    }
+
+    @Override
+    public Cancellable schedule(Duration delay, Runnable task) {
+        ScheduledFuture<?> future = nettyLoop.schedule(() -> runTask(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+        return () -> future.cancel(false);
+    }
+
+    private void runTask(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException | Error e) {
+            reportFatalError(e);
+        }
+    }
+}

@@ -1,0 +1,184 @@
+package dev.tessaline.server.transport;
+
+import dev.tessaline.core.messaging.Lane;
+import dev.tessaline.core.messaging.Message;
+import dev.tessaline.core.wire.WireFormatException;
+import dev.tessaline.core.wire.WireWriter;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One TCP connection to a peer, in either direction. Confined to the event loop of its {@link ConnectionPool}.
+ *
+ * <p>After a partition, TCP's retransmission backoff can keep a connection silent for minutes. So a receiver
+ * acknowledges frames that it has not otherwise answered, and a sender closes a connection that stays silent.
+ */
+final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
+    /** Limits count checks, not time, so that a pause of this process does not expire its connections. */
+    static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+
+    private static final int MAX_UNANSWERED_CHECKS = 8;
+    private static final int MAX_IDLE_CHECKS = 240;
+    private static final int MAX_READ_BYTES = 256 << 10;
+
+    private final ConnectionPool pool;
+    private final NetworkContext network;
+    private final Lane lane;
+    private final Runnable onClosed;
+    private final Consumer<Message> replyPath = this::send;
+    private final Queue<ByteBuf> unsentFrames = new ArrayDeque<>(2);
+    private @Nullable WireWriter openFrame;
+    private @Nullable Channel channel;
+    private boolean established;
+    private boolean closed;
+    private boolean awaitingAnswer;
+    private boolean acknowledgementDue;
+    private int unansweredChecks;
+    private int idleChecks;
+    private long queuedBytes;
+
+    PeerConnection(ConnectionPool pool, NetworkContext network, Lane lane, Runnable onClosed) {
+        super(ByteBuf.class);
+        this.pool = pool;
+        this.network = network;
+        this.lane = lane;
+        this.onClosed = onClosed;
+    }
+
+    /** Ties the lifetime of this connection to {@code newChannel}. */
+    void attachChannel(Channel newChannel) {
+        channel = newChannel;
+        var _ = closed ? newChannel.close() : newChannel.closeFuture().addListener(_ -> close());
+    }
+
+    /** Starts exchanging frames on the attached channel, whose handshake has succeeded. */
+    void startFrames() {
+        Channel attachedChannel = Objects.requireNonNull(channel);
+        attachedChannel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(1024, 4096, MAX_READ_BYTES));
+        attachedChannel
+                .pipeline()
+                .addLast(new LengthFieldBasedFrameDecoder(FrameCodec.MAX_FRAME_BYTES, 0, Integer.BYTES), this);
+        established = true;
+        flush();
+    }
+
+    void send(Message message) {
+        if (closed) {
+            return;
+        }
+        WireWriter frame = openFrame;
+        if (frame == null) {
+            if (!pool.hasQueueCapacity(queuedBytes)) {
+                network.monitor().recordDrop();
+                return;
+            }
+            frame = beginFrame();
+        }
+        FrameCodec.appendMessage(frame, message);
+        awaitingAnswer = true;
+        idleChecks = 0;
+        if (frame.size() >= FrameCodec.TARGET_FRAME_BYTES) {
+            finishFrame(frame);
+        }
+    }
+
+    private WireWriter beginFrame() {
+        WireWriter frame = pool.acquireFrame(this);
+        FrameCodec.beginFrame(frame, network.localProcess().createStamp());
+        acknowledgementDue = false;
+        openFrame = frame;
+        return frame;
+    }
+
+    private void finishFrame(WireWriter frame) {
+        FrameCodec.finishFrame(frame);
+        unsentFrames.add(
+                ByteBufAllocator.DEFAULT.ioBuffer(frame.size()).writeBytes(frame.getBuffer(), 0, frame.size()));
+        addQueuedBytes(frame.size());
+        pool.releaseFrame(frame);
+        openFrame = null;
+    }
+
+    void flush() {
+        if (openFrame != null) {
+            finishFrame(openFrame);
+        }
+        if (!established || channel == null) {
+            return;
+        }
+        for (ByteBuf frame = unsentFrames.poll(); frame != null; frame = unsentFrames.poll()) {
+            int sizeBytes = frame.readableBytes();
+            network.monitor().recordSent(lane, sizeBytes);
+            var _ = channel.write(frame).addListener(_ -> addQueuedBytes(-sizeBytes));
+        }
+        channel.flush();
+    }
+
+    private void addQueuedBytes(long delta) {
+        queuedBytes += delta;
+        pool.addQueuedBytes(delta);
+    }
+
+    /** Runs once per {@link #CHECK_INTERVAL}. */
+    void checkActivity() {
+        if ((awaitingAnswer && ++unansweredChecks > MAX_UNANSWERED_CHECKS) || ++idleChecks > MAX_IDLE_CHECKS) {
+            close();
+        } else if (acknowledgementDue && openFrame == null && queuedBytes == 0) {
+            beginFrame();
+        }
+    }
+
+    private void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        openFrame = null;
+        for (ByteBuf frame = unsentFrames.poll(); frame != null; frame = unsentFrames.poll()) {
+            addQueuedBytes(-frame.readableBytes());
+            frame.release();
+        }
+        if (channel != null) {
+            var _ = channel.close();
+        }
+        pool.removeConnection(this);
+        onClosed.run();
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+        if (pool.dispatchFrame(frame, replyPath) > 0) {
+            idleChecks = 0;
+            acknowledgementDue = openFrame == null;
+        }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        awaitingAnswer = false;
+        unansweredChecks = 0;
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof WireFormatException || cause instanceof DecoderException) {
+            network.monitor().recordRejection(context.channel().remoteAddress(), cause.getMessage());
+        } else if (!(cause instanceof IOException)) {
+            pool.getLoop().reportFatalError(cause);
+        }
+        close();
+    }
+}

@@ -1,0 +1,97 @@
+package dev.tessaline.server.transport;
+
+import dev.tessaline.core.messaging.Lane;
+import dev.tessaline.core.messaging.LocalProcess;
+import dev.tessaline.core.messaging.Message;
+import dev.tessaline.core.messaging.MessageDispatcher;
+import dev.tessaline.core.messaging.Transport;
+import dev.tessaline.core.ring.NodeAddress;
+import dev.tessaline.core.runtime.Metrics;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The peer sockets of a node. They close with the {@link EventLoops}. */
+public final class PeerNetwork {
+    private final NetworkContext network;
+    private final ConnectionPool controlPool;
+    private final List<ConnectionPool> dataPools = new ArrayList<>();
+    private final DatagramEndpoint datagrams;
+
+    /** How one event loop sends and receives. */
+    public record Endpoint(Transport transport, MessageDispatcher dispatcher) {}
+
+    public PeerNetwork(PeerNetworkSettings settings, EventLoops loops, LocalProcess localProcess, Metrics metrics) {
+        network = new NetworkContext(settings, localProcess, new HostResolver(), new TransportMonitor(metrics));
+        long queueLimitBytes =
+                settings.queueLimitBytes() / (loops.getDataLoops().size() + 1);
+        controlPool = new ConnectionPool(network, loops.getControlLoop(), 0, queueLimitBytes);
+        for (NettyEventLoop loop : loops.getDataLoops()) {
+            dataPools.add(new ConnectionPool(network, loop, dataPools.size(), queueLimitBytes));
+        }
+        datagrams = new DatagramEndpoint(network, loops.getControlLoop(), controlPool.getDispatcher());
+    }
+
+    public Endpoint getControlEndpoint() {
+        return new Endpoint(this::sendFromControlLoop, controlPool.getDispatcher());
+    }
+
+    public Endpoint getDataEndpoint(int loopIndex) {
+        ConnectionPool pool = dataPools.get(loopIndex);
+        return new Endpoint(pool::send, pool.getDispatcher());
+    }
+
+    /** Starts listening on the peer port. Blocks, so it must not be called from an event loop. */
+    public void bind() throws IOException {
+        awaitBind(new ServerBootstrap()
+                .group(controlPool.getLoop().getNettyLoop())
+                .channel(EventLoops.SERVER_CHANNEL)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        channel.pipeline().addLast(new Handshake(network, null, PeerNetwork.this::assignChannel));
+                    }
+                })
+                .bind(network.settings().listenAddress()));
+        awaitBind(datagrams.bind());
+    }
+
+    private void awaitBind(ChannelFuture future) throws IOException {
+        Throwable cause = future.awaitUninterruptibly().cause();
+        if (cause != null) {
+            InetSocketAddress address = network.settings().listenAddress();
+            throw new IOException(
+                    "cannot listen for peers on %s:%d (client port + 1000): %s"
+                            .formatted(address.getHostString(), address.getPort(), cause.getMessage()),
+                    cause);
+        }
+    }
+
+    private void sendFromControlLoop(Lane lane, NodeAddress destination, Message message) {
+        if (lane == Lane.DATAGRAM) {
+            datagrams.send(destination, message);
+        } else {
+            controlPool.send(lane, destination, message);
+        }
+    }
+
+    private void assignChannel(Channel channel, Handshake.Purpose purpose, byte[] localProof) {
+        if (purpose.lane() != Lane.DATA) {
+            controlPool.acceptChannel(channel, purpose.lane(), localProof);
+            return;
+        }
+        ConnectionPool pool = dataPools.get(purpose.loopIndex() % dataPools.size());
+        var _ = channel.deregister()
+                .addListener(_ -> pool.getLoop().execute(() -> {
+                    var _ = pool.getLoop()
+                            .getNettyLoop()
+                            .register(channel)
+                            .addListener(_ -> pool.acceptChannel(channel, Lane.DATA, localProof));
+                }));
+    }
+}

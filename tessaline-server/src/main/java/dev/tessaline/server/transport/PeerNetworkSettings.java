@@ -1,0 +1,21 @@
+package dev.tessaline.server.transport;
+
+import io.netty.handler.ssl.SslContext;
+import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a node talks to its peers.
+ *
+ * @param listenAddress the local address and peer port, for TCP and UDP
+ * @param tls mutual TLS for peer connections, or null for plain TCP
+ * @param queueLimitBytes the memory for unsent frames, over all connections
+ */
+public record PeerNetworkSettings(
+        InetSocketAddress listenAddress,
+        ClusterSecret secret,
+        @Nullable Tls tls,
+        long queueLimitBytes) {
+    /** The contexts for accepted and for opened connections. {@code serverContext} must require a client certificate. */
+    public record Tls(SslContext serverContext, SslContext clientContext) {}
+}
