@@ -1,0 +1,13 @@
+package dev.tessaline.server.backup;
+
+import dev.tessaline.core.ring.NodeAddress;
+import dev.tessaline.server.client.ClientSettings;
+import dev.tessaline.server.client.RetryingPipeline;
+import java.util.List;
+
+/** The nodes that coordinate an export or import, and the number of connections that it spreads over them. */
+public record BackupSettings(List<NodeAddress> addresses, ClientSettings clientSettings, int connectionCount) {
+    RetryingPipeline createPipeline(int connectionIndex) {
+        return new RetryingPipeline(addresses, connectionIndex, clientSettings);
+    }
+}

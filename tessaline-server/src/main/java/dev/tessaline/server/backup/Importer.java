@@ -1,0 +1,40 @@
+package dev.tessaline.server.backup;
+
+import dev.tessaline.server.client.RetryingPipeline;
+import java.io.IOException;
+import java.io.InputStream;
+import org.jspecify.annotations.Nullable;
+
+/** Stores the records of a JSON Lines file, in file order for each key. Running it again is harmless. */
+public final class Importer {
+    private Importer() {}
+
+    /** Imports {@code input}. If a line is invalid, the lines before it are stored and no later one is. */
+    public static void importRecords(BackupSettings settings, InputStream input, BackupProgress progress)
+            throws IOException, InterruptedException {
+        JsonLinesReader reader = new JsonLinesReader(input);
+        try (ParallelPipelines writers = new ParallelPipelines(
+                settings, (command, _) -> progress.countRecord(RetryingPipeline.estimateSizeBytes(command)))) {
+            for (BackupRecord record = readRecord(reader, writers);
+                    record != null;
+                    record = readRecord(reader, writers)) {
+                if (record.isExpired(System.currentTimeMillis())) {
+                    progress.countExpiredRecord();
+                } else {
+                    writers.submitCommand(record.toCommand());
+                }
+            }
+            writers.awaitCompletion();
+        }
+    }
+
+    private static @Nullable BackupRecord readRecord(JsonLinesReader reader, ParallelPipelines writers)
+            throws IOException, InterruptedException {
+        try {
+            return reader.readRecord();
+        } catch (IOException failure) {
+            writers.awaitCompletion();
+            throw failure;
+        }
+    }
+}

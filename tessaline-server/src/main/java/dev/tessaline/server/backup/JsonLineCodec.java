@@ -1,0 +1,165 @@
+package dev.tessaline.server.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.gson.Strictness;
+import com.google.gson.stream.JsonReader;
+import com.google.gson.stream.JsonToken;
+import com.google.gson.stream.JsonWriter;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.VersionedValue;
+import java.io.CharArrayWriter;
+import java.io.IOException;
+import java.io.StringReader;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * Converts a record to and from one line of JSON.
+ *
+ * <pre>{"key":"vehicle:1","value_base64":"/wA=","expires_at_ms":1800000000000,"event_time_ms":1700000000000}</pre>
+ *
+ * <p>A key or value is text if it is valid UTF-8, and Base64 otherwise. The times are optional. Unknown fields are
+ * rejected, so a file of a later format is never imported with part of its meaning lost.
+ */
+final class JsonLineCodec {
+    private static final String KEY = "key";
+    private static final String VALUE = "value";
+    private static final String BASE64_SUFFIX = "_base64";
+    private static final String EXPIRES_AT = "expires_at_ms";
+    private static final String EVENT_TIME = "event_time_ms";
+
+    private JsonLineCodec() {}
+
+    /** Returns the line in UTF-8, with its terminator. */
+    static byte[] encodeLine(BackupRecord record) throws IOException {
+        CharArrayWriter line = new CharArrayWriter(record.value().length * 3 / 2 + 128);
+        JsonWriter writer = new JsonWriter(line).beginObject();
+        writeBytes(writer, KEY, record.key());
+        writeBytes(writer, VALUE, record.value());
+        if (record.expiresAtMillis() != BackupRecord.ABSENT) {
+            writer.name(EXPIRES_AT).value(record.expiresAtMillis());
+        }
+        if (record.eventTimeMillis() != BackupRecord.ABSENT) {
+            writer.name(EVENT_TIME).value(record.eventTimeMillis());
+        }
+        writer.endObject();
+        return line.append('\n').toString().getBytes(UTF_8);
+    }
+
+    private static void writeBytes(JsonWriter writer, String fieldName, byte[] bytes) throws IOException {
+        String text = new String(bytes, UTF_8);
+        if (Arrays.equals(text.getBytes(UTF_8), bytes)) {
+            writer.name(fieldName).value(text);
+        } else {
+            writer.name(fieldName + BASE64_SUFFIX).value(Base64.getEncoder().encodeToString(bytes));
+        }
+    }
+
+    /** Parses {@code line}, or throws {@link IllegalArgumentException} with a message for the operator. */
+    static BackupRecord decodeLine(String line) {
+        Map<String, String> fields;
+        try {
+            fields = readFields(line);
+        } catch (IOException | IllegalStateException failure) {
+            throw new IllegalArgumentException(
+                    "expected one complete JSON object per line, such as {\"key\":\"k\",\"value\":\"v\"}", failure);
+        }
+        return new BackupRecord(
+                decodeBytes(fields, KEY, Key.MAX_BYTES),
+                decodeBytes(fields, VALUE, VersionedValue.MAX_VALUE_BYTES),
+                decodeTime(fields, EXPIRES_AT),
+                decodeTime(fields, EVENT_TIME));
+    }
+
+    private static Map<String, String> readFields(String line) throws IOException {
+        JsonReader reader = new JsonReader(new StringReader(line));
+        reader.setStrictness(Strictness.STRICT);
+        Map<String, String> fields = new HashMap<>();
+        reader.beginObject();
+        while (reader.hasNext()) {
+            String fieldName = reader.nextName();
+            JsonToken expectedType = getFieldType(fieldName);
+            if (reader.peek() == JsonToken.NULL) {
+                reader.nextNull();
+            } else if (reader.peek() != expectedType) {
+                throw new IllegalArgumentException("field '%s' must be a JSON %s"
+                        .formatted(fieldName, expectedType.name().toLowerCase(Locale.ROOT)));
+            } else if (fields.put(fieldName, reader.nextString()) != null) {
+                throw new IllegalArgumentException("field '%s' appears twice".formatted(fieldName));
+            }
+        }
+        reader.endObject();
+        // In strict mode this throws if anything follows the object.
+        var _ = reader.peek();
+        return fields;
+    }
+
+    private static JsonToken getFieldType(String fieldName) {
+        return switch (fieldName) {
+            case KEY, KEY + BASE64_SUFFIX, VALUE, VALUE + BASE64_SUFFIX -> JsonToken.STRING;
+            case EXPIRES_AT, EVENT_TIME -> JsonToken.NUMBER;
+            default ->
+                throw new IllegalArgumentException("unknown field '%.100s'".formatted(fieldName)
+                        + "; expected key, key_base64, value, value_base64, expires_at_ms or event_time_ms");
+        };
+    }
+
+    private static byte[] decodeBytes(Map<String, String> fields, String fieldName, int maxBytes) {
+        String text = fields.get(fieldName);
+        String base64Text = fields.get(fieldName + BASE64_SUFFIX);
+        byte[] bytes;
+        if (text != null && base64Text == null) {
+            bytes = encodeText(fieldName, text);
+        } else if (text == null && base64Text != null) {
+            bytes = decodeBase64(fieldName + BASE64_SUFFIX, base64Text);
+        } else {
+            throw new IllegalArgumentException(
+                    "expected exactly one of the fields '%s' and '%s'".formatted(fieldName, fieldName + BASE64_SUFFIX));
+        }
+        if (bytes.length > maxBytes) {
+            throw new IllegalArgumentException(
+                    "%s must be at most %d bytes, got %d".formatted(fieldName, maxBytes, bytes.length));
+        }
+        return bytes;
+    }
+
+    private static byte[] encodeText(String fieldName, String text) {
+        byte[] bytes = text.getBytes(UTF_8);
+        if (!new String(bytes, UTF_8).equals(text)) {
+            throw new IllegalArgumentException("field '%s' has an unpaired surrogate; use '%s' for binary data"
+                    .formatted(fieldName, fieldName + BASE64_SUFFIX));
+        }
+        return bytes;
+    }
+
+    private static byte[] decodeBase64(String fieldName, String text) {
+        try {
+            return Base64.getDecoder().decode(text);
+        } catch (IllegalArgumentException failure) {
+            throw new IllegalArgumentException(
+                    "field '%s' is not Base64: %s".formatted(fieldName, failure.getMessage()), failure);
+        }
+    }
+
+    private static long decodeTime(Map<String, String> fields, String fieldName) {
+        String text = fields.get(fieldName);
+        if (text == null) {
+            return BackupRecord.ABSENT;
+        }
+        long timeMillis;
+        try {
+            timeMillis = Long.parseLong(text);
+        } catch (NumberFormatException _) {
+            timeMillis = BackupRecord.ABSENT;
+        }
+        if (timeMillis < 0) {
+            throw new IllegalArgumentException("field '%s' must be a non-negative integer of Unix milliseconds, got %s"
+                    .formatted(fieldName, text));
+        }
+        return timeMillis;
+    }
+}

@@ -1,0 +1,5 @@
+/** Export and import of a whole cluster as JSON Lines, through the client port. */
+@NullMarked
+package dev.tessaline.server.backup;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,94 @@
+package dev.tessaline.server.client;
+
+import dev.tessaline.core.ring.NodeAddress;
+import dev.tessaline.server.client.ClientException.Kind;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pipelines idempotent commands and survives temporary errors and the death of a node. After a failure it resends the
+ * failed command and every later one to the next address, so that commands on one key still take effect in order.
+ * Confined to one thread.
+ */
+public final class RetryingPipeline implements AutoCloseable {
+    /**
+     * The request bytes sent before replies are read. They must fit in the socket buffers: a node stops reading from a
+     * client that does not read its replies.
+     */
+    private static final int WINDOW_BYTES = 64 << 10;
+
+    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
+
+    /** Receives the reply to each command once, in order. */
+    @FunctionalInterface
+    public interface ReplyHandler {
+        void handleReply(List<byte[]> command, @Nullable Object reply) throws IOException;
+    }
+
+    private final List<NodeAddress> addresses;
+    private final ClientSettings settings;
+    private int addressIndex;
+    private NodeClient client;
+
+    public RetryingPipeline(List<NodeAddress> addresses, int firstAddressIndex, ClientSettings settings) {
+        this.addresses = addresses;
+        this.settings = settings;
+        this.addressIndex = firstAddressIndex % addresses.size();
+        this.client = new NodeClient(addresses.get(addressIndex), settings);
+    }
+
+    /** Runs {@code commands}, and fails on a permanent error or when no command has succeeded for a minute. */
+    public void executeCommands(List<List<byte[]>> commands, ReplyHandler handler)
+            throws IOException, InterruptedException {
+        int nextIndex = 0;
+        long progressTimeNanos = System.nanoTime();
+        while (nextIndex < commands.size()) {
+            try {
+                for (int endIndex = sendWindow(commands, nextIndex); nextIndex < endIndex; nextIndex++) {
+                    handler.handleReply(commands.get(nextIndex), client.readReply());
+                    progressTimeNanos = System.nanoTime();
+                }
+            } catch (ClientException failure) {
+                if (failure.getKind() == Kind.PERMANENT
+                        || System.nanoTime() - progressTimeNanos > RETRY_TIMEOUT.toNanos()) {
+                    throw failure;
+                }
+                switchAddress();
+                Thread.sleep(RETRY_DELAY);
+            }
+        }
+    }
+
+    /** Sends commands from {@code startIndex} on, and returns the index of the first one that it did not send. */
+    private int sendWindow(List<List<byte[]>> commands, int startIndex) {
+        int index = startIndex;
+        for (long sentBytes = 0; index < commands.size() && sentBytes < WINDOW_BYTES; index++) {
+            client.sendCommand(commands.get(index));
+            sentBytes += estimateSizeBytes(commands.get(index));
+        }
+        return index;
+    }
+
+    /** Returns the approximate encoded size of {@code command}. */
+    public static long estimateSizeBytes(List<byte[]> command) {
+        long sizeBytes = 0;
+        for (byte[] argument : command) {
+            sizeBytes += argument.length + "$999\r\n\r\n".length();
+        }
+        return sizeBytes;
+    }
+
+    private void switchAddress() {
+        client.close();
+        addressIndex = (addressIndex + 1) % addresses.size();
+        client = new NodeClient(addresses.get(addressIndex), settings);
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+}

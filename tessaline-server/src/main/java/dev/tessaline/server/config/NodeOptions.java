@@ -1,0 +1,222 @@
+package dev.tessaline.server.config;
+
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeAddress;
+import dev.tessaline.core.ring.TokenChoices;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Every setting of a node. Call {@link #validateSettings} before the getters. */
+public final class NodeOptions {
+    public static final int DEFAULT_PORT = 7379;
+    public static final String LOOPBACK_HOST = "127.0.0.1";
+
+    private static final long MIN_MEMORY_BYTES = 64L << 20;
+    private static final long MEMORY_BYTES_PER_DATA_LOOP = 256L << 20;
+    private static final int MAX_DATA_LOOP_COUNT = 64;
+
+    @Option(names = "--name", paramLabel = "NAME", description = "Name of this node, unique in the cluster. Required.")
+    private @Nullable String name;
+
+    @Option(names = "--rack", paramLabel = "RACK", description = "One of the cluster's three racks. Required.")
+    private @Nullable String rack;
+
+    @Option(
+            names = "--data-dir",
+            paramLabel = "DIRECTORY",
+            description = "Data directory; created if absent. Required.")
+    private @Nullable Path dataDirectory;
+
+    @Option(
+            names = "--port",
+            paramLabel = "PORT",
+            defaultValue = "" + DEFAULT_PORT,
+            description =
+                    "Client port. Peers use PORT+1000 (TCP and UDP) and HTTP uses PORT+2000. Default: ${DEFAULT-VALUE}.")
+    private int port;
+
+    @Option(
+            names = "--seeds",
+            paramLabel = "HOST:PORT",
+            split = ",",
+            converter = AddressConverter.class,
+            description = "Client addresses of the nodes to contact first.")
+    private @Nullable List<NodeAddress> seeds;
+
+    @Option(names = "--listen", paramLabel = "HOST", description = "Address to listen on. Default: ${DEFAULT-VALUE}.")
+    private String listenHost = LOOPBACK_HOST;
+
+    @Option(
+            names = "--advertise",
+            paramLabel = "HOST",
+            description = "Address that peers and clients connect to. Default: --listen.")
+    private @Nullable String advertisedHost;
+
+    @Option(
+            names = "--memory",
+            paramLabel = "SIZE",
+            defaultValue = "2g",
+            converter = ByteSizeConverter.class,
+            description =
+                    "Memory for the heap, network buffers and storage caches; at least 64m. Default: ${DEFAULT-VALUE}.")
+    private long memoryBytes;
+
+    @Option(
+            names = "--data-loops",
+            paramLabel = "COUNT",
+            description = "Threads that serve requests. Default: one per core, at most one per 256m of --memory.")
+    private @Nullable Integer dataLoopCount;
+
+    @Option(
+            names = "--tokens",
+            paramLabel = "COUNT",
+            defaultValue = "" + TokenChoices.MAX_TOKEN_COUNT,
+            description = "Ring tokens that this node takes when it joins. Default: ${DEFAULT-VALUE}.")
+    private int tokenCount;
+
+    // Saves distributing secrets on an isolated test network. It is off because anyone who reaches the ports could then
+    // read, write and remove nodes. See journal/operator-interface.md.
+    @Option(
+            names = "--insecure",
+            description = "Allow a non-loopback --listen without a cluster secret and a client password.")
+    private boolean insecure;
+
+    @Mixin
+    private final CredentialOptions credentialOptions = new CredentialOptions();
+
+    @Mixin
+    private final TlsOptions tlsOptions = new TlsOptions();
+
+    private Credentials credentials = Credentials.NONE;
+
+    /** Checks the settings and loads the secrets, which may be in {@code environment}. */
+    public void validateSettings(Map<String, String> environment) {
+        checkRange("--port", port, NodeAddress.MAX_PORT);
+        checkRange("--tokens", tokenCount, TokenChoices.MAX_TOKEN_COUNT);
+        checkRange("--data-loops", getDataLoopCount(), MAX_DATA_LOOP_COUNT);
+        if (memoryBytes < MIN_MEMORY_BYTES) {
+            throw new ConfigurationException("--memory must be at least 64m, got %d bytes".formatted(memoryBytes));
+        }
+        try {
+            Member.checkName("--name", getName());
+            Member.checkName("--rack", getRack());
+        } catch (IllegalArgumentException failure) {
+            throw new ConfigurationException(String.valueOf(failure.getMessage()), failure);
+        }
+        requireSetting("data-dir", dataDirectory);
+        credentials = credentialOptions.loadCredentials(environment);
+        validateCredentials();
+        validateAdvertisedAddress();
+    }
+
+    /** Rejects {@code value} of {@code flag} unless it is in [1, {@code maximum}]. */
+    public static void checkRange(String flag, int value, int maximum) {
+        if (value < 1 || value > maximum) {
+            throw new ConfigurationException("%s must be in [1, %d], got %d".formatted(flag, maximum, value));
+        }
+    }
+
+    private void validateCredentials() {
+        String clientPassword = credentials.clientPassword();
+        if (!insecure
+                && !resolveListenAddress().isLoopbackAddress()
+                && (credentials.clusterSecret() == null || clientPassword == null)) {
+            throw new ConfigurationException(
+                    "--listen " + listenHost + " is not a loopback address, so it needs a cluster"
+                            + " secret (--cluster-secret-file) and a client password (--password-file), or --insecure");
+        }
+        if (clientPassword != null && credentials.adminPassword() == null) {
+            throw new ConfigurationException("--password needs --admin-password or --cluster-secret, because"
+                    + " administrative commands have a credential of their own");
+        }
+        if (clientPassword != null
+                && (clientPassword.equals(credentials.adminPassword())
+                        || clientPassword.equals(credentials.clusterSecret()))) {
+            throw new ConfigurationException("--password must differ from --admin-password and --cluster-secret");
+        }
+    }
+
+    private void validateAdvertisedAddress() {
+        if (advertisedHost == null && resolveListenAddress().isAnyLocalAddress()) {
+            throw new ConfigurationException(
+                    "--listen %s needs --advertise, the address that peers and clients connect to"
+                            .formatted(listenHost));
+        }
+        try {
+            var _ = getAdvertisedAddress();
+        } catch (IllegalArgumentException failure) {
+            throw new ConfigurationException("--advertise: " + failure.getMessage(), failure);
+        }
+    }
+
+    private static <T> T requireSetting(String settingName, @Nullable T value) {
+        if (value == null || value.toString().isEmpty()) {
+            throw new ConfigurationException("--%s is required, as a flag or as '%s = ...' in the config file"
+                    .formatted(settingName, settingName));
+        }
+        return value;
+    }
+
+    public String getName() {
+        return requireSetting("name", name);
+    }
+
+    public String getRack() {
+        return requireSetting("rack", rack);
+    }
+
+    public Path getDataDirectory() {
+        return requireSetting("data-dir", dataDirectory);
+    }
+
+    @SuppressWarnings("AddressSelection") // A node listens on exactly one address.
+    public InetAddress resolveListenAddress() {
+        try {
+            return InetAddress.getByName(listenHost);
+        } catch (UnknownHostException failure) {
+            throw new ConfigurationException(
+                    "--listen %s does not resolve to an address".formatted(listenHost), failure);
+        }
+    }
+
+    public NodeAddress getAdvertisedAddress() {
+        return new NodeAddress(Objects.requireNonNullElse(advertisedHost, listenHost), port);
+    }
+
+    public List<NodeAddress> getSeeds() {
+        return seeds == null ? List.of() : List.copyOf(seeds);
+    }
+
+    public long getMemoryBytes() {
+        return memoryBytes;
+    }
+
+    /** Returns storage's share of the memory. The launcher gives the rest to the JVM: see bin/lib/node-jvm.sh. */
+    public long getStorageMemoryBytes() {
+        return memoryBytes / 2;
+    }
+
+    public int getDataLoopCount() {
+        int maximum = Math.min(Runtime.getRuntime().availableProcessors(), MAX_DATA_LOOP_COUNT);
+        return dataLoopCount != null ? dataLoopCount : Math.clamp(memoryBytes / MEMORY_BYTES_PER_DATA_LOOP, 1, maximum);
+    }
+
+    public int getTokenCount() {
+        return tokenCount;
+    }
+
+    public Credentials getCredentials() {
+        return credentials;
+    }
+
+    public TlsOptions getTlsOptions() {
+        return tlsOptions;
+    }
+}

@@ -1,0 +1,39 @@
+package dev.tessaline.server.config;
+
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+
+/** Helpers for the UTF-8 files that operators edit. */
+public final class TextFiles {
+    private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+    private TextFiles() {}
+
+    /** Reads the file that the flag {@code settingName} names. */
+    static String readText(String settingName, Path file) {
+        try {
+            return removeByteOrderMark(Files.readString(file));
+        } catch (IOException failure) {
+            throw new ConfigurationException(
+                    "cannot read %s %s: %s".formatted(settingName, file, describeFailure(failure)), failure);
+        }
+    }
+
+    public static String removeByteOrderMark(String text) {
+        return text.startsWith(BYTE_ORDER_MARK) ? text.substring(BYTE_ORDER_MARK.length()) : text;
+    }
+
+    /** Returns the cause of {@code failure}; the JDK's own message is often only the path. */
+    public static String describeFailure(IOException failure) {
+        return switch (failure) {
+            case NoSuchFileException _ -> "no such file or directory";
+            case AccessDeniedException _ -> "permission denied";
+            case CharacterCodingException _ -> "the text is not UTF-8; save the file as UTF-8";
+            default -> String.valueOf(failure.getMessage());
+        };
+    }
+}

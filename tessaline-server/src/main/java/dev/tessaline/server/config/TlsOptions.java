@@ -1,0 +1,102 @@
+package dev.tessaline.server.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** A node's TLS flags. Certificates are PEM files, and keys are unencrypted PKCS #8 PEM files. */
+public final class TlsOptions {
+    @Option(
+            names = "--tls-cert-file",
+            paramLabel = "FILE",
+            description = "Certificate chain; the client port then accepts only TLS.")
+    private @Nullable Path certificateFile;
+
+    @Option(names = "--tls-key-file", paramLabel = "FILE", description = "Private key of --tls-cert-file.")
+    private @Nullable Path keyFile;
+
+    @Option(
+            names = "--peer-tls-cert-file",
+            paramLabel = "FILE",
+            description = "Certificate chain; peer connections then use mutual TLS.")
+    private @Nullable Path peerCertificateFile;
+
+    @Option(names = "--peer-tls-key-file", paramLabel = "FILE", description = "Private key of --peer-tls-cert-file.")
+    private @Nullable Path peerKeyFile;
+
+    @Option(
+            names = "--peer-tls-ca-file",
+            paramLabel = "FILE",
+            description = "Certificate authorities that sign the peers' certificates.")
+    private @Nullable Path peerAuthorityFile;
+
+    /** The contexts for accepting and for opening peer connections. */
+    public record PeerContexts(SslContext server, SslContext client) {}
+
+    /** Returns the context of the client port, or null if it serves plain text. */
+    public @Nullable SslContext createClientPortContext() {
+        if (certificateFile == null && keyFile == null) {
+            return null;
+        }
+        try {
+            return SslContextBuilder.forServer(
+                            openPem("--tls-cert-file", certificateFile), openPem("--tls-key-file", keyFile))
+                    .build();
+        } catch (SSLException | IllegalArgumentException failure) {
+            throw createLoadFailure(
+                    "--tls-cert-file %s and --tls-key-file %s".formatted(certificateFile, keyFile), failure);
+        }
+    }
+
+    /** Returns the contexts of the peer port, or null if peers use plain text. */
+    public @Nullable PeerContexts createPeerContexts() {
+        if (peerCertificateFile == null && peerKeyFile == null && peerAuthorityFile == null) {
+            return null;
+        }
+        Supplier<InputStream> certificate = () -> openPem("--peer-tls-cert-file", peerCertificateFile);
+        Supplier<InputStream> key = () -> openPem("--peer-tls-key-file", peerKeyFile);
+        Supplier<InputStream> authority = () -> openPem("--peer-tls-ca-file", peerAuthorityFile);
+        try {
+            return new PeerContexts(
+                    SslContextBuilder.forServer(certificate.get(), key.get())
+                            .trustManager(authority.get())
+                            .clientAuth(ClientAuth.REQUIRE)
+                            .build(),
+                    // Peers are equals, so any certificate of the cluster's authority is valid at any address.
+                    SslContextBuilder.forClient()
+                            .keyManager(certificate.get(), key.get())
+                            .trustManager(authority.get())
+                            .endpointIdentificationAlgorithm(null)
+                            .build());
+        } catch (SSLException | IllegalArgumentException failure) {
+            throw createLoadFailure(
+                    "--peer-tls-cert-file %s, --peer-tls-key-file %s and --peer-tls-ca-file %s"
+                            .formatted(peerCertificateFile, peerKeyFile, peerAuthorityFile),
+                    failure);
+        }
+    }
+
+    /** Opens the PEM file that {@code flag} names. */
+    public static InputStream openPem(String flag, @Nullable Path file) {
+        if (file == null) {
+            throw new ConfigurationException(flag + " is required with the other TLS settings");
+        }
+        return new ByteArrayInputStream(TextFiles.readText(flag, file).getBytes(UTF_8));
+    }
+
+    private static ConfigurationException createLoadFailure(String settings, Exception cause) {
+        return new ConfigurationException(
+                "cannot load %s: %s Expected PEM certificates and an unencrypted PKCS #8 key (BEGIN PRIVATE KEY)."
+                        .formatted(settings, cause.getMessage()),
+                cause);
+    }
+}
