@@ -56,9 +56,15 @@ public record Member(
                 reader.readLong());
     }
 
-    /** Returns the next version of this member, in {@code newState}. */
+    /** Returns the next version of this member, in {@code newState}. A departed member keeps no tokens. */
     public Member withState(NodeState newState) {
-        return new Member(id, name, rack, address, newState, tokens, generation, version + 1, processId);
+        TokenChoices newTokens = newState.isDeparted() ? TokenChoices.NONE : tokens;
+        return new Member(id, name, rack, address, newState, newTokens, generation, version + 1, processId);
+    }
+
+    /** Returns the first version of this member in {@code newGeneration}. */
+    public Member withProcess(NodeAddress newAddress, long newGeneration, long newProcessId) {
+        return new Member(id, name, rack, newAddress, state, tokens, newGeneration, 0, newProcessId);
     }
 
     @Override

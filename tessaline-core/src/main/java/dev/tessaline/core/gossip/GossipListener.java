@@ -1,0 +1,15 @@
+package dev.tessaline.core.gossip;
+
+import org.jspecify.annotations.Nullable;
+
+/** Receives what a {@link Gossiper} learns, on the control loop. */
+public interface GossipListener {
+    /** Reports that the table now holds {@code current}, whether a peer or this process changed it. */
+    void onEntryChanged(@Nullable GossipEntry previous, GossipEntry current);
+
+    /** Reports that another process of this node has published {@code generation}, which is not below the local one. */
+    void onSuperseded(long generation);
+
+    /** Reports the arrival of any gossip message. */
+    void onContact();
+}

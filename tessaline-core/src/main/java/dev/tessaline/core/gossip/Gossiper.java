@@ -1,0 +1,238 @@
+package dev.tessaline.core.gossip;
+
+import dev.tessaline.core.gossip.GossipMessages.BucketHashes;
+import dev.tessaline.core.gossip.GossipMessages.Deltas;
+import dev.tessaline.core.gossip.GossipMessages.Digests;
+import dev.tessaline.core.gossip.GossipMessages.Request;
+import dev.tessaline.core.gossip.GossipMessages.RootHash;
+import dev.tessaline.core.messaging.Lane;
+import dev.tessaline.core.messaging.Message;
+import dev.tessaline.core.messaging.MessageDispatcher;
+import dev.tessaline.core.messaging.Sender;
+import dev.tessaline.core.messaging.Transport;
+import dev.tessaline.core.ring.ClusterView;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.runtime.Cancellable;
+import dev.tessaline.core.runtime.Environment;
+import dev.tessaline.core.runtime.Metrics;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/**
+ * Runs gossip rounds and is the only writer of the {@link GossipTable}. Confined to the control loop.
+ *
+ * <p>A round goes to a member drawn uniformly, DOWN or not, so the two sides of a healed partition meet within about
+ * one idle interval. Rounds are frequent while this node is learning or passing on news. A hash mismatch alone is not
+ * news: a peer that cannot receive would otherwise keep the whole cluster active.
+ *
+ * <p>Only this process writes its entry, with one exception: any peer can tell it that it has departed.
+ */
+public final class Gossiper {
+    private static final int MAX_PEER_DRAWS = 16;
+    private static final int CHANGE_PUSH_COUNT = 3;
+    private static final int STOP_PUSH_COUNT = 64;
+
+    private final GossipSettings settings;
+    private final Environment environment;
+    private final Transport transport;
+    private final GossipTable table;
+    private final ClusterView view;
+    private final GossipListener listener;
+    private final NodeId localId;
+    private final Metrics.Counter sentBytes;
+    private final Metrics.Counter roundCount;
+    private final List<Runnable> confirmationCallbacks = new ArrayList<>();
+    private Cancellable roundTimer = () -> {};
+    private int remainingActiveRounds;
+
+    public Gossiper(
+            GossipSettings settings,
+            Environment environment,
+            Transport transport,
+            GossipTable table,
+            ClusterView view,
+            GossipListener listener,
+            NodeId localId) {
+        this.settings = settings;
+        this.environment = environment;
+        this.transport = transport;
+        this.table = table;
+        this.view = view;
+        this.listener = listener;
+        this.localId = localId;
+        this.sentBytes = environment.metrics().registerCounter("gossip_sent_bytes", "Gossip payload sent");
+        this.roundCount = environment.metrics().registerCounter("gossip_rounds", "Gossip rounds started");
+    }
+
+    /** Publishes {@code local} and starts sending and answering. */
+    public void start(Member local, MessageDispatcher dispatcher) {
+        Reconciler reconciler = new Reconciler(table, environment.random());
+        dispatcher.register(RootHash.TYPE, RootHash::decode, createHandler(reconciler::answerRootHash));
+        dispatcher.register(BucketHashes.TYPE, BucketHashes::decode, createHandler(reconciler::answerBucketHashes));
+        dispatcher.register(Digests.TYPE, Digests::decode, createHandler(reconciler::answerDigests));
+        dispatcher.register(Request.TYPE, Request::decode, createHandler(reconciler::answerRequest));
+        dispatcher.register(Deltas.TYPE, Deltas::decode, (_, message) -> applyDeltas(message));
+        scheduleRound(Duration.ofNanos(
+                environment.random().nextLong(settings.idleInterval().toNanos())));
+        GossipEntry stored = table.findEntry(localId);
+        if (stored != null && !stored.member().state().isDeparted() && isSuperseded(local, stored.member())) {
+            throw new IllegalArgumentException("generation must exceed %d, which an earlier process used, got %d"
+                    .formatted(stored.member().generation(), local.generation()));
+        }
+        publishEntry(GossipEntry.of(local));
+    }
+
+    /** Publishes a newer version of the local member. */
+    public void publishMember(Member local) {
+        GossipEntry current = table.getEntry(localId);
+        publishEntry(GossipEntry.of(local).withReport(current.reportVersion(), current.report()));
+    }
+
+    /** Publishes the removal of another member, and tells that member directly. */
+    public void publishRemoval(Member removed) {
+        publishEntry(GossipEntry.of(removed));
+        pushEntry(removed.id(), removed);
+    }
+
+    /** Publishes {@code report} unless it equals the present one. */
+    public void publishReport(LivenessReport report) {
+        GossipEntry current = table.getEntry(localId);
+        if (!report.equals(current.report())) {
+            mergeEntry(current.withReport(current.reportVersion() + 1, report));
+        }
+    }
+
+    /** Sends the local entry to many peers at once, because this process will not run another round. */
+    public void broadcastLocalEntry() {
+        pushEntryToPeers(localId, STOP_PUSH_COUNT);
+    }
+
+    /** Runs {@code callback} once a peer has shown that it holds the present version of the local member. */
+    public void confirmLocalMember(Runnable callback) {
+        confirmationCallbacks.add(callback);
+        activateRounds();
+    }
+
+    private void publishEntry(GossipEntry entry) {
+        if (mergeEntry(entry)) {
+            pushEntryToPeers(entry.member().id(), CHANGE_PUSH_COUNT);
+        }
+    }
+
+    private boolean mergeEntry(GossipEntry entry) {
+        GossipEntry previous = table.findEntry(entry.member().id());
+        boolean changed = table.merge(entry);
+        if (changed) {
+            activateRounds();
+            listener.onEntryChanged(previous, entry);
+        }
+        return changed;
+    }
+
+    private <M> BiConsumer<Sender, M> createHandler(Function<M, List<Message>> computeReplies) {
+        return (sender, message) -> {
+            listener.onContact();
+            for (Message reply : computeReplies.apply(message)) {
+                sender.reply(new CountedMessage(reply, sentBytes));
+                if (reply instanceof Deltas) {
+                    activateRounds();
+                }
+            }
+        };
+    }
+
+    private void applyDeltas(Deltas message) {
+        listener.onContact();
+        for (Delta delta : message.deltas()) {
+            NodeId id = delta.digest().id();
+            GossipEntry entry = delta.applyTo(table.findEntry(id));
+            if (entry != null && id.equals(localId)) {
+                handleLocalEntry(entry);
+            } else if (entry != null) {
+                mergeEntry(entry);
+            }
+        }
+    }
+
+    private void handleLocalEntry(GossipEntry peerCopy) {
+        if (peerCopy.member().state().isDeparted()) {
+            mergeEntry(peerCopy);
+        }
+        Member local = table.getEntry(localId).member();
+        if (peerCopy.member().equals(local)) {
+            List<Runnable> callbacks = List.copyOf(confirmationCallbacks);
+            confirmationCallbacks.clear();
+            callbacks.forEach(Runnable::run);
+        } else if (!local.state().isDeparted() && isSuperseded(local, peerCopy.member())) {
+            listener.onSuperseded(peerCopy.member().generation());
+        }
+    }
+
+    private static boolean isSuperseded(Member local, Member other) {
+        return other.processId() != local.processId() && other.generation() >= local.generation();
+    }
+
+    private void activateRounds() {
+        if (remainingActiveRounds == 0 && settings.activeRoundCount() > 0) {
+            // The short delay lets the other datagrams of the same exchange arrive first.
+            scheduleRound(settings.activeInterval().dividedBy(4));
+        }
+        remainingActiveRounds = settings.activeRoundCount();
+    }
+
+    private void scheduleRound(Duration delay) {
+        roundTimer.cancel();
+        roundTimer = environment.loop().schedule(delay, this::runRound);
+    }
+
+    private void runRound() {
+        remainingActiveRounds = Math.max(0, remainingActiveRounds - 1);
+        scheduleRound(remainingActiveRounds > 0 ? settings.activeInterval() : settings.idleInterval());
+        roundCount.increment();
+        List<Member> members = view.getMembers();
+        boolean triedDownPeer = false;
+        for (int draw = 0; draw < MAX_PEER_DRAWS; draw++) {
+            Member peer = members.get(environment.random().nextInt(members.size()));
+            if (isPeer(peer) && view.isUp(peer.id())) {
+                openExchange(peer);
+                return;
+            } else if (isPeer(peer) && !triedDownPeer) {
+                openExchange(peer);
+                triedDownPeer = true;
+            }
+        }
+    }
+
+    private void openExchange(Member peer) {
+        send(peer, new RootHash(table.getRootHash()));
+        if (!confirmationCallbacks.isEmpty()) {
+            send(peer, new Request(List.of(Digest.createUnknown(localId))));
+        }
+    }
+
+    private void pushEntryToPeers(NodeId id, int peerCount) {
+        List<Member> peers = new ArrayList<>(view.getMembers());
+        Collections.shuffle(peers, environment.random());
+        peers.stream()
+                .filter(peer -> isPeer(peer) && view.isUp(peer.id()))
+                .limit(peerCount)
+                .forEach(peer -> pushEntry(id, peer));
+    }
+
+    private void pushEntry(NodeId id, Member peer) {
+        send(peer, new Deltas(List.of(Delta.compute(table.getEntry(id), Digest.createUnknown(id)))));
+    }
+
+    private boolean isPeer(Member member) {
+        return !member.state().isDeparted() && !member.id().equals(localId);
+    }
+
+    private void send(Member peer, Message message) {
+        transport.send(Lane.DATAGRAM, peer.address(), new CountedMessage(message, sentBytes));
+    }
+}

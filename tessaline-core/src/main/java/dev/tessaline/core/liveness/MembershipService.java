@@ -1,0 +1,261 @@
+package dev.tessaline.core.liveness;
+
+import dev.tessaline.core.gossip.GossipEntry;
+import dev.tessaline.core.gossip.GossipListener;
+import dev.tessaline.core.gossip.GossipTable;
+import dev.tessaline.core.gossip.Gossiper;
+import dev.tessaline.core.gossip.LivenessReport;
+import dev.tessaline.core.messaging.MessageDispatcher;
+import dev.tessaline.core.messaging.Transport;
+import dev.tessaline.core.ring.ClusterView;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.MembershipControl;
+import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.NodeState;
+import dev.tessaline.core.ring.TokenMap;
+import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.runtime.Environment;
+import dev.tessaline.core.store.MetadataBatch;
+import dev.tessaline.core.store.MetadataStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's view of the cluster, kept current by gossip and failure detection.
+ *
+ * <p>The control loop calls every method except the {@link ClusterView} getters, which read an immutable snapshot. Before
+ * {@link #start} the view is the stored member table with every member UP. Changes that arrive together are published
+ * as one snapshot, and heartbeats never touch the token map.
+ */
+public final class MembershipService implements ClusterView, MembershipControl {
+    private static final Duration PUBLICATION_DELAY = Duration.ofMillis(10);
+
+    private final MembershipSettings settings;
+    private final Environment environment;
+    private final Transport transport;
+    private final MessageDispatcher dispatcher;
+    private final MemberStore store;
+    private final GossipTable table;
+    private final ViewReporter reporter;
+    private final List<Runnable> listeners = new ArrayList<>();
+    private final Map<NodeId, Member> unpublishedMembers = new TreeMap<>();
+    private volatile ViewSnapshot view;
+    private LongConsumer supersededListener = _ -> {};
+    private @Nullable Protocols protocols;
+    private boolean publicationScheduled;
+
+    /** The parts that exist once the local member is known. */
+    private record Protocols(NodeId localId, Gossiper gossiper, FailureDetector detector, LivenessTracker liveness) {}
+
+    public MembershipService(
+            MembershipSettings settings,
+            Environment environment,
+            Transport transport,
+            MessageDispatcher dispatcher,
+            MetadataStore metadata) {
+        this.settings = settings;
+        this.environment = environment;
+        this.transport = transport;
+        this.dispatcher = dispatcher;
+        this.store = new MemberStore(environment.loop(), metadata);
+        List<Member> members = store.loadMembers();
+        this.table = new GossipTable(members);
+        this.view = new ViewSnapshot(
+                MemberTable.EMPTY.withMembers(members),
+                settings.tokenMapUpdater().apply(TokenMap.EMPTY, members),
+                Verdicts.ALL_UP);
+        this.reporter = new ViewReporter(environment, () -> view);
+    }
+
+    /** Adds {@code members} to the table that a service constructed later will load. */
+    public static void addMembers(MetadataBatch batch, Collection<Member> members) {
+        MemberStore.addMembers(batch, members);
+    }
+
+    /**
+     * Starts gossip and heartbeats as {@code local}. Its generation must be durable, and above that of any other
+     * process of this node in the stored table. If the table shows the node as departed, it stays so.
+     */
+    public void start(Member local) {
+        FailureDetector detector = new FailureDetector(settings.liveness(), environment, transport, table);
+        Gossiper gossiper =
+                new Gossiper(settings.gossip(), environment, transport, table, this, new TableListener(), local.id());
+        protocols = new Protocols(
+                local.id(),
+                gossiper,
+                detector,
+                new LivenessTracker(settings.liveness(), environment, table, detector, local.id()));
+        dispatcher.register(Heartbeat.TYPE, Heartbeat::decode, detector::handleHeartbeat);
+        reporter.reportTokenMap(view.tokenMap());
+        gossiper.start(local, dispatcher);
+        publishView();
+        // A random phase keeps nodes that start together from sending their heartbeats together.
+        long phaseNanos =
+                environment.random().nextLong(detector.getTickInterval().toNanos());
+        environment.loop().schedule(Duration.ofNanos(phaseNanos), this::runTick);
+    }
+
+    /**
+     * Sets the listener that is told, possibly repeatedly, when gossip holds a generation of this node from another
+     * process that is not below the local one. Peers ignore this process until {@link #raiseGeneration} exceeds it.
+     */
+    public void setSupersededListener(LongConsumer listener) {
+        supersededListener = listener;
+    }
+
+    /** Publishes the local member again under a higher {@code generation}, which must be durable. */
+    public void raiseGeneration(long generation) {
+        Member local = getLocalEntry().member();
+        getProtocols().gossiper().publishMember(local.withProcess(local.address(), generation, local.processId()));
+        publishView();
+    }
+
+    /** Makes peers regard this process as DOWN at once and for good. The datagrams are sent before this returns. */
+    public void announceStop() {
+        if (protocols != null) {
+            Gossiper gossiper = protocols.gossiper();
+            gossiper.publishReport(new LivenessReport(getLocalEntry().report().incarnation(), true, List.of()));
+            gossiper.broadcastLocalEntry();
+        }
+    }
+
+    /** Runs {@code callback} once a peer holds this node's present state, so that the state outlives this process. */
+    public void confirmLocalState(Runnable callback) {
+        getProtocols().gossiper().confirmLocalMember(callback);
+    }
+
+    @Override
+    public void publishState(NodeState state, Completion onDurable) {
+        publishDurably(getProtocols().localId(), state, getProtocols().gossiper()::publishMember, onDurable);
+    }
+
+    @Override
+    public void publishRemoval(NodeId id, Completion onDurable) {
+        publishDurably(id, NodeState.REMOVED, getProtocols().gossiper()::publishRemoval, onDurable);
+    }
+
+    private void publishDurably(NodeId id, NodeState state, Consumer<Member> publisher, Completion onDurable) {
+        Member member = table.getEntry(id).member();
+        if (member.state().isDeparted()) {
+            onDurable.onComplete(
+                    state.isDeparted()
+                            ? null
+                            : new IllegalStateException("member %s is %s and cannot become %s"
+                                    .formatted(member.name(), member.state(), state)));
+            return;
+        }
+        store.saveNow(List.of(member.withState(state)), failure -> {
+            Member current = table.getEntry(id).member();
+            if (failure == null && !current.state().isDeparted()) {
+                publisher.accept(current.withState(state));
+                publishView();
+            } else {
+                store.saveLater(current);
+            }
+            onDurable.onComplete(failure);
+        });
+    }
+
+    @Override
+    public TokenMap getTokenMap() {
+        return view.tokenMap();
+    }
+
+    @Override
+    public @Nullable Member getMember(NodeId id) {
+        return view.members().findMember(id);
+    }
+
+    @Override
+    public List<Member> getMembers() {
+        return view.members().getMembers();
+    }
+
+    @Override
+    public boolean isUp(NodeId id) {
+        return view.isUp(id);
+    }
+
+    @Override
+    public void addListener(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    private void runTick() {
+        if (getLocalEntry().report().stopped()) {
+            return;
+        }
+        Protocols running = getProtocols();
+        environment.loop().schedule(running.detector().getTickInterval(), this::runTick);
+        running.gossiper().publishReport(running.liveness().runTick(view.members()));
+        if (running.liveness().refreshObservations()) {
+            schedulePublication();
+        }
+    }
+
+    private void schedulePublication() {
+        if (!publicationScheduled) {
+            publicationScheduled = true;
+            environment.loop().schedule(PUBLICATION_DELAY, () -> {
+                publicationScheduled = false;
+                publishView();
+            });
+        }
+    }
+
+    private void publishView() {
+        ViewSnapshot previous = view;
+        List<Member> changedMembers = List.copyOf(unpublishedMembers.values());
+        unpublishedMembers.clear();
+        MemberTable members = previous.members();
+        TokenMap tokenMap = previous.tokenMap();
+        if (!changedMembers.isEmpty()) {
+            members = members.withMembers(changedMembers);
+            tokenMap = settings.tokenMapUpdater().apply(tokenMap, changedMembers);
+        }
+        Verdicts verdicts = getProtocols().liveness().computeVerdicts(members, previous.verdicts());
+        if (!changedMembers.isEmpty() || !verdicts.equals(previous.verdicts())) {
+            view = new ViewSnapshot(members, tokenMap, verdicts);
+            reporter.reportChanges(previous, view, changedMembers);
+            List.copyOf(listeners).forEach(Runnable::run);
+        }
+    }
+
+    private GossipEntry getLocalEntry() {
+        return table.getEntry(getProtocols().localId());
+    }
+
+    private Protocols getProtocols() {
+        return Objects.requireNonNull(protocols, "start must be called first");
+    }
+
+    private final class TableListener implements GossipListener {
+        @Override
+        public void onEntryChanged(@Nullable GossipEntry previous, GossipEntry current) {
+            if (previous == null || !previous.member().equals(current.member())) {
+                unpublishedMembers.put(current.member().id(), current.member());
+                store.saveLater(current.member());
+            }
+            getProtocols().liveness().recordEntry(current);
+            schedulePublication();
+        }
+
+        @Override
+        public void onSuperseded(long generation) {
+            supersededListener.accept(generation);
+        }
+
+        @Override
+        public void onContact() {
+            getProtocols().detector().recordContact();
+        }
+    }
+}
