@@ -1,0 +1,68 @@
+package dev.tessaline.server.storage;
+
+import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.store.StorageException;
+import java.io.IOException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A bounded pool of threads for reads that may wait for the disk. Idle threads exit. Thread-safe. */
+final class BackgroundReader implements AutoCloseable {
+    /** A read that may block. */
+    @FunctionalInterface
+    interface Read<T extends @Nullable Object> {
+        T run() throws IOException;
+    }
+
+    private static final int MAX_QUEUED_READ_COUNT = 16_384;
+    private static final long IDLE_TIMEOUT_SECONDS = 60;
+
+    private final StorageHealth health;
+    private final ThreadPoolExecutor executor;
+
+    BackgroundReader(String threadName, int threadCount, StorageHealth health) {
+        this.health = health;
+        executor = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                IDLE_TIMEOUT_SECONDS,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(MAX_QUEUED_READ_COUNT),
+                Thread.ofPlatform().daemon().name(threadName + "-", 0).factory());
+        executor.allowCoreThreadTimeOut(true);
+    }
+
+    /** Runs {@code read} in the background, and then {@code callback} on {@code loop}. */
+    <T extends @Nullable Object> void submit(Executor loop, Read<T> read, Callback<T> callback) {
+        try {
+            executor.execute(() -> loop.execute(runRead(read, callback)));
+        } catch (RejectedExecutionException e) {
+            loop.execute(() -> callback.onFailure(new StorageException("the read queue is full or closed", e)));
+        }
+    }
+
+    @Override
+    public void close() {
+        executor.getQueue().clear();
+        executor.close();
+    }
+
+    /** Returns the task that reports the outcome. */
+    private <T extends @Nullable Object> Runnable runRead(Read<T> read, Callback<T> callback) {
+        StorageException permanentFailure = health.getPermanentFailure();
+        if (permanentFailure != null) {
+            return () -> callback.onFailure(permanentFailure);
+        }
+        try {
+            T result = read.run();
+            return () -> callback.onSuccess(result);
+        } catch (IOException e) {
+            StorageException failure = health.reportFailure(e);
+            return () -> callback.onFailure(failure);
+        }
+    }
+}

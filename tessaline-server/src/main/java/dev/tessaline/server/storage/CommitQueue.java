@@ -1,0 +1,80 @@
+package dev.tessaline.server.storage;
+
+import dev.tessaline.core.runtime.Completion;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The mutations that wait for the commit thread. Any thread may add to it; only the commit thread takes from it. */
+final class CommitQueue {
+    /**
+     * A mutation and where to report its outcome.
+     *
+     * @param loop identifies the submitter, whose requests keep their order
+     */
+    record Request(Mutation mutation, long sizeBytes, Executor loop, Completion completion) {}
+
+    private static final long MAX_GROUP_BYTES = 2L << 20;
+
+    private final long maxQueuedBytes;
+    private final Queue<Request> incoming = new ConcurrentLinkedQueue<>();
+    private final AtomicLong queuedBytes = new AtomicLong();
+    private List<Request> deferred = new ArrayList<>();
+
+    CommitQueue(long maxQueuedBytes) {
+        this.maxQueuedBytes = maxQueuedBytes;
+    }
+
+    void add(Request request) {
+        queuedBytes.addAndGet(request.sizeBytes());
+        incoming.add(request);
+    }
+
+    long getQueuedBytes() {
+        return queuedBytes.get();
+    }
+
+    boolean isFull() {
+        return queuedBytes.get() >= maxQueuedBytes;
+    }
+
+    boolean isEmpty() {
+        return deferred.isEmpty() && incoming.isEmpty();
+    }
+
+    /** Removes the oldest request, and the later ones that can share its sync without overtaking one of their loop. */
+    List<Request> takeGroup() {
+        List<Request> candidates = deferred;
+        for (Request request = incoming.poll(); request != null; request = incoming.poll()) {
+            candidates.add(request);
+        }
+        deferred = new ArrayList<>();
+        List<Request> group = new ArrayList<>(candidates.size());
+        Set<Executor> blockedLoops = new HashSet<>();
+        long groupBytes = 0;
+        for (Request request : candidates) {
+            if (groupBytes < MAX_GROUP_BYTES
+                    && canShareSync(candidates.getFirst().mutation(), request.mutation())
+                    && !blockedLoops.contains(request.loop())) {
+                group.add(request);
+                groupBytes += request.sizeBytes();
+            } else {
+                deferred.add(request);
+                blockedLoops.add(request.loop());
+            }
+        }
+        queuedBytes.addAndGet(-groupBytes);
+        return group;
+    }
+
+    private static boolean canShareSync(Mutation first, Mutation other) {
+        return first instanceof Mutation.OfRecords
+                ? other instanceof Mutation.OfRecords
+                : first.getClass() == other.getClass();
+    }
+}

@@ -1,0 +1,140 @@
+package dev.tessaline.server.storage;
+
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.store.StorageException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The commit thread, which makes queued mutations durable in groups of one sync each. After an I/O error it fails
+ * mutations for a short delay and then tries the disk again, so the node recovers from a full disk unaided.
+ */
+final class Committer implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Committer.class);
+    private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private final RecordDatabase records;
+    private final MetadataDatabase metadata;
+    private final StorageHealth health;
+    private final CommitQueue queue;
+    private final Thread thread =
+            Thread.ofPlatform().daemon().name("storage-commit").unstarted(this::run);
+    private volatile boolean idle;
+    private volatile boolean closed;
+    private @Nullable StorageException lastFailure;
+    private long retryTimeNanos;
+
+    Committer(RecordDatabase records, MetadataDatabase metadata, StorageHealth health, StorageSettings settings) {
+        this.records = records;
+        this.metadata = metadata;
+        this.health = health;
+        queue = new CommitQueue(settings.getMaxQueuedBytes());
+        thread.start();
+    }
+
+    /** Returns whether callers must refuse further values. */
+    boolean isFull() {
+        return queue.isFull();
+    }
+
+    void submit(CommitQueue.Request request) {
+        queue.add(request);
+        if (idle) {
+            idle = false;
+            LockSupport.unpark(thread);
+        }
+    }
+
+    /** Waits for the group in progress. Requests that are still queued never complete. */
+    @Override
+    public void close() {
+        closed = true;
+        LockSupport.unpark(thread);
+        try {
+            thread.join();
+        } catch (InterruptedException e) {
+            throw new IllegalStateException("interrupted while waiting for the commit thread", e);
+        }
+    }
+
+    private void run() {
+        while (!closed) {
+            idle = true;
+            if (queue.isEmpty()) {
+                LockSupport.park(this);
+            } else {
+                idle = false;
+                List<CommitQueue.Request> group = queue.takeGroup();
+                complete(group, tryCommit(group));
+            }
+        }
+    }
+
+    private @Nullable StorageException tryCommit(List<CommitQueue.Request> group) {
+        StorageException permanentFailure = health.getPermanentFailure();
+        if (permanentFailure != null) {
+            return permanentFailure;
+        }
+        if (lastFailure != null && System.nanoTime() - retryTimeNanos < 0) {
+            return lastFailure;
+        }
+        try {
+            commit(group);
+            if (lastFailure != null) {
+                LOGGER.info("Storage accepts writes again");
+            }
+            lastFailure = null;
+        } catch (IOException e) {
+            if (lastFailure == null) {
+                LOGGER.error("Storage refuses writes until the disk accepts them: {}", e.getMessage());
+            }
+            lastFailure = health.reportFailure(e);
+            retryTimeNanos = System.nanoTime() + RETRY_DELAY_NANOS;
+        }
+        return lastFailure;
+    }
+
+    private void commit(List<CommitQueue.Request> group) throws IOException {
+        switch (group.getFirst().mutation()) {
+            case Mutation.OfRecords _ ->
+                records.commit(getMutations(group, Mutation.OfRecords.class).toList());
+            case Mutation.DeleteRanges _ ->
+                records.deleteRanges(getMutations(group, Mutation.DeleteRanges.class)
+                        .map(Mutation.DeleteRanges::ranges)
+                        .reduce(RangeSet.EMPTY, RangeSet::union));
+            case Mutation.WriteMetadata _ ->
+                metadata.write(
+                        getMutations(group, Mutation.WriteMetadata.class)
+                                .map(Mutation.WriteMetadata::batch)
+                                .toList(),
+                        records.getPosition());
+        }
+    }
+
+    private static <T extends Mutation> Stream<T> getMutations(List<CommitQueue.Request> group, Class<T> type) {
+        return group.stream().map(request -> type.cast(request.mutation()));
+    }
+
+    /** Wakes each event loop once for all its requests. */
+    private static void complete(List<CommitQueue.Request> group, @Nullable StorageException failure) {
+        Map<Executor, List<Completion>> completionsByLoop = new HashMap<>();
+        for (CommitQueue.Request request : group) {
+            completionsByLoop
+                    .computeIfAbsent(request.loop(), _ -> new ArrayList<>())
+                    .add(request.completion());
+        }
+        completionsByLoop.forEach((loop, completions) ->
+                loop.execute(() -> completions.forEach(completion -> completion.onComplete(failure))));
+    }
+}

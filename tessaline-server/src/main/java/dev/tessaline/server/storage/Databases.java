@@ -1,0 +1,96 @@
+package dev.tessaline.server.storage;
+
+import dev.tessaline.core.store.DiskCondition;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.rocksdb.WALRecoveryMode;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The open contents of a data directory. */
+record Databases(MetadataDatabase metadata, RecordDatabase records, EpochHistory epochs, DiskCondition condition)
+        implements Closeable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Databases.class);
+
+    /** Opens the databases. If anything is damaged, it quarantines the records and keeps what metadata is readable. */
+    static Databases open(DataDirectory directory, StorageSettings settings) throws IOException {
+        RocksDatabase.loadNativeLibrary(directory.getRoot());
+        if (!Files.exists(directory.getMarkerFile())
+                && !Files.exists(directory.getMetadataDirectory())
+                && !Files.exists(directory.getRecordsDirectory())) {
+            Marker.EMPTY.write(directory.getMarkerFile());
+        }
+        if (!directory.hasDamageReport()) {
+            try {
+                return openIntact(directory, settings);
+            } catch (CorruptionException e) {
+                LOGGER.error("{}", e.getMessage());
+                directory.writeDamageReport(e);
+            }
+        }
+        return openDamaged(directory, settings);
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (metadata) {
+            records.close();
+        }
+    }
+
+    private static Databases openIntact(DataDirectory directory, StorageSettings settings) throws IOException {
+        Marker marker = Marker.read(directory.getMarkerFile());
+        try (var resources = new ResourceScope()) {
+            MetadataDatabase metadata = resources.add(new MetadataDatabase(
+                    directory.getMetadataDirectory(), WALRecoveryMode.TolerateCorruptedTailRecords));
+            RecordDatabase records = resources.add(new RecordDatabase(directory.getRecordsDirectory(), settings));
+            // Every opening writes metadata before any record.
+            long minMetadataPosition = Math.max(marker.metadataPosition(), Long.signum(records.getPosition()));
+            checkPosition(directory.getMetadataDirectory(), metadata.getPosition(), minMetadataPosition);
+            checkPosition(
+                    directory.getRecordsDirectory(),
+                    records.getPosition(),
+                    Math.max(marker.recordPosition(), metadata.getRequiredRecordPosition()));
+            EpochHistory epochs = EpochHistory.startEpoch(metadata, records.getPosition(), false);
+            resources.release();
+            return new Databases(metadata, records, epochs, marker.condition());
+        }
+    }
+
+    private static Databases openDamaged(DataDirectory directory, StorageSettings settings) throws IOException {
+        LOGGER.warn(
+                "Moving the records of {} to its 'damaged' subdirectory; they will be rebuilt from the other replicas",
+                directory.getRoot());
+        // Invariant: the marker says CORRUPT before any record is gone. Otherwise a crash could leave a directory that
+        // looks intact, whose metadata claims ranges for which it has no records.
+        Marker.CORRUPT.write(directory.getMarkerFile());
+        directory.quarantineRecords();
+        try (var resources = new ResourceScope()) {
+            MetadataDatabase metadata = resources.add(salvageMetadata(directory));
+            RecordDatabase records = resources.add(new RecordDatabase(directory.getRecordsDirectory(), settings));
+            EpochHistory epochs = EpochHistory.startEpoch(metadata, records.getPosition(), true);
+            resources.release();
+            return new Databases(metadata, records, epochs, DiskCondition.CORRUPT);
+        }
+    }
+
+    /** Opens the metadata as of the last write before any damage, or else empty. */
+    private static MetadataDatabase salvageMetadata(DataDirectory directory) throws IOException {
+        try {
+            return new MetadataDatabase(directory.getMetadataDirectory(), WALRecoveryMode.PointInTimeRecovery);
+        } catch (CorruptionException e) {
+            LOGGER.error("Discarding the metadata: {}", e.getMessage());
+            directory.quarantine(directory.getMetadataDirectory());
+            return new MetadataDatabase(directory.getMetadataDirectory(), WALRecoveryMode.PointInTimeRecovery);
+        }
+    }
+
+    private static void checkPosition(Path path, long position, long minPosition) throws CorruptionException {
+        if (position < minPosition) {
+            throw new CorruptionException(
+                    path, "the log ends at position %d, but position %d was durable".formatted(position, minPosition));
+        }
+    }
+}

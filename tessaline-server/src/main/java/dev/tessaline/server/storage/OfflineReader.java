@@ -1,0 +1,38 @@
+package dev.tessaline.server.storage;
+
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.store.Page;
+import dev.tessaline.core.store.RecordHeader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+
+/** Lists the records of a node that is not running. */
+public final class OfflineReader {
+    private static final int PAGE_SIZE = 10_000;
+
+    private OfflineReader() {}
+
+    /**
+     * Passes the header of each record to {@code action}, in token order.
+     *
+     * @throws IOException if {@code path} is not a data directory, or is locked or damaged
+     */
+    public static void forEachHeader(Path path, Consumer<RecordHeader> action) throws IOException {
+        if (!DataDirectory.isDataDirectory(path)) {
+            throw new IOException("%s is not a data directory: it has no FORMAT file".formatted(path));
+        }
+        try (DataDirectory directory = DataDirectory.open(path)) {
+            RocksDatabase.loadNativeLibrary(directory.getRoot());
+            try (var records = new RecordDatabase(directory.getRecordsDirectory(), StorageSettings.DEFAULT)) {
+                Page<RecordHeader> page = records.scanHeaders(TokenRange.ALL, null, PAGE_SIZE);
+                page.items().forEach(action);
+                while (!page.complete()) {
+                    page = records.scanHeaders(
+                            TokenRange.ALL, page.items().getLast().key(), PAGE_SIZE);
+                    page.items().forEach(action);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,160 @@
+package dev.tessaline.server.storage;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.DBOptions;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+import org.rocksdb.WALRecoveryMode;
+import org.rocksdb.util.Environment;
+
+/**
+ * One RocksDB instance that is safe to close while other threads use it. RocksDB refuses all writes after an I/O error,
+ * so the first write after a failed one reopens the instance. Thread-safe.
+ */
+final class RocksDatabase implements Closeable {
+    /** An operation on the open instance; {@code families} is in the order of the descriptors. */
+    @FunctionalInterface
+    interface Operation<T extends @Nullable Object> {
+        T run(RocksDB database, List<ColumnFamilyHandle> families) throws RocksDBException, IOException;
+    }
+
+    private final Path directory;
+    private final DBOptions options;
+    private final List<ColumnFamilyDescriptor> descriptors;
+    private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock();
+    private final List<ColumnFamilyHandle> families = new ArrayList<>();
+    private @Nullable RocksDB database;
+    private volatile boolean writeFailed;
+
+    /** Opens or creates the instance, and takes ownership of {@code options} and of the descriptors' options. */
+    RocksDatabase(Path directory, DBOptions options, List<ColumnFamilyDescriptor> descriptors) throws IOException {
+        this.directory = directory;
+        this.options = options;
+        this.descriptors = descriptors;
+        try {
+            if (!Files.exists(directory)) {
+                DurableFiles.syncParentDirectory(Files.createDirectory(directory));
+            }
+            reopen();
+        } catch (IOException e) {
+            close();
+            throw e;
+        }
+    }
+
+    /**
+     * Loads the native library. By default RocksDB extracts it to a temporary file of a random name, which a killed
+     * process leaves behind; a fixed name in the locked {@code dataDirectory} cannot accumulate.
+     */
+    static void loadNativeLibrary(Path dataDirectory) throws IOException {
+        NativeLibraryLoader.getInstance().loadLibrary(dataDirectory.toString());
+        RocksDB.loadLibrary();
+        Files.deleteIfExists(dataDirectory.resolve(Environment.getJniLibraryFileName("rocksdb")));
+    }
+
+    /** Returns options with no preallocation, no periodic work and a small information log. */
+    static DBOptions createOptions() {
+        return new DBOptions()
+                .setCreateIfMissing(true)
+                .setCreateMissingColumnFamilies(true)
+                .setWalRecoveryMode(WALRecoveryMode.TolerateCorruptedTailRecords)
+                .setAllowFAllocate(false)
+                .setStatsDumpPeriodSec(0)
+                .setStatsPersistPeriodSec(0)
+                .setMaxFileOpeningThreads(4)
+                .setMaxManifestFileSize(8L << 20)
+                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                .setMaxLogFileSize(1L << 20)
+                .setKeepLogFileNum(2);
+    }
+
+    <T extends @Nullable Object> T read(Operation<T> operation) throws IOException {
+        lock.readLock().lock();
+        try {
+            if (database == null) {
+                throw new IOException("database %s is closed".formatted(directory));
+            }
+            return operation.run(database, families);
+        } catch (RocksDBException e) {
+            throw translateError(e);
+        } finally {
+            lock.readLock().unlock();
+        }
+    }
+
+    /** Runs {@code operation} unless that would wait for a reopening; returns null if it did not run. */
+    <T> @Nullable T tryRead(BiFunction<RocksDB, List<ColumnFamilyHandle>, @Nullable T> operation) {
+        if (!lock.readLock().tryLock()) {
+            return null;
+        }
+        try {
+            return database == null ? null : operation.apply(database, families);
+        } finally {
+            lock.readLock().unlock();
+        }
+    }
+
+    /** Runs a modifying operation. Callers must not overlap. */
+    <T extends @Nullable Object> T write(Operation<T> operation) throws IOException {
+        if (writeFailed) {
+            reopen();
+        }
+        writeFailed = true;
+        T result = read(operation);
+        writeFailed = false;
+        return result;
+    }
+
+    @Override
+    public void close() {
+        lock.writeLock().lock();
+        try {
+            closeInstance();
+            descriptors.forEach(descriptor -> descriptor.getOptions().close());
+            options.close();
+        } finally {
+            lock.writeLock().unlock();
+        }
+    }
+
+    private void reopen() throws IOException {
+        lock.writeLock().lock();
+        try {
+            closeInstance();
+            database = RocksDB.open(options, directory.toString(), descriptors, families);
+        } catch (RocksDBException e) {
+            throw translateError(e);
+        } finally {
+            lock.writeLock().unlock();
+        }
+    }
+
+    private void closeInstance() {
+        if (database != null) {
+            database.close();
+            database = null;
+            families.clear();
+        }
+    }
+
+    private IOException translateError(RocksDBException error) {
+        String message = String.valueOf(error.getMessage());
+        Status status = error.getStatus();
+        boolean corrupt = (status != null && status.getCode() == Status.Code.Corruption)
+                || message.contains("No such file or directory");
+        return corrupt ? new CorruptionException(directory, message) : new IOException(message, error);
+    }
+}

@@ -1,0 +1,130 @@
+package dev.tessaline.server.storage;
+
+import dev.tessaline.core.runtime.EventLoop;
+import dev.tessaline.core.store.DiskCondition;
+import dev.tessaline.core.store.DiskInspection;
+import dev.tessaline.core.store.MetadataStore;
+import dev.tessaline.core.store.RecordStore;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An open data directory. Thread-safe. */
+public final class StorageEngine implements Closeable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StorageEngine.class);
+    private static final int POINT_READ_THREAD_COUNT = 8;
+    private static final int SCAN_THREAD_COUNT = 2;
+    private static final long MARKER_INTERVAL_SECONDS = 10;
+
+    private final DataDirectory directory;
+    private final Databases databases;
+    private final Session.Backend backend;
+    private final AtomicBoolean closed = new AtomicBoolean();
+    private final ScheduledExecutorService markerThread = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().name("storage-marker").factory());
+    private volatile DiskCondition unacknowledgedCondition;
+    private @Nullable Marker lastMarker;
+
+    private StorageEngine(
+            DataDirectory directory,
+            Databases databases,
+            StorageSettings settings,
+            Consumer<CorruptionException> onCorruption) {
+        this.directory = directory;
+        this.databases = databases;
+        unacknowledgedCondition = databases.condition();
+        var health = new StorageHealth(directory, onCorruption);
+        backend = new Session.Backend(
+                databases,
+                health,
+                new Committer(databases.records(), databases.metadata(), health, settings),
+                new BackgroundReader("storage-read", POINT_READ_THREAD_COUNT, health),
+                new BackgroundReader("storage-scan", SCAN_THREAD_COUNT, health));
+        var _ = markerThread.scheduleWithFixedDelay(this::refreshMarker, 0, MARKER_INTERVAL_SECONDS, TimeUnit.SECONDS);
+    }
+
+    /**
+     * Opens or creates a data directory. Damaged records are quarantined, and the condition is then CORRUPT.
+     *
+     * @param onCorruption called at most once, on any thread, when damage is found later. Every operation fails from
+     *     then on; the caller closes the engine from another thread and opens the directory again.
+     * @throws IOException with a message for the operator, if the directory is locked, unwritable or of another format
+     */
+    public static StorageEngine open(Path path, StorageSettings settings, Consumer<CorruptionException> onCorruption)
+            throws IOException {
+        try (var resources = new ResourceScope()) {
+            DataDirectory directory = resources.add(DataDirectory.open(path));
+            var engine = new StorageEngine(directory, Databases.open(directory, settings), settings, onCorruption);
+            resources.release();
+            return engine;
+        }
+    }
+
+    public RecordStore openSession(EventLoop loop) {
+        return new Session(loop, backend);
+    }
+
+    /** Returns a store whose writes are ordered with the mutations of the sessions of the same {@code loop}. */
+    public MetadataStore openMetadata(EventLoop loop) {
+        return new Session(loop, backend);
+    }
+
+    public DiskInspection getInspection() {
+        return new DiskInspection(databases.condition(), this::acknowledgeCondition);
+    }
+
+    /** Returns a number that rises with every durable change, and falls only if the directory loses data. */
+    public long getDurablePosition() {
+        return databases.records().getPosition() + databases.metadata().getPosition();
+    }
+
+    /** Closes the directory. Operations that have not completed may or may not take effect, and may never complete. */
+    @Override
+    public void close() throws IOException {
+        if (closed.getAndSet(true)) {
+            return;
+        }
+        try (directory;
+                databases) {
+            backend.committer().close();
+            backend.pointReader().close();
+            backend.scanReader().close();
+            markerThread.close();
+            refreshMarker();
+        }
+    }
+
+    private void acknowledgeCondition() {
+        unacknowledgedCondition = DiskCondition.INTACT;
+        try {
+            markerThread.execute(this::refreshMarker);
+        } catch (RejectedExecutionException e) {
+            LOGGER.debug("The engine closed before the condition was acknowledged", e);
+        }
+    }
+
+    private void refreshMarker() {
+        var marker = new Marker(
+                unacknowledgedCondition,
+                databases.records().getPosition(),
+                databases.metadata().getPosition());
+        if (marker.equals(lastMarker)) {
+            return;
+        }
+        try {
+            marker.write(directory.getMarkerFile());
+            lastMarker = marker;
+        } catch (IOException e) {
+            LOGGER.warn("Cannot write {}: {}", directory.getMarkerFile(), e.getMessage());
+        }
+    }
+}

@@ -1,0 +1,44 @@
+package dev.tessaline.server.storage;
+
+import dev.tessaline.core.store.StorageException;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Tracks storage failures. After the first corruption, no operation may run. Thread-safe. */
+final class StorageHealth {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StorageHealth.class);
+
+    private final DataDirectory directory;
+    private final Consumer<CorruptionException> onCorruption;
+    private final AtomicReference<@Nullable StorageException> permanentFailure = new AtomicReference<>();
+
+    StorageHealth(DataDirectory directory, Consumer<CorruptionException> onCorruption) {
+        this.directory = directory;
+        this.onCorruption = onCorruption;
+    }
+
+    /** Returns why no operation may run, or null if storage is usable. */
+    @Nullable
+    StorageException getPermanentFailure() {
+        return permanentFailure.get();
+    }
+
+    /** Notes that an operation failed, and returns the exception for its caller. May block. */
+    StorageException reportFailure(IOException cause) {
+        var failure = new StorageException(String.valueOf(cause.getMessage()), cause);
+        if (cause instanceof CorruptionException corruption && permanentFailure.compareAndSet(null, failure)) {
+            try {
+                directory.writeDamageReport(corruption);
+            } catch (IOException e) {
+                // Safe without the report: the checksum fails again whenever the damaged data is read.
+                LOGGER.warn("Cannot write the damage report in {}: {}", directory.getRoot(), e.toString());
+            }
+            onCorruption.accept(corruption);
+        }
+        return failure;
+    }
+}

@@ -1,0 +1,171 @@
+package dev.tessaline.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.store.ChangeCursor;
+import dev.tessaline.core.store.DiskCondition;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.MetadataBatch;
+import dev.tessaline.core.store.RecordHeader;
+import dev.tessaline.core.store.VersionedValue;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StorageEngineTest {
+    private static final Key KEY = Key.of("vehicle:1");
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void keepsTheHighestVersionAcrossReopening() throws IOException {
+        long position;
+        try (var store = new TestStore(directory)) {
+            store.write(KEY, TestStore.createValue(2, 100));
+            store.write(KEY, TestStore.createValue(1, 100));
+            store.writeMetadata("node/generation", 7);
+            position = store.engine.getDurablePosition();
+        }
+        try (var store = new TestStore(directory)) {
+            assertThat(store.getCondition()).isEqualTo(DiskCondition.INTACT);
+            assertThat(store.read(KEY)).isEqualTo(TestStore.createValue(2, 100));
+            assertThat(store.metadata.load("node/")).containsOnlyKeys("node/generation");
+            assertThat(store.engine.getDurablePosition()).isEqualTo(position);
+        }
+    }
+
+    @Test
+    void storesTheLargestKeysAndValuesWithTheSmallestMemory() throws IOException {
+        try (var store = new TestStore(directory)) {
+            List<KeyedValue> records = IntStream.range(0, 3)
+                    .mapToObj(index -> new KeyedValue(
+                            Key.of(Integer.toString(index).repeat(Key.MAX_BYTES)),
+                            TestStore.createValue(index, VersionedValue.MAX_VALUE_BYTES)))
+                    .sorted(Comparator.comparing(KeyedValue::key))
+                    .toList();
+            store.writeAll(records);
+            assertThat(store.scanAll()).isEqualTo(records);
+            assertThat(records).allMatch(record -> record.value().equals(store.read(record.key())));
+        }
+    }
+
+    @Test
+    void completesMetadataAndRecordMutationsInCallOrder() throws IOException {
+        try (var store = new TestStore(directory)) {
+            Queue<Integer> completed = new ConcurrentLinkedQueue<>();
+            List<Integer> indexes = IntStream.range(0, 30).boxed().toList();
+            for (int index : indexes) {
+                Completion completion = _ -> completed.add(index);
+                switch (index % 3) {
+                    case 0 -> store.session.write(KEY, TestStore.createValue(index, 10), completion);
+                    case 1 -> store.metadata.write(new MetadataBatch(), completion);
+                    default -> store.session.deleteRanges(RangeSet.ALL, completion);
+                }
+            }
+            store.writeAll(List.of());
+            assertThat(completed).containsExactlyElementsOf(indexes);
+            assertThat(store.read(KEY)).isNull();
+        }
+    }
+
+    @Test
+    void refusesWritesWhileTheQueueIsFull() throws IOException {
+        try (var store = new TestStore(directory)) {
+            var blocked = new CompletableFuture<Object>();
+            var released = new CompletableFuture<Object>();
+            store.session.writeAll(List.of(), _ -> {
+                blocked.complete(null);
+                released.join();
+            });
+            blocked.join();
+            var accepted =
+                    TestStore.start(done -> store.session.writeAll(TestStore.createRecords(0, 13, 1 << 20), done));
+            var refused = TestStore.start(done -> store.session.write(KEY, TestStore.createValue(1, 1), done));
+            released.complete(null);
+            accepted.join();
+            assertThatThrownBy(refused::join).hasMessageContaining("write queue is full");
+            assertThat(store.read(KEY)).isNull();
+        }
+    }
+
+    @Test
+    void refusesALockedDirectory() throws IOException {
+        try (var _ = new TestStore(directory)) {
+            assertThatThrownBy(() -> new TestStore(directory)).hasMessageContaining("is locked by a running node");
+        }
+    }
+
+    @Test
+    void refusesAnUnknownFormat() throws IOException {
+        Files.writeString(directory.resolve("FORMAT"), "tessaline-data 99\n");
+        assertThatThrownBy(() -> new TestStore(directory)).hasMessageContaining("'tessaline-data 99'");
+    }
+
+    @Test
+    void reportsACopyUntilItIsAcknowledged() throws IOException {
+        Path copy = directory.resolve("copy");
+        try (var store = new TestStore(directory.resolve("original"))) {
+            store.write(KEY, TestStore.createValue(1, 10));
+        }
+        TestFiles.copyDirectory(directory.resolve("original"), copy);
+        new TestStore(copy).close();
+        try (var store = new TestStore(copy)) {
+            assertThat(store.getCondition()).isEqualTo(DiskCondition.COPIED);
+            assertThat(store.read(KEY)).isEqualTo(TestStore.createValue(1, 10));
+            store.engine.getInspection().acknowledge().run();
+        }
+        try (var store = new TestStore(copy)) {
+            assertThat(store.getCondition()).isEqualTo(DiskCondition.INTACT);
+        }
+    }
+
+    @Test
+    void rejectsACursorIntoHistoryThatARollbackErased() throws IOException {
+        Path original = directory.resolve("original");
+        List<KeyedValue> records = TestStore.createRecords(0, 3, 10);
+        ChangeCursor retainedCursor;
+        ChangeCursor erasedCursor;
+        try (var store = new TestStore(original)) {
+            store.writeAll(records.subList(0, 1));
+            retainedCursor = store.session.getChangeCursor();
+        }
+        TestFiles.copyDirectory(original, directory.resolve("copy"));
+        try (var store = new TestStore(original)) {
+            store.writeAll(records.subList(1, 2));
+            erasedCursor = store.session.getChangeCursor();
+        }
+        try (var store = new TestStore(directory.resolve("copy"))) {
+            store.writeAll(records.subList(2, 3));
+            assertThat(store.readChanges(erasedCursor, RangeSet.ALL, 10)).isNull();
+            assertThat(store.readChanges(retainedCursor, RangeSet.ALL, 10))
+                    .containsExactly(records.get(2).getHeader());
+        }
+    }
+
+    @Test
+    void listsAStoppedNode() throws IOException {
+        List<KeyedValue> records = TestStore.createRecords(0, 100, 10);
+        try (var store = new TestStore(directory)) {
+            store.writeAll(records);
+        }
+        List<RecordHeader> headers = new ArrayList<>();
+        OfflineReader.forEachHeader(directory, headers::add);
+        assertThat(headers)
+                .containsExactlyInAnyOrderElementsOf(
+                        records.stream().map(KeyedValue::getHeader).toList());
+    }
+}

@@ -1,0 +1,57 @@
+package dev.tessaline.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.stream.Stream;
+
+/** Copies and damages files. */
+final class TestFiles {
+    private TestFiles() {}
+
+    static void copyDirectory(Path source, Path target) throws IOException {
+        try (Stream<Path> entries = Files.walk(source)) {
+            for (Path entry : entries.toList()) {
+                Files.copy(entry, target.resolve(source.relativize(entry)), StandardCopyOption.COPY_ATTRIBUTES);
+            }
+        }
+    }
+
+    static Path findLargestFile(Path directory, String suffix) throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.filter(file -> file.toString().endsWith(suffix))
+                    .max(Comparator.comparingLong(file -> file.toFile().length()))
+                    .orElseThrow();
+        }
+    }
+
+    /** Returns the offset of the first occurrence of {@code bytes} in {@code file}. */
+    static int findOffset(Path file, byte[] bytes) throws IOException {
+        int offset = Files.readString(file, StandardCharsets.ISO_8859_1)
+                .indexOf(new String(bytes, StandardCharsets.ISO_8859_1));
+        assertThat(offset).isNotNegative();
+        return offset;
+    }
+
+    static void invertByte(Path file, long offset) throws IOException {
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            ByteBuffer buffer = ByteBuffer.allocate(1);
+            channel.read(buffer, offset);
+            channel.write(ByteBuffer.wrap(new byte[] {(byte) ~buffer.get(0)}), offset);
+        }
+    }
+
+    static void truncate(Path file, long sizeBytes) throws IOException {
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            channel.truncate(sizeBytes);
+        }
+    }
+}

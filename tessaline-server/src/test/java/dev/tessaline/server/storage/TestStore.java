@@ -1,0 +1,181 @@
+package dev.tessaline.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.runtime.Cancellable;
+import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.runtime.EventLoop;
+import dev.tessaline.core.store.ChangeCursor;
+import dev.tessaline.core.store.ChangePage;
+import dev.tessaline.core.store.DiskCondition;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.MetadataBatch;
+import dev.tessaline.core.store.MetadataStore;
+import dev.tessaline.core.store.Page;
+import dev.tessaline.core.store.RecordHeader;
+import dev.tessaline.core.store.RecordStore;
+import dev.tessaline.core.store.Version;
+import dev.tessaline.core.store.VersionedValue;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** A storage engine with blocking methods. Callbacks run on the engine's threads. */
+final class TestStore implements Closeable {
+    static final StorageSettings SMALL = new StorageSettings(StorageSettings.MIN_MEMORY_BYTES);
+
+    private static final long TIMEOUT_SECONDS = 60;
+
+    final CompletableFuture<CorruptionException> corruption = new CompletableFuture<>();
+    final StorageEngine engine;
+    final RecordStore session;
+    final MetadataStore metadata;
+
+    TestStore(Path directory) throws IOException {
+        this(directory, SMALL);
+    }
+
+    TestStore(Path directory, StorageSettings settings) throws IOException {
+        engine = StorageEngine.open(directory, settings, corruption::complete);
+        EventLoop loop = createDirectLoop();
+        session = engine.openSession(loop);
+        metadata = engine.openMetadata(loop);
+    }
+
+    static EventLoop createDirectLoop() {
+        return new EventLoop() {
+            @Override
+            public void execute(Runnable task) {
+                task.run();
+            }
+
+            @Override
+            public Cancellable schedule(Duration delay, Runnable task) {
+                throw new UnsupportedOperationException("storage sets no timers on event loops");
+            }
+        };
+    }
+
+    /** Returns a value whose bytes are a function of {@code timestamp}. */
+    static VersionedValue createValue(long timestamp, int sizeBytes) {
+        byte[] bytes = new byte[sizeBytes];
+        new SplittableRandom(timestamp).nextBytes(bytes);
+        return new VersionedValue(new Version(timestamp, 1), bytes, VersionedValue.NO_EXPIRY);
+    }
+
+    static List<KeyedValue> createRecords(int firstIndex, int count, int sizeBytes) {
+        return IntStream.range(firstIndex, firstIndex + count)
+                .mapToObj(index -> new KeyedValue(Key.of("key:" + index), createValue(index + 1, sizeBytes)))
+                .toList();
+    }
+
+    static CompletableFuture<Object> start(Consumer<Completion> mutation) {
+        var result = new CompletableFuture<Object>();
+        mutation.accept(failure -> {
+            var _ = failure == null ? result.complete(null) : result.completeExceptionally(failure);
+        });
+        return result.orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+
+    static void mutate(Consumer<Completion> mutation) {
+        start(mutation).join();
+    }
+
+    static <T> T query(Consumer<Callback<T>> read) {
+        var result = new CompletableFuture<T>();
+        read.accept(Callback.of(result::complete, result::completeExceptionally));
+        return result.orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+    }
+
+    DiskCondition getCondition() {
+        return engine.getInspection().condition();
+    }
+
+    VersionedValue read(Key key) {
+        return query(callback -> session.read(key, callback));
+    }
+
+    RecordHeader readHeader(Key key) {
+        return query(callback -> session.readHeader(key, callback));
+    }
+
+    void write(Key key, VersionedValue value) {
+        mutate(completion -> session.write(key, value, completion));
+    }
+
+    void writeAll(List<KeyedValue> records) {
+        mutate(completion -> session.writeAll(records, completion));
+    }
+
+    void writeMetadata(String key, long value) {
+        var batch = new MetadataBatch();
+        batch.put(key, writer -> writer.writeLong(value));
+        mutate(completion -> metadata.write(batch, completion));
+    }
+
+    List<KeyedValue> scanAll() {
+        return scan(TokenRange.ALL, 1 << 20);
+    }
+
+    List<KeyedValue> scan(TokenRange range, int pageBytes) {
+        return readPages((afterKey, callback) -> session.scan(range, afterKey, pageBytes, callback), KeyedValue::key);
+    }
+
+    List<RecordHeader> scanHeaders(TokenRange range, int pageSize) {
+        return readPages(
+                (afterKey, callback) -> session.scanHeaders(range, afterKey, pageSize, callback), RecordHeader::key);
+    }
+
+    List<RecordHeader> scanPurgeCandidates(TokenRange range, int pageSize) {
+        return readPages(
+                (afterKey, callback) -> session.scanPurgeCandidates(range, afterKey, pageSize, callback),
+                RecordHeader::key);
+    }
+
+    /** Returns every change after {@code start}, or null if the log does not reach it. */
+    List<RecordHeader> readChanges(ChangeCursor start, RangeSet ranges, int pageSize) {
+        List<RecordHeader> changes = new ArrayList<>();
+        var page = new ChangePage(List.of(), start, false);
+        while (!page.complete()) {
+            ChangeCursor cursor = page.next();
+            page = query(callback -> session.readChanges(cursor, ranges, pageSize, callback));
+            if (page == null) {
+                return null;
+            }
+            changes.addAll(page.changes());
+        }
+        return changes;
+    }
+
+    @Override
+    public void close() throws IOException {
+        engine.close();
+    }
+
+    private static <T> List<T> readPages(BiConsumer<Key, Callback<Page<T>>> reader, Function<T, Key> keyGetter) {
+        List<T> items = new ArrayList<>();
+        while (true) {
+            Key afterKey = items.isEmpty() ? null : keyGetter.apply(items.getLast());
+            Page<T> page = query(callback -> reader.accept(afterKey, callback));
+            items.addAll(page.items());
+            if (page.complete()) {
+                return items;
+            }
+            assertThat(page.items()).isNotEmpty();
+        }
+    }
+}
