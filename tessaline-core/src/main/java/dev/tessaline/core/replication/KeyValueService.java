@@ -1,0 +1,35 @@
+package dev.tessaline.core.replication;
+
+import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.VersionedValue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The client operations of the cluster. An instance is confined to one data loop, where its callbacks run, possibly
+ * before the method returns. Operations on one key take effect in call order. Every failure is a {@link
+ * RequestException}. An expiry is a Unix time in milliseconds or {@link VersionedValue#NO_EXPIRY}.
+ */
+public interface KeyValueService {
+    /** The largest event time of {@link #setNewer}: the end of the year 9999. */
+    long MAX_EVENT_TIME_MILLIS = 253_402_300_799_999L;
+
+    /** Reads a key. The result is null if the key is absent, deleted or expired, so it is never a tombstone. */
+    void get(Key key, Callback<@Nullable VersionedValue> callback);
+
+    void set(Key key, byte[] value, long expiresAtMillis, Callback<WriteResult> callback);
+
+    void delete(Key key, Callback<WriteResult> callback);
+
+    /**
+     * Stores {@code value} unless the key holds a later record; success does not say which happened. A SET or DEL counts
+     * as an event at its own version's timestamp. Repeating a call has no further effect.
+     */
+    void setNewer(Key key, long eventTimeMillis, byte[] value, long expiresAtMillis, Callback<WriteResult> callback);
+
+    /**
+     * Lists keys in token order from {@code firstToken}, examining about {@code recordCount} records. A page holds
+     * every key of its tokens that had a value throughout the call, and none that had no value throughout it.
+     */
+    void scan(long firstToken, int recordCount, Callback<ScanPage> callback);
+}

@@ -1,0 +1,46 @@
+package dev.tessaline.core.replication;
+
+import dev.tessaline.core.ownership.RangeDescriptor;
+import dev.tessaline.core.store.VersionedValue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a query quorum holds for one key.
+ *
+ * @param latest the highest record, or null if no replica of the quorum has one
+ * @param sourceHorizon the purge horizon of a reply that held {@code latest}; without a record, the lowest horizon
+ * @param highestTimestampMicros the highest version timestamp or purge horizon in the quorum
+ * @param storedByQuorum whether the replies prove that every later query returns {@code latest} or a later record
+ * @param descriptor the merged descriptor of the quorum, which routes the store phase
+ */
+record QueryResult(
+        @Nullable VersionedValue latest,
+        long sourceHorizon,
+        long highestTimestampMicros,
+        boolean storedByQuorum,
+        RangeDescriptor descriptor) {
+
+    static QueryResult of(QuorumRule.OwnerPair pair) {
+        ReplyBody.Found first = (ReplyBody.Found) pair.first().body();
+        ReplyBody.Found second = (ReplyBody.Found) pair.second().body();
+        RangeDescriptor descriptor =
+                pair.first().getDescriptor().merge(pair.second().getDescriptor());
+        long highestHorizon = Math.max(first.horizon(), second.horizon());
+        ReplyBody.Found source = isLater(second, first) ? second : first;
+        VersionedValue latest = source.value();
+        if (latest == null) {
+            return new QueryResult(null, Math.min(first.horizon(), second.horizon()), highestHorizon, true, descriptor);
+        }
+        boolean equal = !isLater(first, second) && !isLater(second, first);
+        return new QueryResult(
+                latest,
+                equal ? highestHorizon : source.horizon(),
+                Math.max(highestHorizon, latest.version().timestampMicros()),
+                equal && !pair.hasPendingNode(),
+                descriptor);
+    }
+
+    private static boolean isLater(ReplyBody.Found candidate, ReplyBody.Found other) {
+        return candidate.value() != null && candidate.value().supersedes(other.value());
+    }
+}

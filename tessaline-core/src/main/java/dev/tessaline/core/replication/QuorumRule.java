@@ -1,0 +1,114 @@
+package dev.tessaline.core.replication;
+
+import dev.tessaline.core.ownership.Entry;
+import dev.tessaline.core.ownership.ProcessRef;
+import dev.tessaline.core.ownership.RangeDescriptor;
+import dev.tessaline.core.ring.NodeId;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides, as pure functions of the replies of one round, whether they form a quorum. The token map, liveness verdicts
+ * and clocks play no part: a reply counts by the descriptor that it carries.
+ *
+ * <p>Any two quorums share a rack. Each change of a rack's owner is first recorded by the owners of the other racks, so
+ * a reply from a replaced owner, or one that predates a handoff, is contradicted by the other reply of its pair.
+ */
+final class QuorumRule {
+    private QuorumRule() {}
+
+    /** Consistent replies from the voting owners of two racks. */
+    record OwnerPair(ReplicaReply first, ReplicaReply second) {
+        /** Returns whether a handoff is under way, in which case an owner's copy alone does not make its rack store it. */
+        boolean hasPendingNode() {
+            return first.getEntry().pending() != null || second.getEntry().pending() != null;
+        }
+    }
+
+    /** Returns a quorum for a query, or null if there is none. */
+    static @Nullable OwnerPair findQueryQuorum(List<ReplicaReply> replies) {
+        return findOwnerPair(replies, false);
+    }
+
+    /** Returns whether two racks with consistent owners store the version. This suffices for a read's write-back. */
+    static boolean hasStoreQuorum(List<ReplicaReply> replies) {
+        return findOwnerPair(replies, true) != null;
+    }
+
+    /**
+     * Returns whether a majority of the owners and pending nodes in the merged descriptor stored the version, which a
+     * client's write needs besides {@link #hasStoreQuorum}. A pending node that refused the store for lack of a role, or
+     * for which {@code isDeparted} holds, is not counted as a replica.
+     */
+    static boolean hasNodeMajority(List<ReplicaReply> replies, Predicate<NodeId> isDeparted) {
+        int replicaCount = 0;
+        int holderCount = 0;
+        for (Entry entry : mergeDescriptors(replies).entries()) {
+            replicaCount++;
+            holderCount += isSuccess(findReply(replies, entry.owner())) ? 1 : 0;
+            ProcessRef pending = entry.pending();
+            if (pending != null && !isDeparted.test(pending.node())) {
+                ReplicaReply reply = findReply(replies, pending.node());
+                replicaCount += reply != null && reply.body() instanceof ReplyBody.NotOwner ? 0 : 1;
+                holderCount += isSuccess(reply) ? 1 : 0;
+            }
+        }
+        return holderCount * 2 > replicaCount;
+    }
+
+    static RangeDescriptor mergeDescriptors(List<ReplicaReply> replies) {
+        RangeDescriptor merged =
+                replies.isEmpty() ? RangeDescriptor.UNKNOWN : replies.getFirst().getDescriptor();
+        for (int index = 1; index < replies.size(); index++) {
+            merged = merged.merge(replies.get(index).getDescriptor());
+        }
+        return merged;
+    }
+
+    private static @Nullable OwnerPair findOwnerPair(List<ReplicaReply> replies, boolean requirePendingNodes) {
+        for (int firstIndex = 0; firstIndex < replies.size(); firstIndex++) {
+            ReplicaReply first = replies.get(firstIndex);
+            for (int secondIndex = firstIndex + 1; secondIndex < replies.size(); secondIndex++) {
+                ReplicaReply second = replies.get(secondIndex);
+                if (areConsistentVotes(first, second)
+                        && (!requirePendingNodes
+                                || (isStoredByRack(replies, first) && isStoredByRack(replies, second)))) {
+                    return new OwnerPair(first, second);
+                }
+            }
+        }
+        return null;
+    }
+
+    private static boolean areConsistentVotes(ReplicaReply first, ReplicaReply second) {
+        return first.isVote()
+                && second.isVote()
+                && first.rack() != second.rack()
+                && !first.isOutdatedBy(second)
+                && !second.isOutdatedBy(first);
+    }
+
+    /** Returns whether the pending node that {@code owner} names, if any, stored the version under the same entry. */
+    private static boolean isStoredByRack(List<ReplicaReply> replies, ReplicaReply owner) {
+        ProcessRef pending = owner.getEntry().pending();
+        if (pending == null) {
+            return true;
+        }
+        ReplicaReply reply = findReply(replies, pending.node());
+        return reply != null && reply.body().isSuccess() && reply.getEntry().equals(owner.getEntry());
+    }
+
+    private static boolean isSuccess(@Nullable ReplicaReply reply) {
+        return reply != null && reply.body().isSuccess();
+    }
+
+    private static @Nullable ReplicaReply findReply(List<ReplicaReply> replies, NodeId node) {
+        for (ReplicaReply reply : replies) {
+            if (reply.node().equals(node)) {
+                return reply;
+            }
+        }
+        return null;
+    }
+}

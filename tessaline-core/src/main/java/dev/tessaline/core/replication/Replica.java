@@ -1,0 +1,210 @@
+package dev.tessaline.core.replication;
+
+import dev.tessaline.core.messaging.MessageDispatcher;
+import dev.tessaline.core.messaging.Sender;
+import dev.tessaline.core.ownership.PublishedRanges;
+import dev.tessaline.core.ownership.ReplicaState;
+import dev.tessaline.core.ring.ClusterView;
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.runtime.Environment;
+import dev.tessaline.core.runtime.Metrics;
+import dev.tessaline.core.store.Page;
+import dev.tessaline.core.store.RecordHeader;
+import dev.tessaline.core.store.RecordStore;
+import dev.tessaline.core.store.VersionedValue;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the queries, stores and scans of coordinators from the local store. Confined to one data loop.
+ *
+ * <p>A reply must carry the range state that held while its storage operation ran, but the control loop publishes new
+ * states concurrently. So the state is read before and after the operation, and the operation is repeated if the two
+ * differ. All three operations are idempotent.
+ */
+public final class Replica {
+    private static final byte[] OMITTED_VALUE = {};
+
+    private final RecordStore store;
+    private final PublishedRanges ranges;
+    private final ClusterView cluster;
+    private final PurgeFence purgeFence;
+    private final Metrics.Counter storageFailures;
+
+    public Replica(
+            Environment environment,
+            MessageDispatcher dispatcher,
+            RecordStore store,
+            ClusterView cluster,
+            PublishedRanges ranges,
+            PurgeFence purgeFence) {
+        this.store = store;
+        this.ranges = ranges;
+        this.cluster = cluster;
+        this.purgeFence = purgeFence;
+        this.storageFailures = environment
+                .metrics()
+                .registerCounter(
+                        "replica_storage_failures", "Replica requests that the storage engine failed or refused.");
+        dispatcher.register(ReplicaRequest.Query.TYPE, ReplicaRequest.Query::decode, this::serveRemoteRequest);
+        dispatcher.register(ReplicaRequest.Store.TYPE, ReplicaRequest.Store::decode, this::serveRemoteRequest);
+        dispatcher.register(ReplicaRequest.Scan.TYPE, ReplicaRequest.Scan::decode, this::serveRemoteRequest);
+    }
+
+    private void serveRemoteRequest(Sender sender, ReplicaRequest request) {
+        serveRequest(request, sender::reply);
+    }
+
+    /** Runs {@code request} and passes its reply to {@code destination}, possibly before returning. */
+    void serveRequest(ReplicaRequest request, Consumer<ReplyMessage> destination) {
+        switch (request) {
+            case ReplicaRequest.Query query ->
+                serveQuery(query, new Attempt(query, query.key().getToken(), destination));
+            case ReplicaRequest.Store write ->
+                serveStore(write, new Attempt(write, write.key().getToken(), destination));
+            case ReplicaRequest.Scan scan -> serveScan(scan, new Attempt(scan, scan.firstToken(), destination));
+        }
+    }
+
+    private void serveQuery(ReplicaRequest.Query query, Attempt attempt) {
+        if (!attempt.state.acceptsQueries()) {
+            attempt.replyNotOwner();
+            return;
+        }
+
+        long horizon = purgeFence.getHorizon(attempt.token);
+        if (query.includeValue()) {
+            store.read(
+                    query.key(),
+                    Callback.<@Nullable VersionedValue>of(
+                            value -> finishQuery(horizon, value, attempt), attempt::replyFailure));
+        } else {
+            store.readHeader(
+                    query.key(),
+                    Callback.<@Nullable RecordHeader>of(
+                            header -> finishQuery(horizon, convertHeader(header), attempt), attempt::replyFailure));
+        }
+    }
+
+    /** Like the range state, the horizon in a reply is the one that held while the record was read. */
+    private void finishQuery(long horizon, @Nullable VersionedValue value, Attempt attempt) {
+        if (horizon == purgeFence.getHorizon(attempt.token)) {
+            attempt.reply(new ReplyBody.Found(horizon, value));
+        } else {
+            attempt.repeatRequest();
+        }
+    }
+
+    private static @Nullable VersionedValue convertHeader(@Nullable RecordHeader header) {
+        return header == null
+                ? null
+                : new VersionedValue(
+                        header.version(), header.tombstone() ? null : OMITTED_VALUE, header.expiresAtMillis());
+    }
+
+    private void serveStore(ReplicaRequest.Store request, Attempt attempt) {
+        if (!attempt.state.acceptsStores()) {
+            attempt.replyNotOwner();
+            return;
+        }
+        long floor = purgeFence.getFloor(attempt.token);
+        if (request.value().version().timestampMicros() > floor || request.sourceHorizon() >= floor) {
+            store.write(request.key(), request.value(), attempt);
+            return;
+        }
+        // The value must not be written, but an equal or later record on disk still satisfies the request.
+        store.readHeader(
+                request.key(),
+                Callback.<@Nullable RecordHeader>of(
+                        header -> attempt.reply(
+                                request.value().supersedes(convertHeader(header))
+                                        ? ReplyBody.Status.BELOW_PURGE_FLOOR
+                                        : ReplyBody.Status.STORED),
+                        attempt::replyFailure));
+    }
+
+    private void serveScan(ReplicaRequest.Scan scan, Attempt attempt) {
+        if (attempt.state.acceptsQueries()) {
+            long lastToken =
+                    ranges.getSnapshot().getInterval(attempt.token).range().last();
+            scanHeaders(new TokenRange(attempt.token, lastToken), scan.recordCount() + 1, attempt);
+        } else {
+            attempt.replyNotOwner();
+        }
+    }
+
+    private void scanHeaders(TokenRange range, int maxCount, Attempt attempt) {
+        store.scanHeaders(
+                range, null, maxCount, Callback.of(page -> finishScan(range, page, attempt), attempt::replyFailure));
+    }
+
+    /** A cursor is a token, so a reply never ends between two keys that share one. */
+    private void finishScan(TokenRange range, Page<RecordHeader> page, Attempt attempt) {
+        List<RecordHeader> headers = page.items();
+        if (ranges.getSnapshot().getInterval(range.first()).range().last() < range.last()) {
+            attempt.repeatRequest();
+        } else if (page.complete()) {
+            attempt.reply(new ReplyBody.Scanned(range.last(), headers));
+        } else if (headers.getLast().key().getToken() > range.first()) {
+            long lastToken = headers.getLast().key().getToken() - 1;
+            attempt.reply(new ReplyBody.Scanned(
+                    lastToken,
+                    headers.stream()
+                            .filter(header -> header.key().getToken() <= lastToken)
+                            .toList()));
+        } else if (headers.size() < ReplicaRequest.Scan.MAX_RECORD_COUNT) {
+            scanHeaders(range, ReplicaRequest.Scan.MAX_RECORD_COUNT, attempt);
+        } else {
+            attempt.reply(ReplyBody.Status.STORAGE_FAILED);
+        }
+    }
+
+    /** One execution of a request under one range state. */
+    private final class Attempt implements Completion {
+        private final ReplicaRequest request;
+        private final long token;
+        private final Consumer<ReplyMessage> destination;
+        private final ReplicaState state;
+
+        Attempt(ReplicaRequest request, long token, Consumer<ReplyMessage> destination) {
+            this.request = request;
+            this.token = token;
+            this.destination = destination;
+            this.state = ranges.getState(token);
+        }
+
+        @Override
+        public void onComplete(@Nullable Exception failure) {
+            if (failure == null) {
+                reply(ReplyBody.Status.STORED);
+            } else {
+                replyFailure(failure);
+            }
+        }
+
+        void reply(ReplyBody body) {
+            if (state.equals(ranges.getState(token))) {
+                destination.accept(new ReplyMessage(request.roundId(), state, body));
+            } else {
+                repeatRequest();
+            }
+        }
+
+        void repeatRequest() {
+            serveRequest(request, destination);
+        }
+
+        void replyNotOwner() {
+            reply(new ReplyBody.NotOwner(Router.getTargets(cluster.getTokenMap(), token)));
+        }
+
+        /** The storage engine logs the cause. */
+        void replyFailure(Exception unusedCause) {
+            storageFailures.increment();
+            reply(ReplyBody.Status.STORAGE_FAILED);
+        }
+    }
+}

@@ -1,0 +1,27 @@
+package dev.tessaline.core.replication;
+
+import dev.tessaline.core.ownership.Entry;
+import dev.tessaline.core.ownership.RangeDescriptor;
+import dev.tessaline.core.ownership.ReplicaState;
+import dev.tessaline.core.ring.NodeId;
+
+/** A reply, attributed to the member that sent it. */
+record ReplicaReply(NodeId node, int rack, ReplicaState state, ReplyBody body) {
+    RangeDescriptor getDescriptor() {
+        return state.descriptor();
+    }
+
+    /** Returns the sender's entry for its own rack. */
+    Entry getEntry() {
+        return state.descriptor().getEntry(rack);
+    }
+
+    /** Returns whether a voting owner executed the request. */
+    boolean isVote() {
+        return state.voting() && body.isSuccess();
+    }
+
+    boolean isOutdatedBy(ReplicaReply other) {
+        return other.getDescriptor().supersedesOrFences(rack, getEntry());
+    }
+}

@@ -1,0 +1,83 @@
+package dev.tessaline.core.replication;
+
+import dev.tessaline.core.messaging.Message;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.core.wire.WireWriter;
+
+/** What a coordinator asks of a replica. Each encoding starts with {@code roundId:8}, which the reply repeats. */
+sealed interface ReplicaRequest extends Message {
+    long roundId();
+
+    /** Reads one record. Layout: {@code roundId:8 key includeValue:1}. */
+    record Query(long roundId, Key key, boolean includeValue) implements ReplicaRequest {
+        static final int TYPE = 80;
+
+        static Query decode(WireReader reader) {
+            return new Query(reader.readLong(), Key.decode(reader), reader.readBoolean());
+        }
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void encode(WireWriter writer) {
+            writer.writeLong(roundId);
+            key.encode(writer);
+            writer.writeBoolean(includeValue);
+        }
+    }
+
+    /**
+     * Merges one record durably. Layout: {@code roundId:8 key value sourceHorizon:varint}.
+     *
+     * @param sourceHorizon the {@link PurgeFence} horizon under which {@code value} was read, or 0 for a new value
+     */
+    record Store(long roundId, Key key, VersionedValue value, long sourceHorizon) implements ReplicaRequest {
+        static final int TYPE = 81;
+
+        static Store decode(WireReader reader) {
+            return new Store(
+                    reader.readLong(), Key.decode(reader), VersionedValue.decode(reader), reader.readVarLong());
+        }
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void encode(WireWriter writer) {
+            writer.writeLong(roundId);
+            key.encode(writer);
+            value.encode(writer);
+            writer.writeVarLong(sourceHorizon);
+        }
+    }
+
+    /** Lists record headers within one range. Layout: {@code roundId:8 firstToken:8 recordCount:varint}. */
+    record Scan(long roundId, long firstToken, int recordCount) implements ReplicaRequest {
+        static final int TYPE = 82;
+        /** This many keys of the largest size fit in one message. */
+        static final int MAX_RECORD_COUNT = 2000;
+
+        static Scan decode(WireReader reader) {
+            return new Scan(reader.readLong(), reader.readLong(), reader.readVarInt(MAX_RECORD_COUNT));
+        }
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void encode(WireWriter writer) {
+            writer.writeLong(roundId);
+            writer.writeLong(firstToken);
+            writer.writeVarInt(recordCount);
+        }
+    }
+}

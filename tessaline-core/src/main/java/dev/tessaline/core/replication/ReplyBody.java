@@ -1,0 +1,88 @@
+package dev.tessaline.core.replication;
+
+import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.store.RecordHeader;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.wire.Encodable;
+import dev.tessaline.core.wire.WireFormatException;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.core.wire.WireWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The outcome of a {@link ReplicaRequest}. Its encoding is a tag byte followed by the fields. */
+sealed interface ReplyBody extends Encodable {
+
+    /** Returns whether the replica executed the request. Only such replies count in a quorum. */
+    default boolean isSuccess() {
+        return this instanceof Found || this == Status.STORED || this instanceof Scanned;
+    }
+
+    static ReplyBody decode(WireReader reader) {
+        int tag = reader.readByte();
+        return switch (tag) {
+            case Found.TAG -> new Found(reader.readVarLong(), reader.readNullable(VersionedValue::decode));
+            case Status.TAG -> reader.readEnum(Status.values());
+            case Scanned.TAG -> new Scanned(reader.readLong(), reader.readList(RecordHeader::decode));
+            case NotOwner.TAG -> new NotOwner(reader.readList(NodeId::decode));
+            default -> throw new WireFormatException("unknown reply tag %d".formatted(tag));
+        };
+    }
+
+    /**
+     * Answers a query.
+     *
+     * @param value null if the key has no record; its bytes are empty if the query did not ask for them
+     */
+    record Found(long horizon, @Nullable VersionedValue value) implements ReplyBody {
+        private static final int TAG = 0;
+
+        @Override
+        public void encode(WireWriter writer) {
+            writer.writeByte(TAG);
+            writer.writeVarLong(horizon);
+            writer.writeNullable(value);
+        }
+    }
+
+    /** An outcome without further fields. */
+    enum Status implements ReplyBody {
+        /** The version, or a later one, is on disk. */
+        STORED,
+        /** The store was refused because it might revive a key whose tombstone was purged. */
+        BELOW_PURGE_FLOOR,
+        /** The storage engine reported an error. A store may or may not take effect. */
+        STORAGE_FAILED;
+
+        private static final int TAG = 1;
+
+        @Override
+        public void encode(WireWriter writer) {
+            writer.writeByte(TAG);
+            writer.writeEnum(this);
+        }
+    }
+
+    /** All records from the requested token to {@code lastToken}, in key order. */
+    record Scanned(long lastToken, List<RecordHeader> headers) implements ReplyBody {
+        private static final int TAG = 2;
+
+        @Override
+        public void encode(WireWriter writer) {
+            writer.writeByte(TAG);
+            writer.writeLong(lastToken);
+            writer.writeList(headers);
+        }
+    }
+
+    /** The node's role does not allow the request. {@code targets} should own the token, by its token map. */
+    record NotOwner(List<NodeId> targets) implements ReplyBody {
+        private static final int TAG = 3;
+
+        @Override
+        public void encode(WireWriter writer) {
+            writer.writeByte(TAG);
+            writer.writeList(targets);
+        }
+    }
+}

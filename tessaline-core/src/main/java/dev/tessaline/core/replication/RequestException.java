@@ -1,0 +1,35 @@
+package dev.tessaline.core.replication;
+
+/** A client request failed. This is an expected outcome, so the exception has no stack trace and may be shared. */
+public final class RequestException extends Exception {
+    /** The name of each constant is the error code that clients see. */
+    public enum Kind {
+        /** No quorum answered in time. The request was not applied. */
+        NOQUORUM("no majority of the key's replicas answered in time; the command was not applied"),
+        /** The coordinator is at its limit of unfinished requests. The request was not applied. */
+        TRYAGAIN("the node is overloaded; the command was not applied"),
+        /** The write was sent, but no quorum confirmed it in time. It may take effect at any later time, or never. */
+        UNCERTAIN("no majority of the key's replicas confirmed the write in time; it may or may not be applied");
+
+        private final String description;
+
+        Kind(String description) {
+            this.description = description;
+        }
+
+        public String getDescription() {
+            return description;
+        }
+    }
+
+    private final Kind kind;
+
+    public RequestException(Kind kind) {
+        super(kind.description, null, false, false);
+        this.kind = kind;
+    }
+
+    public Kind getKind() {
+        return kind;
+    }
+}

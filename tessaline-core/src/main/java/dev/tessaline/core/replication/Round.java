@@ -1,0 +1,256 @@
+package dev.tessaline.core.replication;
+
+import dev.tessaline.core.ownership.Entry;
+import dev.tessaline.core.ownership.Role;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One phase of an operation: it sends one request to the replicas of a token until their replies form a quorum or its
+ * deadline passes. Confined to one data loop.
+ *
+ * <p>A round starts with the nodes most likely to suffice. When one of them refuses, or their replies do not form a
+ * quorum, or the hedge delay passes, it also asks every node that a reply names, and walks clockwise through each rack
+ * whose owner is unknown. With exponential backoff it asks again those whose replies were refusals or outdated. Less
+ * often it asks all of them again, which covers lost messages and owners that have aborted a handoff.
+ */
+abstract class Round {
+    private static final long MAX_RETRY_DELAY_NANOS = Duration.ofMillis(64).toNanos();
+    private static final long MIN_RESEND_DELAY_NANOS = Duration.ofMillis(150).toNanos();
+    private static final int CLOCKWISE_NODES_PER_ATTEMPT = 4;
+
+    private final RoundTable table;
+    private final Router router;
+    private final long token;
+    private final long deadlineNanos;
+    private final List<Contact> contacts = new ArrayList<>(Member.RACK_COUNT);
+    /** The latest reply of each contact that has answered. */
+    private final List<ReplicaReply> replies = new ArrayList<>(Member.RACK_COUNT);
+
+    private long id;
+    private long startNanos;
+    private long retryNanos;
+    private long lastResendNanos;
+    private int retryCount;
+    private boolean finished;
+
+    Round(RoundTable table, long token, long deadlineNanos) {
+        this.table = table;
+        this.router = table.getRouter();
+        this.token = token;
+        this.deadlineNanos = deadlineNanos;
+    }
+
+    /** A node that this round has asked. */
+    private static final class Contact {
+        final NodeId node;
+        final int rack;
+        long sentNanos;
+        boolean awaitingReply = true;
+        int replyIndex = -1;
+
+        Contact(Member member) {
+            this.node = member.id();
+            this.rack = member.rack();
+        }
+    }
+
+    abstract ReplicaRequest createRequest(long roundId);
+
+    /** Calls {@link #finish} and then reports the result if {@code replies} decide this round. */
+    abstract void evaluateReplies(List<ReplicaReply> replies);
+
+    abstract void handleTimeout();
+
+    /** Returns whether every replica is asked at once, instead of two owners first. */
+    boolean isSentToAllReplicas() {
+        return false;
+    }
+
+    /** Returns whether the round trips of this round say how responsive a replica is. */
+    boolean isLatencySample() {
+        return false;
+    }
+
+    final void start(List<NodeId> initialNodes) {
+        startNanos = table.getTimeNanos();
+        lastResendNanos = startNanos;
+        id = table.addRound(this);
+        // All contacts are added first, because the local replica may answer during the first send.
+        initialNodes.forEach(this::addContact);
+        int contactCount = contacts.size();
+        for (int index = 0; index < contactCount; index++) {
+            sendRequest(contacts.get(index), startNanos);
+        }
+    }
+
+    final void finish() {
+        finished = true;
+        table.removeRound(id);
+    }
+
+    final boolean wasRetried() {
+        return retryCount > 0;
+    }
+
+    /** Returns when {@link #handleTimer} should run next. */
+    final long getDueNanos() {
+        return wasRetried() ? retryNanos : startNanos + table.getLatencies().getHedgeDelayNanos();
+    }
+
+    final void handleReply(NodeId node, ReplyMessage message) {
+        Contact contact = findContact(node);
+        if (finished || contact == null) {
+            return;
+        }
+        if (contact.awaitingReply && isLatencySample() && !router.isLocal(node)) {
+            table.getLatencies().recordRoundTrip(node, table.getTimeNanos() - contact.sentNanos);
+        }
+        ReplicaReply reply = new ReplicaReply(node, contact.rack, message.state(), message.body());
+        recordReply(contact, reply);
+        evaluateReplies(replies);
+        if (finished) {
+            return;
+        }
+        if (!reply.body().isSuccess() || !isAwaitingReply()) {
+            askMoreNodes(false);
+        } else if (isSentToAllReplicas()) {
+            askNamedNodes(reply);
+        }
+    }
+
+    final void handleTimer(long nowNanos) {
+        if (finished) {
+            return;
+        }
+        if (nowNanos - deadlineNanos >= 0) {
+            finish();
+            handleTimeout();
+            return;
+        }
+        long hedgeDelayNanos = table.getLatencies().getHedgeDelayNanos();
+        long backoffNanos = Math.max(hedgeDelayNanos, Math.min(nowNanos - startNanos, MAX_RETRY_DELAY_NANOS));
+        retryNanos = nowNanos + Math.min(backoffNanos, deadlineNanos - nowNanos);
+        boolean resendToAll = nowNanos - lastResendNanos >= Math.max(MIN_RESEND_DELAY_NANOS, 2 * hedgeDelayNanos);
+        if (resendToAll) {
+            lastResendNanos = nowNanos;
+        }
+        List.copyOf(contacts).forEach(contact -> retryContact(contact, resendToAll, nowNanos));
+        retryCount++;
+        askMoreNodes(resendToAll || !hasOwnerReply());
+    }
+
+    private void retryContact(Contact contact, boolean resendToAll, long nowNanos) {
+        if (contact.awaitingReply && !wasRetried() && isLatencySample()) {
+            table.getLatencies().recordTimeout(contact.node, nowNanos);
+        }
+        if (resendToAll || (!contact.awaitingReply && !isUsable(replies.get(contact.replyIndex)))) {
+            sendRequest(contact, nowNanos);
+        }
+    }
+
+    private void recordReply(Contact contact, ReplicaReply reply) {
+        contact.awaitingReply = false;
+        if (contact.replyIndex < 0) {
+            contact.replyIndex = replies.size();
+            replies.add(reply);
+        } else {
+            replies.set(contact.replyIndex, reply);
+        }
+    }
+
+    /** An owner's descriptor names the other owners, so without {@code forceWalk} one such reply ends the walk. */
+    private void askMoreNodes(boolean forceWalk) {
+        router.guessOwners(token).forEach(this::askNode);
+        List.copyOf(replies).forEach(this::askNamedNodes);
+        for (int rack = 0; rack < Member.RACK_COUNT; rack++) {
+            if (forceWalk ? !hasUsableVote(rack) : !hasOwnerReply() && !isAwaitingReply(rack)) {
+                askNextClockwiseNode(rack);
+            }
+        }
+    }
+
+    private void askNamedNodes(ReplicaReply reply) {
+        for (Entry entry : reply.getDescriptor().entries()) {
+            askNode(entry.owner());
+            if (entry.pending() != null) {
+                askNode(entry.pending().node());
+            }
+        }
+        reply.getDescriptor().claims().forEach(claim -> askNode(claim.node()));
+        if (reply.body() instanceof ReplyBody.NotOwner(List<NodeId> targets)) {
+            targets.forEach(this::askNode);
+        }
+    }
+
+    private void askNextClockwiseNode(int rack) {
+        router.getClockwiseNodes(token, rack, CLOCKWISE_NODES_PER_ATTEMPT * (retryCount + 1)).stream()
+                .filter(node -> findContact(node) == null)
+                .findFirst()
+                .ifPresent(this::askNode);
+    }
+
+    private void askNode(NodeId node) {
+        Contact contact = addContact(node);
+        if (contact != null) {
+            sendRequest(contact, table.getTimeNanos());
+        }
+    }
+
+    /** Returns null if {@code node} is a contact already or is not an active member. */
+    private @Nullable Contact addContact(NodeId node) {
+        Member member = findContact(node) == null ? router.findActiveMember(node) : null;
+        if (member == null) {
+            return null;
+        }
+        contacts.add(new Contact(member));
+        return contacts.getLast();
+    }
+
+    private void sendRequest(Contact contact, long nowNanos) {
+        Member member = router.findActiveMember(contact.node);
+        if (!finished && member != null) {
+            contact.sentNanos = nowNanos;
+            contact.awaitingReply = true;
+            router.sendRequest(member, createRequest(id), reply -> handleReply(contact.node, reply));
+        }
+    }
+
+    private @Nullable Contact findContact(NodeId node) {
+        for (Contact contact : contacts) {
+            if (contact.node.equals(node)) {
+                return contact;
+            }
+        }
+        return null;
+    }
+
+    private boolean isAwaitingReply() {
+        for (Contact contact : contacts) {
+            if (contact.awaitingReply) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isAwaitingReply(int rack) {
+        return contacts.stream().anyMatch(contact -> contact.rack == rack && contact.awaitingReply);
+    }
+
+    private boolean hasOwnerReply() {
+        return replies.stream().anyMatch(reply -> reply.state().role() == Role.OWNER);
+    }
+
+    private boolean hasUsableVote(int rack) {
+        return replies.stream().anyMatch(reply -> reply.rack() == rack && reply.isVote() && isUsable(reply));
+    }
+
+    private boolean isUsable(ReplicaReply reply) {
+        return reply.body().isSuccess() && replies.stream().noneMatch(reply::isOutdatedBy);
+    }
+}

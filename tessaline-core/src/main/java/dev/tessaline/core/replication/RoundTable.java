@@ -1,0 +1,107 @@
+package dev.tessaline.core.replication;
+
+import dev.tessaline.core.messaging.MessageDispatcher;
+import dev.tessaline.core.messaging.Sender;
+import dev.tessaline.core.runtime.Clock;
+import dev.tessaline.core.runtime.Environment;
+import dev.tessaline.core.runtime.EventLoop;
+import dev.tessaline.core.runtime.Metrics;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The unfinished rounds of one coordinator. It routes replies to them and drives their hedges, retries and deadlines
+ * from a single timer, which runs only while a round is unfinished. Confined to one data loop.
+ *
+ * <p>Round ids count up from a random value, so a reply counts only for the process and the loop that asked.
+ */
+final class RoundTable {
+    private static final long MIN_TIMER_DELAY_NANOS = Duration.ofMillis(1).toNanos();
+
+    private final EventLoop loop;
+    private final Clock clock;
+    private final Router router;
+    private final PeerLatencies latencies;
+    private final Metrics.Counter retries;
+    /** In start order, so the rounds that may be due form a prefix. */
+    private final Map<Long, Round> rounds = new LinkedHashMap<>();
+
+    private long nextRoundId;
+    private boolean timerScheduled;
+
+    RoundTable(Environment environment, MessageDispatcher dispatcher, Router router, PeerLatencies latencies) {
+        this.loop = environment.loop();
+        this.clock = environment.clock();
+        this.router = router;
+        this.latencies = latencies;
+        this.nextRoundId = environment.random().nextLong();
+        this.retries = environment
+                .metrics()
+                .registerCounter(
+                        "coordinator_hedges", "Times that a round had no quorum in time and asked further replicas.");
+        dispatcher.register(ReplyMessage.TYPE, ReplyMessage::decode, this::handleReply);
+    }
+
+    Router getRouter() {
+        return router;
+    }
+
+    PeerLatencies getLatencies() {
+        return latencies;
+    }
+
+    long getTimeNanos() {
+        return clock.getTimeNanos();
+    }
+
+    /** Adds {@code round} and returns its id. */
+    long addRound(Round round) {
+        rounds.put(nextRoundId, round);
+        scheduleTimer(latencies.getHedgeDelayNanos());
+        return nextRoundId++;
+    }
+
+    void removeRound(long roundId) {
+        rounds.remove(roundId);
+    }
+
+    private void handleReply(Sender sender, ReplyMessage message) {
+        Round round = rounds.get(message.roundId());
+        if (round != null) {
+            round.handleReply(sender.getNodeId(), message);
+        }
+    }
+
+    private void scheduleTimer(long delayNanos) {
+        if (!timerScheduled) {
+            timerScheduled = true;
+            loop.schedule(Duration.ofNanos(Math.max(delayNanos, MIN_TIMER_DELAY_NANOS)), this::runDueRounds);
+        }
+    }
+
+    private void runDueRounds() {
+        long nowNanos = clock.getTimeNanos();
+        long nextDelayNanos = latencies.getHedgeDelayNanos();
+        List<Round> dueRounds = new ArrayList<>();
+        for (Round round : rounds.values()) {
+            long delayNanos = round.getDueNanos() - nowNanos;
+            if (delayNanos <= 0) {
+                dueRounds.add(round);
+                continue;
+            }
+            nextDelayNanos = Math.min(nextDelayNanos, delayNanos);
+            if (!round.wasRetried()) {
+                break;
+            }
+        }
+        retries.add(dueRounds.size());
+        dueRounds.forEach(round -> round.handleTimer(nowNanos));
+        timerScheduled = false;
+        if (!rounds.isEmpty()) {
+            scheduleTimer(nextDelayNanos);
+        }
+    }
+}

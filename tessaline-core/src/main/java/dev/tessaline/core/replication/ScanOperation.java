@@ -1,0 +1,146 @@
+package dev.tessaline.core.replication;
+
+import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.RecordHeader;
+import dev.tessaline.core.store.VersionedValue;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists one page of keys, range by range. Confined to one data loop.
+ *
+ * <p>Each range is read from a query quorum, exactly as a single key is, so a move of the range cannot hide a key. The
+ * cursor is a token, which means the same on every node before and after any move. A key on which the two owners
+ * disagree, or whose value has expired, is decided by an ordinary read.
+ */
+final class ScanOperation {
+    /** A page ends early after this time, so that a sparse ring with many ranges does not delay the reply. */
+    private static final long PAGE_DURATION_NANOS = Duration.ofMillis(100).toNanos();
+
+    private final RoundTable rounds;
+    private final Versions versions;
+    private final KeyValueService service;
+    private final long startNanos;
+    private final long deadlineNanos;
+    private final Callback<ScanPage> callback;
+    private final List<Key> keys = new ArrayList<>();
+    private final List<Key> undecidedKeys = new ArrayList<>();
+    private int remainingRecordCount;
+    private int pendingReadCount;
+    private @Nullable Exception readFailure;
+
+    ScanOperation(
+            RoundTable rounds,
+            Versions versions,
+            KeyValueService service,
+            Duration timeout,
+            Callback<ScanPage> callback) {
+        this.rounds = rounds;
+        this.versions = versions;
+        this.service = service;
+        this.startNanos = rounds.getTimeNanos();
+        this.deadlineNanos = startNanos + timeout.toNanos();
+        this.callback = callback;
+    }
+
+    void start(long firstToken, int recordCount) {
+        remainingRecordCount = Math.clamp(recordCount, 1, ReplicaRequest.Scan.MAX_RECORD_COUNT);
+        scanRange(firstToken);
+    }
+
+    private void scanRange(long firstToken) {
+        new ScanRound(firstToken).start(rounds.getRouter().chooseQueryNodes(firstToken));
+    }
+
+    private void mergeReplies(ReplyBody.Scanned first, ReplyBody.Scanned second) {
+        long lastToken = Math.min(first.lastToken(), second.lastToken());
+        Map<Key, List<RecordHeader>> copiesByKey = Stream.concat(first.headers().stream(), second.headers().stream())
+                .filter(header -> header.key().getToken() <= lastToken)
+                .collect(Collectors.groupingBy(RecordHeader::key, LinkedHashMap::new, Collectors.toList()));
+        copiesByKey.forEach(this::classifyKey);
+        remainingRecordCount -= copiesByKey.size();
+        if (lastToken != Long.MAX_VALUE
+                && remainingRecordCount > 0
+                && rounds.getTimeNanos() - startNanos < PAGE_DURATION_NANOS) {
+            scanRange(lastToken + 1);
+        } else {
+            readUndecidedKeys(lastToken);
+        }
+    }
+
+    private void classifyKey(Key key, List<RecordHeader> copies) {
+        if (copies.size() == 2
+                && copies.stream().noneMatch(copy -> copy.tombstone() || versions.isExpired(copy.expiresAtMillis()))) {
+            keys.add(key);
+        } else if (!copies.stream().allMatch(RecordHeader::tombstone)) {
+            undecidedKeys.add(key);
+        }
+    }
+
+    private void readUndecidedKeys(long lastToken) {
+        pendingReadCount = undecidedKeys.size() + 1;
+        for (Key key : undecidedKeys) {
+            service.get(
+                    key,
+                    Callback.<@Nullable VersionedValue>of(
+                            value -> {
+                                if (value != null) {
+                                    keys.add(key);
+                                }
+                                finishRead(lastToken);
+                            },
+                            failure -> {
+                                readFailure = failure;
+                                finishRead(lastToken);
+                            }));
+        }
+        finishRead(lastToken);
+    }
+
+    private void finishRead(long lastToken) {
+        if (--pendingReadCount > 0) {
+            return;
+        }
+        if (readFailure == null) {
+            callback.onSuccess(new ScanPage(keys.stream().sorted().toList(), lastToken));
+        } else {
+            callback.onFailure(readFailure);
+        }
+    }
+
+    private final class ScanRound extends Round {
+        private final long firstToken;
+
+        ScanRound(long firstToken) {
+            super(rounds, firstToken, deadlineNanos);
+            this.firstToken = firstToken;
+        }
+
+        @Override
+        ReplicaRequest createRequest(long roundId) {
+            return new ReplicaRequest.Scan(roundId, firstToken, remainingRecordCount);
+        }
+
+        @Override
+        void evaluateReplies(List<ReplicaReply> replies) {
+            QuorumRule.OwnerPair pair = QuorumRule.findQueryQuorum(replies);
+            if (pair != null) {
+                finish();
+                mergeReplies((ReplyBody.Scanned) pair.first().body(), (ReplyBody.Scanned)
+                        pair.second().body());
+            }
+        }
+
+        @Override
+        void handleTimeout() {
+            callback.onFailure(new RequestException(RequestException.Kind.NOQUORUM));
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package dev.tessaline.core.replication;
+
+import dev.tessaline.core.store.VersionedValue;
+
+/**
+ * Runs a batch of SETNEWER requests by storing the one with the highest version. Replicas keep the highest version
+ * anyway, so this needs no query.
+ *
+ * <p>The exception is an event time at or below a replica's purge floor. The replica cannot tell such a store from one
+ * that was delayed since before a DEL, and refuses it. The operation then queries, and stores the later of its own
+ * record and the one that it found, under the horizon of that query.
+ */
+final class SetNewerOperation extends Operation {
+    private VersionedValue newest;
+
+    SetNewerOperation(RoundTable rounds, KeyQueue.Batch batch) {
+        super(rounds, batch);
+        newest = ((ClientRequest.SetNewer) batch.getRequests().getFirst()).value();
+        for (ClientRequest request : batch.getRequests()) {
+            VersionedValue value = ((ClientRequest.SetNewer) request).value();
+            newest = value.supersedes(newest) ? value : newest;
+        }
+    }
+
+    @Override
+    void start() {
+        new StoreRound(this, StoreRound.Kind.EVENT, newest, 0)
+                .start(rounds.getRouter().guessOwners(batch.getKey().getToken()));
+    }
+
+    @Override
+    void handleQueryResult(QueryResult result) {
+        VersionedValue latest = result.latest();
+        VersionedValue value = latest == null || newest.supersedes(latest) ? newest : latest;
+        new StoreRound(this, StoreRound.Kind.EVENT, value, result.sourceHorizon()).start(result.descriptor());
+    }
+
+    @Override
+    void handleQueryTimeout() {
+        // A replica with a lower floor may have accepted the first store.
+        batch.failAfterStore();
+    }
+
+    @Override
+    void handleStored(VersionedValue value) {
+        WriteResult result = new WriteResult(value.version(), false);
+        batch.complete(request -> ((ClientRequest.SetNewer) request).callback().onSuccess(result));
+    }
+}

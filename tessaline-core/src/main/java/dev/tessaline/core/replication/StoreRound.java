@@ -1,0 +1,89 @@
+package dev.tessaline.core.replication;
+
+import dev.tessaline.core.ownership.Entry;
+import dev.tessaline.core.ownership.RangeDescriptor;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.store.VersionedValue;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Sends one record to all replicas of its key, and waits until a quorum has it on disk. */
+final class StoreRound extends Round {
+    /** Why the record is stored. */
+    enum Kind {
+        /** A SET or DEL. Some replica may already expose its version, so it is never repeated under another one. */
+        WRITE,
+        /** A SETNEWER, whose version follows from its arguments. */
+        EVENT,
+        /** A read that stores what it is about to return. It does not need the majority of nodes. */
+        WRITE_BACK;
+
+        /** Returns whether the operation may abandon this round and start again with a query. */
+        boolean isRepeatable() {
+            return this != WRITE;
+        }
+    }
+
+    private final Operation operation;
+    private final Kind kind;
+    private final VersionedValue value;
+    private final long sourceHorizon;
+
+    StoreRound(Operation operation, Kind kind, VersionedValue value, long sourceHorizon) {
+        super(operation.rounds, operation.batch.getKey().getToken(), operation.batch.getDeadlineNanos());
+        this.operation = operation;
+        this.kind = kind;
+        this.value = value;
+        this.sourceHorizon = sourceHorizon;
+    }
+
+    /** Starts with the owners and pending nodes of {@code descriptor}. */
+    void start(RangeDescriptor descriptor) {
+        List<NodeId> replicas = new ArrayList<>(Member.RACK_COUNT);
+        for (Entry entry : descriptor.entries()) {
+            replicas.add(entry.owner());
+            if (entry.pending() != null) {
+                replicas.add(entry.pending().node());
+            }
+        }
+        start(replicas);
+    }
+
+    @Override
+    ReplicaRequest createRequest(long roundId) {
+        return new ReplicaRequest.Store(roundId, operation.batch.getKey(), value, sourceHorizon);
+    }
+
+    @Override
+    void evaluateReplies(List<ReplicaReply> replies) {
+        if (QuorumRule.hasStoreQuorum(replies)
+                && (kind == Kind.WRITE_BACK
+                        || QuorumRule.hasNodeMajority(replies, operation.rounds.getRouter()::isDeparted))) {
+            finish();
+            operation.handleStored(value);
+        } else if (kind.isRepeatable() && isRefusedByPurgeFence(replies)) {
+            finish();
+            operation.repeatQuery();
+        }
+    }
+
+    /** A single refusal ends the round only after the other replicas have had the hedge delay to form a quorum. */
+    private boolean isRefusedByPurgeFence(List<ReplicaReply> replies) {
+        int refusalCount = 0;
+        for (ReplicaReply reply : replies) {
+            refusalCount += reply.body() == ReplyBody.Status.BELOW_PURGE_FLOOR ? 1 : 0;
+        }
+        return refusalCount > (wasRetried() ? 0 : 1);
+    }
+
+    @Override
+    void handleTimeout() {
+        operation.batch.failAfterStore();
+    }
+
+    @Override
+    boolean isSentToAllReplicas() {
+        return true;
+    }
+}
