@@ -1,0 +1,151 @@
+package dev.tessaline.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.store.DiskCondition;
+import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.StorageException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+class DiskFaultTest {
+    private static final List<KeyedValue> RECORDS = TestStore.createRecords(0, 20, 3000);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void recoversFromATornLogTail() throws IOException {
+        writeRecordsAndCrash();
+        TestFiles.truncate(getLogFile(), findValue(getLogFile(), RECORDS.getLast()) + 100);
+        try (var store = new TestStore(directory)) {
+            assertThat(store.getCondition()).isEqualTo(DiskCondition.INTACT);
+            assertThat(store.scanAll()).containsExactlyInAnyOrderElementsOf(RECORDS.subList(0, RECORDS.size() - 1));
+        }
+    }
+
+    @Test
+    void reportsCorruptionInTheMiddleOfTheLog() throws IOException {
+        writeRecordsAndCrash();
+        TestFiles.invertByte(getLogFile(), findValue(getLogFile(), RECORDS.get(10)));
+        assertRecordsAreQuarantined();
+    }
+
+    @Test
+    void reportsALogThatLostItsDurableTail() throws IOException {
+        writeRecords();
+        TestFiles.truncate(getLogFile(), findValue(getLogFile(), RECORDS.getLast()));
+        assertRecordsAreQuarantined();
+    }
+
+    @Test
+    void reportsAMissingLog() throws IOException {
+        writeRecords();
+        Files.delete(getLogFile());
+        assertRecordsAreQuarantined();
+    }
+
+    @Test
+    void stopsServingWhenAReadFindsCorruption() throws IOException {
+        writeRecords();
+        new TestStore(directory).close();
+        Path table = TestFiles.findLargestFile(directory.resolve("records"), ".sst");
+        KeyedValue damaged = RECORDS.get(10);
+        try (var store = new TestStore(directory)) {
+            TestFiles.invertByte(table, findValue(table, damaged));
+            assertThatThrownBy(() -> store.read(damaged.key())).hasCauseInstanceOf(StorageException.class);
+            assertThat(store.corruption.join())
+                    .hasMessageContaining(table.getFileName().toString());
+            assertThatThrownBy(store::scanAll).hasCauseInstanceOf(StorageException.class);
+            assertThatThrownBy(() -> store.writeAll(RECORDS)).hasCauseInstanceOf(StorageException.class);
+        }
+        assertRecordsAreQuarantined();
+    }
+
+    @Test
+    void keepsTheMetadataThatPrecedesCorruption() throws IOException {
+        try (var store = new TestStore(directory)) {
+            for (String key : List.of("node/first", "node/second", "node/third")) {
+                store.writeMetadata(key, 1);
+            }
+        }
+        Path log = TestFiles.findLargestFile(directory.resolve("metadata"), ".log");
+        TestFiles.invertByte(log, TestFiles.findOffset(log, "second".getBytes(StandardCharsets.UTF_8)));
+        try (var store = new TestStore(directory)) {
+            assertThat(store.getCondition()).isEqualTo(DiskCondition.CORRUPT);
+            assertThat(store.metadata.load("node/")).containsOnlyKeys("node/first");
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void acknowledgesNothingWhileWritesFailAndRecoversAfterwards() throws Exception {
+        try (var store = new TestStore(directory)) {
+            store.writeAll(RECORDS.subList(0, 10));
+            try (var _ = new FileSizeLimit(0)) {
+                assertThatThrownBy(() -> store.writeAll(RECORDS)).hasCauseInstanceOf(StorageException.class);
+                assertThatThrownBy(() -> store.writeMetadata("node/id", 1)).hasCauseInstanceOf(StorageException.class);
+                assertThat(store.scanAll()).containsExactlyInAnyOrderElementsOf(RECORDS.subList(0, 10));
+            }
+            retryUntilSuccess(done -> store.session.writeAll(RECORDS, done));
+        }
+        try (var store = new TestStore(directory)) {
+            assertThat(store.getCondition()).isEqualTo(DiskCondition.INTACT);
+            assertThat(store.scanAll()).containsExactlyInAnyOrderElementsOf(RECORDS);
+        }
+    }
+
+    private static void retryUntilSuccess(Consumer<Completion> mutation) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
+        while (TestStore.start(mutation).handle((_, failure) -> failure != null).join()) {
+            assertThat(System.nanoTime() - deadlineNanos).isNegative();
+            Thread.sleep(50);
+        }
+    }
+
+    private void writeRecords() throws IOException {
+        try (var store = new TestStore(directory)) {
+            store.writeMetadata("node/id", 1);
+            RECORDS.forEach(record -> store.write(record.key(), record.value()));
+        }
+    }
+
+    /** Leaves the marker as a crash would: it predates the records. */
+    private void writeRecordsAndCrash() throws IOException {
+        writeRecords();
+        Marker.EMPTY.write(directory.resolve("MARKER"));
+    }
+
+    private Path getLogFile() throws IOException {
+        return TestFiles.findLargestFile(directory.resolve("records"), ".log");
+    }
+
+    private static int findValue(Path file, KeyedValue record) throws IOException {
+        return TestFiles.findOffset(file, Arrays.copyOf(record.value().value(), 16));
+    }
+
+    private void assertRecordsAreQuarantined() throws IOException {
+        // The second opening shows that the condition persists until it is acknowledged.
+        for (int opening = 0; opening < 2; opening++) {
+            try (var store = new TestStore(directory)) {
+                assertThat(store.getCondition()).isEqualTo(DiskCondition.CORRUPT);
+                assertThat(store.scanAll()).isEmpty();
+                assertThat(store.metadata.load("node/")).containsOnlyKeys("node/id");
+            }
+        }
+        assertThat(directory.resolve("damaged/records")).isNotEmptyDirectory();
+        assertThat(directory.resolve("damaged/DAMAGE")).content().contains("corrupt data in " + directory.toRealPath());
+    }
+}
