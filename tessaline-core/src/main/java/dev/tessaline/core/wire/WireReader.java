@@ -41,6 +41,15 @@ public final class WireReader {
         return buffer[skip(1)] & 0xFF;
     }
 
+    /** Reads the version byte that starts the stored value {@code name}, and rejects any but {@code expectedVersion}. */
+    public void readFormatVersion(String name, int expectedVersion) {
+        int version = readByte();
+        if (version != expectedVersion) {
+            throw new WireFormatException(
+                    "%s has format version %d, but this release reads %d".formatted(name, version, expectedVersion));
+        }
+    }
+
     public boolean readBoolean() {
         return readByte() != 0;
     }
