@@ -17,6 +17,12 @@ public interface RangeTransfer {
     /** Erases the local copy of {@code ranges}. No transfer or repair that began earlier writes to them afterwards. */
     void discardCopy(RangeSet ranges, Completion onDurable);
 
+    /**
+     * Erases the local copy as {@link #discardCopy} does, and adopts the purge fence of {@code source}, so that this node
+     * refuses the same late stores once it is PENDING. Fails if {@code source} does not answer in time.
+     */
+    void prepareCopy(NodeId source, RangeSet ranges, Completion onDurable);
+
     /** A transfer in progress. */
     interface Transfer extends Cancellable {
         long getTransferredBytes();

@@ -1,0 +1,198 @@
+package dev.tessaline.core.repair;
+
+import dev.tessaline.core.repair.CopyProtocol.ChangesReply;
+import dev.tessaline.core.repair.CopyProtocol.ChangesRequest;
+import dev.tessaline.core.repair.CopyProtocol.ProbeReply;
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.store.ChangeCursor;
+import dev.tessaline.core.store.ChangePage;
+import dev.tessaline.core.store.Page;
+import dev.tessaline.core.store.RecordHeader;
+import dev.tessaline.core.store.RecordStore;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the local change log once and keeps its tail in memory, so that hundreds of peers do not each read it from
+ * storage. It also fills the cache of local fingerprints.
+ */
+final class ChangeFeed {
+    /** With keys of the maximum size, this many headers still fit in one message. */
+    private static final int MAX_PAGE_HEADER_COUNT = 2048;
+
+    private static final int MAX_SELECTED_BYTES = 4 << 20;
+    private static final int BATCH_OVERHEAD_BYTES = 160;
+    private static final int TYPICAL_ENTRY_BYTES = 64;
+
+    private final RecordStore store;
+    private final int pageHeaderCount;
+    private final int capacityBytes;
+    private final FingerprintCache localWrites;
+    private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+    private long bufferedBytes;
+    private long totalBytes;
+
+    /** The batches hold every write after this cursor, up to {@link #readCursor}. */
+    private ChangeCursor bufferStart;
+
+    private ChangeCursor readCursor;
+
+    /** A cursor at which the store was empty. A peer without a cursor can start there instead of comparing. */
+    private @Nullable ChangeCursor emptyStoreCursor;
+
+    /** Writes before this position may have been erased since, so they stay out of {@link #localWrites}. */
+    private long lastErasurePosition;
+
+    private boolean reading;
+
+    private record Batch(ChangeList changes, ChangeCursor end) {
+        int getSizeBytes() {
+            return changes.getSizeBytes() + BATCH_OVERHEAD_BYTES;
+        }
+    }
+
+    ChangeFeed(RecordStore store, RepairSettings settings) {
+        this.store = store;
+        this.pageHeaderCount =
+                Math.min(MAX_PAGE_HEADER_COUNT, settings.streaming().pageHeaderCount());
+        this.capacityBytes = settings.polling().recentChangeBytes();
+        this.localWrites = new FingerprintCache(capacityBytes / 2);
+        this.readCursor = store.getChangeCursor();
+        this.bufferStart = readCursor;
+    }
+
+    void detectEmptyStore() {
+        ChangeCursor cursor = store.getChangeCursor();
+        Consumer<Page<RecordHeader>> onPage =
+                page -> emptyStoreCursor = page.items().isEmpty() ? cursor : null;
+        store.scanHeaders(TokenRange.ALL, null, 1, Callback.of(onPage, _ -> emptyStoreCursor = null));
+    }
+
+    FingerprintCache getLocalWrites() {
+        return localWrites;
+    }
+
+    /** Returns how many times the writes so far would fill the buffer. */
+    double getTurnoverCount() {
+        return (double) totalBytes / capacityBytes;
+    }
+
+    void forgetLocalWrites() {
+        localWrites.clear();
+        lastErasurePosition = store.getChangeCursor().position();
+    }
+
+    /** Buffers the writes since the previous call. After a failure, the next call resumes. */
+    void readNewChanges() {
+        if (!reading && !readCursor.equals(store.getChangeCursor())) {
+            reading = true;
+            store.readChanges(
+                    readCursor,
+                    RangeSet.ALL,
+                    pageHeaderCount,
+                    Callback.<@Nullable ChangePage>of(this::addPage, _ -> reading = false));
+        }
+    }
+
+    void readChanges(ChangesRequest request, Callback<ChangesReply> callback) {
+        if (request.lagAllowed() && isBuffered(request.cursor())) {
+            callback.onSuccess(selectChanges(request.cursor(), findBatchesAfter(request.cursor()), request.ranges()));
+            return;
+        }
+        Consumer<@Nullable ChangePage> onPage = page -> callback.onSuccess(
+                page == null
+                        ? ChangesReply.REFUSED
+                        : new ChangesReply(page.next(), page.complete(), ChangeList.of(page.changes())));
+        store.readChanges(
+                request.cursor(),
+                request.ranges(),
+                pageHeaderCount,
+                Callback.<@Nullable ChangePage>of(onPage, callback::onFailure));
+    }
+
+    ProbeReply answerProbe(@Nullable ChangeCursor peerCursor, RangeSet ranges) {
+        ChangeCursor cursor = peerCursor != null ? peerCursor : emptyStoreCursor;
+        if (cursor == null || !isBuffered(cursor)) {
+            return ProbeReply.UNKNOWN;
+        }
+        List<Batch> newBatches = findBatchesAfter(cursor);
+        long newBytes = newBatches.stream()
+                .mapToLong(batch -> batch.changes.getSizeBytes())
+                .sum();
+        if ((double) newBytes * ranges.getRingFraction()
+                > 2.0 * TYPICAL_ENTRY_BYTES * ProbeReply.MAX_FINGERPRINT_COUNT) {
+            return new ProbeReply(cursor, false, List.of());
+        }
+        ChangesReply reply = selectChanges(cursor, newBatches, ranges);
+        long[] fingerprints = reply.changes().getFingerprints();
+        return reply.complete() && fingerprints.length <= ProbeReply.MAX_FINGERPRINT_COUNT
+                ? new ProbeReply(
+                        reply.next(), true, Arrays.stream(fingerprints).boxed().toList())
+                : new ProbeReply(cursor, false, List.of());
+    }
+
+    private boolean isBuffered(ChangeCursor cursor) {
+        return cursor.epochId() == bufferStart.epochId() && cursor.position() >= bufferStart.position();
+    }
+
+    private List<Batch> findBatchesAfter(ChangeCursor cursor) {
+        return batches.reversed().stream()
+                .takeWhile(batch -> batch.end.position() > cursor.position())
+                .toList()
+                .reversed();
+    }
+
+    private static ChangesReply selectChanges(ChangeCursor cursor, List<Batch> newBatches, RangeSet ranges) {
+        List<ChangeList> lists = new ArrayList<>();
+        ChangeCursor next = cursor;
+        for (int byteCount = 0; lists.size() < newBatches.size() && byteCount < MAX_SELECTED_BYTES; ) {
+            Batch batch = newBatches.get(lists.size());
+            lists.add(batch.changes);
+            byteCount += batch.getSizeBytes();
+            next = batch.end;
+        }
+        return new ChangesReply(next, lists.size() == newBatches.size(), ChangeList.select(lists, ranges));
+    }
+
+    private void addPage(@Nullable ChangePage page) {
+        reading = false;
+        if (page == null) {
+            batches.clear();
+            bufferedBytes = 0;
+            readCursor = store.getChangeCursor();
+            bufferStart = readCursor;
+            return;
+        }
+        // An empty page adds no batch and so moves no peer's cursor. Otherwise idle nodes would persist cursors for
+        // ever, since persisting one may advance the log.
+        if (!page.changes().isEmpty()) {
+            addBatch(new Batch(ChangeList.of(page.changes()), page.next()));
+        }
+        readCursor = page.next();
+        if (!page.complete()) {
+            readNewChanges();
+        }
+    }
+
+    private void addBatch(Batch batch) {
+        if (readCursor.position() >= lastErasurePosition) {
+            for (long fingerprint : batch.changes.getFingerprints()) {
+                localWrites.add(fingerprint);
+            }
+        }
+        batches.add(batch);
+        bufferedBytes += batch.getSizeBytes();
+        totalBytes += batch.getSizeBytes();
+        while (bufferedBytes > capacityBytes) {
+            Batch evicted = batches.remove();
+            bufferedBytes -= evicted.getSizeBytes();
+            bufferStart = evicted.end;
+        }
+    }
+}

@@ -1,0 +1,123 @@
+package dev.tessaline.core.repair;
+
+import dev.tessaline.core.repair.CopyProtocol.ChangesReply;
+import dev.tessaline.core.repair.CopyProtocol.ChangesRequest;
+import dev.tessaline.core.repair.CopyProtocol.FetchRequest;
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.store.ChangeCursor;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.RecordHeader;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Advances a peer's cursors: reads its change log, looks up each write here, and fetches the records that are missing.
+ * A cursor that the peer refuses is removed, which leaves its ranges to a full comparison.
+ */
+final class ChangePull {
+    private final RepairContext context;
+    private final PeerSession session;
+    private final Iterator<CursorTable.Segment> segments;
+    private final @Nullable ChangeCursor target;
+    private final Consumer<RangeSet> onFinished;
+    private RangeSet pulledRanges = RangeSet.EMPTY;
+
+    /**
+     * Creates a pull.
+     *
+     * @param target the cursor to reach at least, or null to accept what the peer has buffered
+     * @param onFinished receives the ranges whose cursor was not refused
+     */
+    ChangePull(
+            RepairContext context,
+            PeerSession session,
+            List<CursorTable.Segment> segments,
+            @Nullable ChangeCursor target,
+            Consumer<RangeSet> onFinished) {
+        this.context = context;
+        this.session = session;
+        this.segments = segments.iterator();
+        this.target = target;
+        this.onFinished = onFinished;
+    }
+
+    void pullNextSegment() {
+        if (segments.hasNext()) {
+            CursorTable.Segment segment = segments.next();
+            requestPage(segment.ranges(), segment.cursor());
+        } else {
+            onFinished.accept(pulledRanges);
+        }
+    }
+
+    private void requestPage(RangeSet ranges, ChangeCursor cursor) {
+        ChangesRequest request = new ChangesRequest(cursor, ranges, target == null);
+        session.call(CopyProtocol.READ_CHANGES, request, reply -> mergePage(ranges, reply));
+    }
+
+    private void mergePage(RangeSet ranges, ChangesReply reply) {
+        ChangeCursor next = reply.next();
+        if (next == null) {
+            context.metrics().refusedCursors().increment();
+            context.cursors().removeCursors(session.getPeer(), ranges);
+            pullNextSegment();
+            return;
+        }
+        boolean lastPage = reply.complete()
+                || (target != null && next.epochId() == target.epochId() && next.position() >= target.position());
+        context.metrics().checkedChanges().add(reply.changes().countEntries());
+        mergeChanges(reply.changes().decodeUnknownHeaders(context.feed().getLocalWrites()), () -> {
+            context.cursors().putCursor(session.getPeer(), ranges, next);
+            if (lastPage) {
+                pulledRanges = pulledRanges.union(ranges);
+                pullNextSegment();
+            } else {
+                requestPage(ranges, next);
+            }
+        });
+    }
+
+    private void mergeChanges(List<RecordHeader> changes, Runnable onDurable) {
+        if (changes.isEmpty()) {
+            onDurable.run();
+            return;
+        }
+        List<RecordHeader> group = changes.subList(0, Math.min(changes.size(), KeyLookup.MAX_KEY_COUNT));
+        Runnable mergeRemainder = () -> mergeChanges(changes.subList(group.size(), changes.size()), onDurable);
+        session.runThrottled(permit -> findMissingKeys(group, keys -> {
+            permit.release(0);
+            fetchRecords(keys, mergeRemainder);
+        }));
+    }
+
+    private void findMissingKeys(List<RecordHeader> changes, Consumer<List<Key>> onKeys) {
+        Set<Key> missingKeys = new LinkedHashSet<>();
+        Completion onLookup = Completions.joinAll(changes.size(), _ -> onKeys.accept(List.copyOf(missingKeys)));
+        for (RecordHeader change : changes) {
+            context.store().readHeader(change.key(), session.<@Nullable RecordHeader>createCallback(local -> {
+                if (change.supersedes(local)) {
+                    missingKeys.add(change.key());
+                }
+                onLookup.onComplete(null);
+            }));
+        }
+    }
+
+    private void fetchRecords(List<Key> keys, Runnable onDurable) {
+        if (keys.isEmpty()) {
+            onDurable.run();
+            return;
+        }
+        FetchRequest request =
+                new FetchRequest(keys, context.settings().streaming().chunkBytes());
+        session.runThrottled(permit -> session.call(CopyProtocol.FETCH, request, reply -> {
+            List<Key> remainder = keys.subList(Math.min(reply.keyCount(), keys.size()), keys.size());
+            session.mergeRecords(reply.batch(), permit, () -> fetchRecords(remainder, onDurable));
+        }));
+    }
+}

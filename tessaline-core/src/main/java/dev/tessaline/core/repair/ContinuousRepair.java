@@ -1,0 +1,115 @@
+package dev.tessaline.core.repair;
+
+import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.runtime.Metrics;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * Polls the peers in turn. An idle node polls one per interval, whatever their number. Writes speed the polling up, so
+ * that each peer is visited while its recent changes and this node's fingerprints are still in memory.
+ */
+final class ContinuousRepair {
+    /** The visits to each peer while local writes fill the {@link ChangeFeed} once. */
+    private static final int VISITS_PER_TURNOVER = 6;
+
+    private static final int MAX_CONCURRENT_POLLS = 32;
+    private static final int TICKS_PER_CURSOR_SAVE = 10;
+
+    private final RepairContext context;
+    private final SharedRanges sharedRanges;
+    private final Map<NodeId, PeerFollower> followers = new TreeMap<>();
+    private final List<PeerFollower> runningPolls = new ArrayList<>();
+    private NodeId lastPolledPeer;
+    private double lastTurnoverCount;
+    private long tickCount;
+    private boolean savingCursors;
+
+    ContinuousRepair(RepairContext context, SharedRanges sharedRanges) {
+        this.context = context;
+        this.sharedRanges = sharedRanges;
+        this.lastPolledPeer = new NodeId(context.environment().random().nextLong());
+    }
+
+    void start() {
+        Metrics metrics = context.environment().metrics();
+        metrics.registerGauge(
+                "repair_lag_seconds",
+                "Time since this node last held every write of its least recently repaired peer",
+                this::getLagSeconds);
+        metrics.registerGauge(
+                "repair_uncompared_peers",
+                "Peers with shared ranges that await a full comparison",
+                this::countUncomparedPeers);
+        context.environment()
+                .loop()
+                .scheduleRepeatedly(context.settings().polling().interval(), this::runTick);
+    }
+
+    private void runTick() {
+        context.feed().readNewChanges();
+        if (++tickCount % TICKS_PER_CURSOR_SAVE == 0) {
+            saveCursors();
+        }
+        runningPolls.removeIf(follower -> !follower.isPolling());
+        NavigableMap<NodeId, RangeSet> rangesByPeer = sharedRanges.getRangesByPeer();
+        double visitsPerPeer = (context.feed().getTurnoverCount() - lastTurnoverCount) * VISITS_PER_TURNOVER;
+        lastTurnoverCount = context.feed().getTurnoverCount();
+        int pollCount = (int) Math.min(rangesByPeer.size(), 1 + visitsPerPeer * rangesByPeer.size());
+        for (int index = 0; index < pollCount && runningPolls.size() < MAX_CONCURRENT_POLLS; index++) {
+            lastPolledPeer =
+                    Objects.requireNonNullElse(rangesByPeer.higherKey(lastPolledPeer), rangesByPeer.firstKey());
+            pollPeer(lastPolledPeer);
+        }
+    }
+
+    private void pollPeer(NodeId peer) {
+        PeerFollower follower =
+                followers.computeIfAbsent(peer, _ -> new PeerFollower(context, peer, this::isComparing));
+        if (!follower.isPolling() && context.cluster().isUp(peer)) {
+            runningPolls.add(follower);
+            follower.poll(sharedRanges.getRanges(peer));
+        }
+    }
+
+    private boolean isComparing() {
+        return runningPolls.stream().anyMatch(PeerFollower::isComparing);
+    }
+
+    /** A failed save is harmless: the cursors stay dirty, and an older cursor only repeats work. */
+    private void saveCursors() {
+        // Where this node does not vote yet, transfers are creating the cursors that it will need.
+        context.cursors()
+                .removeCursorsOfAllPeers((peer, ranges) ->
+                        ranges.subtract(sharedRanges.getRanges(peer)).intersect(sharedRanges.getVotingRanges()));
+        followers
+                .entrySet()
+                .removeIf(entry -> !entry.getValue().isPolling()
+                        && sharedRanges.getRanges(entry.getKey()).isEmpty());
+        if (!savingCursors) {
+            savingCursors = true;
+            context.cursors().save(_ -> savingCursors = false);
+        }
+    }
+
+    private double getLagSeconds() {
+        return (double) followers.values().stream()
+                        .mapToLong(PeerFollower::getLagNanos)
+                        .max()
+                        .orElse(0)
+                / 1e9;
+    }
+
+    private double countUncomparedPeers() {
+        return (double) sharedRanges.getRangesByPeer().entrySet().stream()
+                .filter(entry -> !context.cursors()
+                        .findUncoveredRanges(entry.getKey(), entry.getValue())
+                        .isEmpty())
+                .count();
+    }
+}

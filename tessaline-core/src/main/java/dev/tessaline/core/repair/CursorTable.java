@@ -1,0 +1,128 @@
+package dev.tessaline.core.repair;
+
+import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.store.ChangeCursor;
+import dev.tessaline.core.store.MetadataBatch;
+import dev.tessaline.core.store.MetadataStore;
+import dev.tessaline.core.wire.Encodable;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.core.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+
+/**
+ * How far this node has followed the change log of each peer.
+ *
+ * <p>Invariant: for each record that the peer holds in a segment's ranges and wrote at or before the segment's cursor,
+ * this node durably holds that record or a later one, unless a purge covers it. Merging the changes after the cursor
+ * therefore equals merging a whole snapshot. A rollback of this node's disk rolls the cursors back with the records,
+ * and a rollback of the peer's disk makes the peer refuse the cursor.
+ */
+final class CursorTable {
+    private static final String KEY_PREFIX = "repair/v1/cursors/";
+
+    private final MetadataStore metadata;
+    private final Map<NodeId, List<Segment>> segmentsByPeer = new TreeMap<>();
+    private final DirtyKeys<NodeId> dirtyPeers = new DirtyKeys<>();
+
+    /** A cursor, and the ranges that it is valid for. */
+    record Segment(RangeSet ranges, ChangeCursor cursor) implements Encodable {
+        static Segment decode(WireReader reader) {
+            return new Segment(RangeSet.decode(reader), ChangeCursor.decode(reader));
+        }
+
+        @Override
+        public void encode(WireWriter writer) {
+            ranges.encode(writer);
+            cursor.encode(writer);
+        }
+    }
+
+    CursorTable(MetadataStore metadata) {
+        this.metadata = metadata;
+        for (byte[] entry : metadata.load(KEY_PREFIX).values()) {
+            WireReader reader = new WireReader(entry);
+            segmentsByPeer.put(NodeId.decode(reader), reader.readList(Segment::decode));
+        }
+    }
+
+    /** Returns the disjoint segments of {@code peer}, clipped to {@code ranges}. */
+    List<Segment> getSegments(NodeId peer, RangeSet ranges) {
+        List<Segment> clipped = new ArrayList<>();
+        for (Segment segment : segmentsByPeer.getOrDefault(peer, List.of())) {
+            RangeSet overlap = segment.ranges.intersect(ranges);
+            if (!overlap.isEmpty()) {
+                clipped.add(new Segment(overlap, segment.cursor));
+            }
+        }
+        return clipped;
+    }
+
+    /** Returns the part of {@code ranges} that has no cursor for {@code peer}. */
+    RangeSet findUncoveredRanges(NodeId peer, RangeSet ranges) {
+        RangeSet uncovered = ranges;
+        for (Segment segment : segmentsByPeer.getOrDefault(peer, List.of())) {
+            uncovered = uncovered.subtract(segment.ranges);
+        }
+        return uncovered;
+    }
+
+    void putCursor(NodeId peer, RangeSet ranges, ChangeCursor cursor) {
+        List<Segment> segments = new ArrayList<>();
+        RangeSet rangesAtCursor = ranges;
+        for (Segment other : getSegments(peer, ranges.complement())) {
+            if (other.cursor.equals(cursor)) {
+                rangesAtCursor = rangesAtCursor.union(other.ranges);
+            } else {
+                segments.add(other);
+            }
+        }
+        segments.add(new Segment(rangesAtCursor, cursor));
+        replaceSegments(peer, segments);
+    }
+
+    void removeCursors(NodeId peer, RangeSet ranges) {
+        replaceSegments(peer, getSegments(peer, ranges.complement()));
+    }
+
+    /** Removes from each segment what {@code selector} returns for its peer and ranges. */
+    void removeCursorsOfAllPeers(BiFunction<NodeId, RangeSet, RangeSet> selector) {
+        new TreeMap<>(segmentsByPeer).forEach((peer, segments) -> {
+            for (Segment segment : segments) {
+                RangeSet removed = selector.apply(peer, segment.ranges);
+                if (!removed.isEmpty()) {
+                    removeCursors(peer, removed);
+                }
+            }
+        });
+    }
+
+    /** Completes once every earlier change is durable. */
+    void save(Completion onDurable) {
+        dirtyPeers.save(metadata, this::addPeer, onDurable);
+    }
+
+    private void replaceSegments(NodeId peer, List<Segment> segments) {
+        List<Segment> previous = segments.isEmpty() ? segmentsByPeer.remove(peer) : segmentsByPeer.put(peer, segments);
+        if (!segments.equals(previous == null ? List.of() : previous)) {
+            dirtyPeers.add(peer);
+        }
+    }
+
+    private void addPeer(MetadataBatch batch, NodeId peer) {
+        List<Segment> segments = segmentsByPeer.get(peer);
+        if (segments == null) {
+            batch.delete(KEY_PREFIX + peer);
+        } else {
+            batch.put(KEY_PREFIX + peer, writer -> {
+                peer.encode(writer);
+                writer.writeList(segments);
+            });
+        }
+    }
+}

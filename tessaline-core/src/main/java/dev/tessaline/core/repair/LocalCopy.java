@@ -1,0 +1,113 @@
+package dev.tessaline.core.repair;
+
+import static dev.tessaline.core.repair.Completions.continueWith;
+
+import dev.tessaline.core.ring.Interval;
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.store.DiskCondition;
+import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.RecordStore;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Changes the local records together with what describes them: the cursors and the purge bounds. */
+final class LocalCopy {
+    private final RecordStore store;
+    private final PurgeBoundsTable bounds;
+    private final CursorTable cursors;
+    private final ChangeFeed feed;
+    private final RepairMetrics metrics;
+    private final Set<Writer> writers = new LinkedHashSet<>();
+    private final List<RangeSet> pendingErasures = new ArrayList<>();
+
+    /** An activity whose progress is void once a part of its ranges is erased. */
+    interface Writer {
+        RangeSet getRanges();
+
+        void abort(Exception cause);
+    }
+
+    LocalCopy(RecordStore store, PurgeBoundsTable bounds, CursorTable cursors, ChangeFeed feed, RepairMetrics metrics) {
+        this.store = store;
+        this.bounds = bounds;
+        this.cursors = cursors;
+        this.feed = feed;
+        this.metrics = metrics;
+    }
+
+    /**
+     * Forgets what may claim more than the records hold: a copy need not have been taken at one instant, and corruption
+     * loses records. The writes precede those of the ownership protocol, and a failed one is repeated by the next save.
+     */
+    void forgetUnreliableState(DiskCondition condition) {
+        if (condition != DiskCondition.INTACT) {
+            cursors.removeCursorsOfAllPeers((_, covered) -> covered);
+            cursors.save(_ -> {});
+        }
+        if (condition == DiskCondition.CORRUPT) {
+            bounds.update(RangeSet.ALL, _ -> PurgeBounds.INITIAL);
+            bounds.save(_ -> {});
+        }
+    }
+
+    /** Registers {@code writer}, or returns false while a part of its ranges is being erased. */
+    boolean addWriter(Writer writer) {
+        return pendingErasures.stream()
+                        .allMatch(ranges -> ranges.intersect(writer.getRanges()).isEmpty())
+                && writers.add(writer);
+    }
+
+    void removeWriter(Writer writer) {
+        writers.remove(writer);
+    }
+
+    /** Merges the records of {@code batch} that the floor admits. A later purge takes effect after this write. */
+    void mergeRecords(RecordBatch batch, Completion onDurable) {
+        metrics.receivedBytes().add(batch.getSizeBytes());
+        metrics.receivedRecords().add(batch.getRecords().size());
+        List<KeyedValue> records = batch.selectAdmissibleRecords(bounds);
+        if (records.isEmpty()) {
+            onDurable.onComplete(null);
+        } else {
+            store.writeAll(records, onDurable);
+        }
+    }
+
+    /** Erases the records, cursors and bounds of {@code ranges}, and aborts the writers that overlap them. */
+    void eraseRanges(RangeSet ranges, Completion onDurable) {
+        pendingErasures.add(ranges);
+        cursors.removeCursorsOfAllPeers((_, covered) -> covered.intersect(ranges));
+        bounds.update(ranges, _ -> PurgeBounds.INITIAL);
+        Completion step = Completions.joinAll(3, failure -> {
+            pendingErasures.remove(ranges);
+            feed.forgetLocalWrites();
+            onDurable.onComplete(failure);
+        });
+        // Storage applies these in order, so a crash cannot leave a cursor that describes erased records.
+        cursors.save(step);
+        bounds.save(step);
+        store.deleteRanges(ranges, step);
+        for (Writer writer : new ArrayList<>(writers)) {
+            if (!writer.getRanges().intersect(ranges).isEmpty()) {
+                writer.abort(new RepairException("the local copy was erased"));
+            }
+        }
+    }
+
+    /** Erases the local copy of the intervals of {@code source}, and takes over their floors. */
+    void resetRanges(List<Interval<CopyState>> source, Completion onDurable) {
+        eraseRanges(Intervals.getRanges(source), continueWith(onDurable, () -> adoptFloors(source, onDurable)));
+    }
+
+    /** Takes over the floors of {@code source}. The local copy of its intervals must be empty. */
+    void adoptFloors(List<Interval<CopyState>> source, Completion onDurable) {
+        bounds.combine(
+                source,
+                (local, state) -> PurgeBounds.createForEmptyCopy(
+                        Math.max(local.floor(), state.bounds().floor())));
+        bounds.save(onDurable);
+    }
+}

@@ -1,0 +1,139 @@
+package dev.tessaline.core.repair;
+
+import dev.tessaline.core.repair.CopyProtocol.Probe;
+import dev.tessaline.core.repair.CopyProtocol.ProbeReply;
+import dev.tessaline.core.ring.Interval;
+import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.store.ChangeCursor;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings the ranges shared with one peer up to date, by the cheapest means that works: a datagram probe, then the change
+ * log, then a full comparison. The peer's role is irrelevant, because merging a record that the floor admits is always
+ * safe, and a cursor only speaks of what the peer holds.
+ */
+final class PeerFollower {
+    /** A comparison pauses after this many polling intervals, so that the cursors it has created do not expire. */
+    private static final int COMPARISON_SLICE_INTERVALS = 10;
+
+    private final RepairContext context;
+    private final NodeId peer;
+    private final BooleanSupplier anyComparisonRunning;
+    private @Nullable PeerSession currentSession;
+    private boolean comparing;
+    private int failureCount;
+    private long pollStartNanos;
+    private long upToDateNanos;
+
+    PeerFollower(RepairContext context, NodeId peer, BooleanSupplier anyComparisonRunning) {
+        this.context = context;
+        this.peer = peer;
+        this.anyComparisonRunning = anyComparisonRunning;
+        this.upToDateNanos = context.getTimeNanos();
+    }
+
+    boolean isPolling() {
+        return currentSession != null && currentSession.isOpen();
+    }
+
+    boolean isComparing() {
+        return comparing && isPolling();
+    }
+
+    long getLagNanos() {
+        return context.getTimeNanos() - upToDateNanos;
+    }
+
+    void poll(RangeSet ranges) {
+        PeerSession session = new PeerSession(context, peer, ranges, failureCount, _ -> failureCount++);
+        if (!context.localCopy().addWriter(session)) {
+            return;
+        }
+        currentSession = session;
+        comparing = false;
+        pollStartNanos = context.getTimeNanos();
+        List<CursorTable.Segment> segments = context.cursors().getSegments(peer, ranges);
+        // After a failure the probe is skipped, in case only datagrams are lost.
+        if (failureCount > 0
+                || segments.stream().anyMatch(segment -> !segment.ranges().equals(ranges))) {
+            pullChanges(session);
+            return;
+        }
+        Probe probe =
+                new Probe(segments.isEmpty() ? null : segments.getFirst().cursor(), Fingerprints.hashEncoding(ranges));
+        session.call(CopyProtocol.PROBE, probe, reply -> handleProbeReply(session, reply));
+    }
+
+    private void handleProbeReply(PeerSession session, ProbeReply reply) {
+        if (reply.next() == null
+                || !reply.fingerprints().stream().allMatch(context.feed().getLocalWrites()::contains)) {
+            pullChanges(session);
+            return;
+        }
+        context.cursors().putCursor(peer, session.getRanges(), reply.next());
+        if (reply.complete()) {
+            finishPoll(session);
+        } else {
+            pullChanges(session);
+        }
+    }
+
+    private void pullChanges(PeerSession session) {
+        List<CursorTable.Segment> segments = context.cursors().getSegments(peer, session.getRanges());
+        new ChangePull(context, session, segments, null, _ -> compareUncoveredRanges(session)).pullNextSegment();
+    }
+
+    private void compareUncoveredRanges(PeerSession session) {
+        RangeSet uncovered = findUncoveredRanges(session);
+        if (uncovered.isEmpty() || anyComparisonRunning.getAsBoolean()) {
+            finishPoll(session);
+            return;
+        }
+        comparing = true;
+        session.requestDescription(
+                RangeSet.EMPTY,
+                description -> new RangePull(context, session, 1, new ComparisonSlice(session, description.head()))
+                        .start(uncovered, RangeSet.EMPTY));
+    }
+
+    private RangeSet findUncoveredRanges(PeerSession session) {
+        return context.cursors().findUncoveredRanges(peer, session.getRanges());
+    }
+
+    private void finishPoll(PeerSession session) {
+        session.close();
+        failureCount = 0;
+        if (findUncoveredRanges(session).isEmpty()) {
+            upToDateNanos = pollStartNanos;
+        }
+    }
+
+    private final class ComparisonSlice implements RangePull.Listener {
+        private final PeerSession session;
+        private final ChangeCursor head;
+        private final long deadlineNanos;
+
+        ComparisonSlice(PeerSession session, ChangeCursor head) {
+            this.session = session;
+            this.head = head;
+            this.deadlineNanos = context.getTimeNanos()
+                    + COMPARISON_SLICE_INTERVALS
+                            * context.settings().polling().interval().toNanos();
+        }
+
+        @Override
+        public void checkSource(List<Interval<CopyState>> states) {}
+
+        @Override
+        public void onPulled(RangeSet ranges) {
+            context.cursors().putCursor(peer, ranges, head);
+            if (context.getTimeNanos() - deadlineNanos >= 0
+                    || findUncoveredRanges(session).isEmpty()) {
+                finishPoll(session);
+            }
+        }
+    }
+}

@@ -1,0 +1,173 @@
+package dev.tessaline.core.repair;
+
+import dev.tessaline.core.messaging.ProcessStamp;
+import dev.tessaline.core.messaging.RpcMethod;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.wire.Encodable;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt at an exchange with one process of a peer. The first failure of any step ends the whole session, and no
+ * callback runs after the end. The steps therefore need neither error handling nor checks for cancellation.
+ */
+final class PeerSession implements LocalCopy.Writer {
+    private static final int MAX_TIMEOUT_DOUBLINGS = 3;
+
+    private final RepairContext context;
+    private final NodeId peer;
+    private final RangeSet ranges;
+    private final Duration timeout;
+    private final Consumer<Exception> onFailure;
+    private final Set<Throttle.Permit> permits = new LinkedHashSet<>();
+    private @Nullable Long peerProcessId;
+    private @Nullable Long lastProgressNanos;
+    private long mergedBytes;
+    private int throttledStepCount;
+    private boolean open = true;
+
+    /**
+     * Creates a session that may write to {@code ranges} once {@link LocalCopy#addWriter} has accepted it. The timeout
+     * grows with {@code failureCount}, so that a slow disk or link delays an exchange but does not prevent it.
+     */
+    PeerSession(RepairContext context, NodeId peer, RangeSet ranges, int failureCount, Consumer<Exception> onFailure) {
+        this.context = context;
+        this.peer = peer;
+        this.ranges = ranges;
+        this.timeout = context.settings()
+                .streaming()
+                .requestTimeout()
+                .multipliedBy(1L << Math.min(failureCount, MAX_TIMEOUT_DOUBLINGS));
+        this.onFailure = onFailure;
+    }
+
+    NodeId getPeer() {
+        return peer;
+    }
+
+    @Override
+    public RangeSet getRanges() {
+        return ranges;
+    }
+
+    long getMergedBytes() {
+        return mergedBytes;
+    }
+
+    /** Returns when a step last left the throttle or got its reply, or {@code defaultNanos} if none has. */
+    long getLastProgressNanos(long defaultNanos) {
+        if (open && throttledStepCount > 0) {
+            return context.getTimeNanos();
+        }
+        return lastProgressNanos != null ? lastProgressNanos : defaultNanos;
+    }
+
+    boolean isOpen() {
+        return open;
+    }
+
+    <Q extends Encodable, R extends Encodable> void call(RpcMethod<Q, R> method, Q request, Consumer<R> onReply) {
+        call(method, request, timeout, reply -> {
+            lastProgressNanos = context.getTimeNanos();
+            onReply.accept(reply);
+        });
+    }
+
+    /** Like {@link #call}, for a request that the peer answers from memory, so that its timeout need not grow. */
+    void requestDescription(RangeSet describedRanges, Consumer<CopyProtocol.Description> onReply) {
+        call(
+                CopyProtocol.DESCRIBE,
+                describedRanges,
+                context.settings().streaming().requestTimeout(),
+                onReply);
+    }
+
+    /** Runs {@code step} when the throttle allows. The end of the session releases the permit if the step has not. */
+    void runThrottled(Consumer<Throttle.Permit> step) {
+        throttledStepCount++;
+        context.receiveThrottle().submit(permit -> {
+            throttledStepCount--;
+            if (open) {
+                lastProgressNanos = context.getTimeNanos();
+                permits.removeIf(Throttle.Permit::isReleased);
+                permits.add(permit);
+                step.accept(permit);
+            } else {
+                permit.release(0);
+            }
+        });
+    }
+
+    <T extends @Nullable Object> Callback<T> createCallback(Consumer<T> nextStep) {
+        return Callback.<T>of(
+                result -> {
+                    if (open) {
+                        nextStep.accept(result);
+                    }
+                },
+                this::abort);
+    }
+
+    /** Merges {@code batch}, charges it to {@code permit}, and runs {@code onDurable}. */
+    void mergeRecords(RecordBatch batch, Throttle.Permit permit, Runnable onDurable) {
+        if (!open) {
+            return;
+        }
+        long sizeBytes = batch.getSizeBytes();
+        context.localCopy().mergeRecords(batch, failure -> {
+            permit.release(sizeBytes);
+            if (failure != null) {
+                abort(failure);
+            } else if (open) {
+                mergedBytes += sizeBytes;
+                onDurable.run();
+            }
+        });
+    }
+
+    @Override
+    public void abort(Exception cause) {
+        if (open) {
+            close();
+            onFailure.accept(cause);
+        }
+    }
+
+    void close() {
+        open = false;
+        permits.forEach(permit -> permit.release(0));
+        context.localCopy().removeWriter(this);
+    }
+
+    private <Q extends Encodable, R extends Encodable> void call(
+            RpcMethod<Q, R> method, Q request, Duration callTimeout, Consumer<R> onReply) {
+        Member member = context.cluster().getMember(peer);
+        if (member == null) {
+            abort(new RepairException("the address of node %s is unknown".formatted(peer)));
+        } else if (open) {
+            BiConsumer<ProcessStamp, R> replyHandler = (stamp, reply) -> {
+                checkSender(stamp);
+                createCallback(onReply).onSuccess(reply);
+            };
+            Runnable onTimeout = () -> abort(new RepairException(
+                    "node %s did not answer within %d ms".formatted(member.name(), callTimeout.toMillis())));
+            context.rpc().call(method, member.address(), request, callTimeout, replyHandler, onTimeout);
+        }
+    }
+
+    private void checkSender(ProcessStamp stamp) {
+        if (peerProcessId == null) {
+            peerProcessId = stamp.processId();
+        }
+        if (!stamp.nodeId().equals(peer) || stamp.processId() != peerProcessId) {
+            abort(new RepairException("another process answered for node %s".formatted(peer)));
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package dev.tessaline.core.repair;
+
+import dev.tessaline.core.ownership.ReplicaState;
+import dev.tessaline.core.repair.PurgeProtocol.Reply;
+import dev.tessaline.core.repair.PurgeProtocol.Request;
+import dev.tessaline.core.ring.Interval;
+import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.store.DataPlaneBarrier;
+import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.RecordHeader;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * A replica's side of purge rounds. It takes a step only while it votes under exactly the round's descriptors. Any
+ * restart, handoff or takeover changes those first, so a round never spans two copies of one rack, and every later copy
+ * inherits its result. A refused, lost or repeated step only leaves the tombstones to a later round.
+ */
+final class PurgeParticipant {
+    private final RepairContext context;
+    private final DataPlaneBarrier barrier;
+
+    PurgeParticipant(RepairContext context, DataPlaneBarrier barrier) {
+        this.context = context;
+        this.barrier = barrier;
+    }
+
+    void registerHandler() {
+        context.rpc()
+                .register(
+                        PurgeProtocol.RUN_STEP,
+                        (_, request, reply) ->
+                                runStep(request, failure -> reply.accept(createReply(request, failure == null))));
+    }
+
+    private void runStep(Request request, Completion outcome) {
+        long round = request.round();
+        switch (request.step()) {
+            case INSPECT -> runIfAllowed(request, _ -> true, outcome, () -> outcome.onComplete(null));
+            case PREPARE ->
+                runIfAllowed(
+                        request, bounds -> bounds.promise() < round, outcome, () -> storeTombstones(request, outcome));
+            case RAISE_HORIZON ->
+                runIfAllowed(
+                        request,
+                        bounds -> bounds.promise() >= round,
+                        outcome,
+                        () -> saveBounds(request, bounds -> bounds.raiseHorizon(round), outcome));
+            case PURGE ->
+                runIfAllowed(request, bounds -> bounds.horizon() >= round, outcome, () -> raiseFloor(request, outcome));
+        }
+    }
+
+    private void runIfAllowed(Request request, Predicate<PurgeBounds> condition, Completion outcome, Runnable action) {
+        List<Interval<ReplicaState>> states =
+                Intervals.select(context.publishedRanges().getSnapshot(), request.ranges());
+        if (states.stream().map(Interval::value).allMatch(PurgeProtocol::isStable)
+                && PurgeProtocol.hashDescriptors(states) == request.descriptorsHash()
+                && getBounds(request).allMatch(condition)) {
+            action.run();
+        } else {
+            refuseStep(request, outcome);
+        }
+    }
+
+    private void storeTombstones(Request request, Completion outcome) {
+        List<KeyedValue> tombstones = request.tombstones().selectAdmissibleRecords(context.bounds());
+        if (tombstones.size() < request.tombstones().getRecords().size()) {
+            refuseStep(request, outcome);
+            return;
+        }
+        long round = request.round();
+        Runnable raisePromise = () -> saveBounds(request, bounds -> bounds.raisePromise(round), outcome);
+        context.store()
+                .writeAll(
+                        tombstones,
+                        Completions.continueWith(
+                                outcome,
+                                () -> runIfAllowed(
+                                        request, bounds -> bounds.promise() < round, outcome, raisePromise)));
+    }
+
+    /** A store that the old floor admitted must meet the tombstone, so the barrier precedes the erasure. */
+    private void raiseFloor(Request request, Completion outcome) {
+        saveBounds(
+                request,
+                bounds -> bounds.raiseFloor(request.round()),
+                Completions.continueWith(
+                        outcome, () -> barrier.runAfterPendingWrites(() -> eraseTombstones(request, outcome))));
+    }
+
+    private void eraseTombstones(Request request, Completion outcome) {
+        List<RecordHeader> headers = request.tombstones().getRecords().stream()
+                .map(KeyedValue::getHeader)
+                .toList();
+        runIfAllowed(
+                request,
+                bounds -> bounds.floor() >= request.round(),
+                outcome,
+                () -> context.store().purge(headers, Completions.continueWith(outcome, () -> {
+                    context.metrics().purgedTombstones().add(headers.size());
+                    outcome.onComplete(null);
+                })));
+    }
+
+    private void saveBounds(Request request, UnaryOperator<PurgeBounds> update, Completion onDurable) {
+        context.bounds().update(request.ranges(), update);
+        context.bounds().save(onDurable);
+    }
+
+    private static void refuseStep(Request request, Completion outcome) {
+        outcome.onComplete(
+                new RepairException("refused step %s of round %d".formatted(request.step(), request.round())));
+    }
+
+    private Stream<PurgeBounds> getBounds(Request request) {
+        return Intervals.select(context.bounds().getSnapshot(), request.ranges()).stream()
+                .map(Interval::value);
+    }
+
+    private Reply createReply(Request request, boolean accepted) {
+        long promise = getBounds(request).mapToLong(PurgeBounds::promise).max().orElse(0);
+        return new Reply(accepted, promise, context.environment().clock().getWallTimeMicros());
+    }
+}

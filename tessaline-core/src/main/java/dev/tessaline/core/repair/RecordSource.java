@@ -1,0 +1,153 @@
+package dev.tessaline.core.repair;
+
+import dev.tessaline.core.messaging.Rpc;
+import dev.tessaline.core.ownership.ReplicaState;
+import dev.tessaline.core.repair.CopyProtocol.Chunk;
+import dev.tessaline.core.repair.CopyProtocol.ChunkRequest;
+import dev.tessaline.core.repair.CopyProtocol.CompareReply;
+import dev.tessaline.core.repair.CopyProtocol.Description;
+import dev.tessaline.core.repair.CopyProtocol.FetchReply;
+import dev.tessaline.core.repair.CopyProtocol.FetchRequest;
+import dev.tessaline.core.repair.CopyProtocol.Probe;
+import dev.tessaline.core.repair.CopyProtocol.ProbeReply;
+import dev.tessaline.core.ring.Interval;
+import dev.tessaline.core.ring.IntervalSnapshot;
+import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.Page;
+import dev.tessaline.core.store.RecordHeader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Serves {@link CopyProtocol}. It answers in any role, and reports its state for the receiver to judge. It drops a request
+ * when its queue is full or storage fails, and the receiver retries.
+ */
+final class RecordSource {
+    private static final int MAX_WAITING_REQUESTS = 256;
+
+    private final RepairContext context;
+    private final SharedRanges sharedRanges;
+    private final Throttle sendThrottle;
+    private final RepairSettings.Streaming settings;
+
+    RecordSource(RepairContext context, SharedRanges sharedRanges, Throttle sendThrottle) {
+        this.context = context;
+        this.sharedRanges = sharedRanges;
+        this.sendThrottle = sendThrottle;
+        this.settings = context.settings().streaming();
+    }
+
+    void registerHandlers() {
+        Rpc rpc = context.rpc();
+        rpc.register(
+                CopyProtocol.DESCRIBE,
+                (_, ranges, reply) -> reply.accept(new Description(
+                        captureStates().select(ranges), context.store().getChangeCursor())));
+        rpc.register(
+                CopyProtocol.PROBE, (sender, probe, reply) -> reply.accept(answerProbe(sender.getNodeId(), probe)));
+        rpc.register(
+                CopyProtocol.READ_CHANGES,
+                (_, request, reply) -> context.feed().readChanges(request, Callback.of(reply, _ -> {})));
+        rpc.register(
+                CopyProtocol.READ_CHUNK,
+                (_, request, reply) -> enqueueRead(permit -> readChunk(request, permit, reply)));
+        rpc.register(
+                CopyProtocol.COMPARE,
+                (_, hashes, reply) -> enqueueRead(permit -> compareBlocks(hashes, permit, reply)));
+        rpc.register(
+                CopyProtocol.FETCH, (_, request, reply) -> enqueueRead(permit -> fetchRecords(request, permit, reply)));
+    }
+
+    private ProbeReply answerProbe(NodeId peer, Probe probe) {
+        RangeSet ranges = sharedRanges.getRanges(peer);
+        return Fingerprints.hashEncoding(ranges) == probe.rangesHash()
+                ? context.feed().answerProbe(probe.cursor(), ranges)
+                : ProbeReply.UNKNOWN;
+    }
+
+    private void enqueueRead(Consumer<Throttle.Permit> read) {
+        if (sendThrottle.getWaitingCount() < MAX_WAITING_REQUESTS) {
+            sendThrottle.submit(read);
+        }
+    }
+
+    private void readChunk(ChunkRequest request, Throttle.Permit permit, Consumer<Chunk> reply) {
+        States before = captureStates();
+        Consumer<Page<KeyedValue>> onPage = page -> {
+            long lastToken = page.complete()
+                    ? Long.MAX_VALUE
+                    : page.items().getLast().key().getToken();
+            RangeSet scanned = Intervals.getPrefix(request.position().ranges(), lastToken);
+            List<Interval<CopyState>> states = before.select(scanned);
+            if (!states.equals(captureStates().select(scanned))) {
+                readChunk(request, permit, reply);
+                return;
+            }
+            reply.accept(new Chunk(states, page.complete(), createBatch(page.items(), before, permit)));
+        };
+        RangeScan.scanRecords(
+                context.store(),
+                request.position(),
+                Math.clamp(request.maxBytes(), 1, settings.chunkBytes()),
+                Callback.of(onPage, _ -> permit.release(0)));
+    }
+
+    private void compareBlocks(BlockHashes hashes, Throttle.Permit permit, Consumer<CompareReply> reply) {
+        States before = captureStates();
+        Consumer<Page<RecordHeader>> onPage = page -> {
+            List<Interval<CopyState>> states = before.select(hashes.ranges());
+            if (!states.equals(captureStates().select(hashes.ranges()))) {
+                compareBlocks(hashes, permit, reply);
+                return;
+            }
+            permit.release(BlockHashes.estimateScanBytes(page));
+            reply.accept(new CompareReply(states, hashes.compareWith(page)));
+        };
+        // Twice the receiver's page, so that a copy with a few more keys still compares every block.
+        RangeScan.scanHeaders(
+                context.store(),
+                hashes.ranges(),
+                2 * settings.pageHeaderCount(),
+                Callback.of(onPage, _ -> permit.release(0)));
+    }
+
+    private void fetchRecords(FetchRequest request, Throttle.Permit permit, Consumer<FetchReply> reply) {
+        States before = captureStates();
+        Consumer<KeyLookup.Result> onResult = result ->
+                reply.accept(new FetchReply(result.keyCount(), createBatch(result.records(), before, permit)));
+        KeyLookup.readRecords(
+                context.store(),
+                request.keys(),
+                Math.clamp(request.maxBytes(), 1, settings.chunkBytes()),
+                Callback.of(onResult, _ -> permit.release(0)));
+    }
+
+    private RecordBatch createBatch(List<KeyedValue> records, States beforeRead, Throttle.Permit permit) {
+        RecordBatch batch = RecordBatch.of(records, beforeRead.bounds);
+        long sizeBytes = batch.getSizeBytes();
+        context.metrics().sentBytes().add(sizeBytes);
+        permit.release(sizeBytes);
+        return batch;
+    }
+
+    private States captureStates() {
+        return new States(
+                context.publishedRanges().getSnapshot(), context.bounds().getSnapshot());
+    }
+
+    private record States(IntervalSnapshot<ReplicaState> replicas, IntervalSnapshot<PurgeBounds> bounds) {
+        List<Interval<CopyState>> select(RangeSet ranges) {
+            List<Interval<CopyState>> states = new ArrayList<>();
+            for (Interval<ReplicaState> replica : Intervals.select(replicas, ranges)) {
+                for (Interval<PurgeBounds> part : bounds.getIntervals(replica.range())) {
+                    states.add(new Interval<>(part.range(), new CopyState(replica.value(), part.value())));
+                }
+            }
+            return states;
+        }
+    }
+}

@@ -1,0 +1,35 @@
+package dev.tessaline.core.repair;
+
+import dev.tessaline.core.messaging.Rpc;
+import dev.tessaline.core.ownership.PublishedRanges;
+import dev.tessaline.core.ownership.ReplicaState;
+import dev.tessaline.core.ring.ClusterView;
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.runtime.Environment;
+import dev.tessaline.core.store.RecordStore;
+import java.util.function.Predicate;
+
+/** The services and the state that the classes of this package share. */
+record RepairContext(
+        RepairSettings settings,
+        Environment environment,
+        Rpc rpc,
+        ClusterView cluster,
+        PublishedRanges publishedRanges,
+        RecordStore store,
+        RepairMetrics metrics,
+        PurgeBoundsTable bounds,
+        CursorTable cursors,
+        ChangeFeed feed,
+        LocalCopy localCopy,
+        Throttle receiveThrottle) {
+    long getTimeNanos() {
+        return environment.clock().getTimeNanos();
+    }
+
+    /** Returns the part of {@code ranges} whose local state satisfies {@code predicate}. */
+    RangeSet findLocalRanges(RangeSet ranges, Predicate<ReplicaState> predicate) {
+        return Intervals.findRanges(
+                Intervals.select(publishedRanges.getSnapshot(), ranges), interval -> predicate.test(interval.value()));
+    }
+}

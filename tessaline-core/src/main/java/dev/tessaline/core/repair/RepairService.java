@@ -1,0 +1,87 @@
+package dev.tessaline.core.repair;
+
+import dev.tessaline.core.messaging.LocalProcess;
+import dev.tessaline.core.messaging.Rpc;
+import dev.tessaline.core.ownership.PublishedRanges;
+import dev.tessaline.core.ownership.RangeTransfer;
+import dev.tessaline.core.replication.PurgeFence;
+import dev.tessaline.core.ring.ClusterView;
+import dev.tessaline.core.runtime.Environment;
+import dev.tessaline.core.store.DataPlaneBarrier;
+import dev.tessaline.core.store.DiskCondition;
+import dev.tessaline.core.store.MetadataStore;
+import dev.tessaline.core.store.RecordStore;
+
+/** Assembles streaming, continuous repair and tombstone purging for one node. Confined to the control loop. */
+public final class RepairService {
+    private final RepairContext context;
+    private final DataPlaneBarrier barrier;
+    private final SharedRanges sharedRanges;
+    private final TransferScheduler transfers;
+
+    /** The storage of the node, as its control loop sees it. */
+    public record Storage(
+            RecordStore records, MetadataStore metadata, DataPlaneBarrier barrier, DiskCondition condition) {}
+
+    /** Loads the persisted state, so that the fence is valid before any request is served. */
+    public RepairService(
+            RepairSettings settings,
+            Environment environment,
+            LocalProcess localProcess,
+            Rpc rpc,
+            ClusterView cluster,
+            PublishedRanges publishedRanges,
+            Storage storage) {
+        RepairMetrics metrics = RepairMetrics.register(environment.metrics());
+        PurgeBoundsTable bounds = new PurgeBoundsTable(storage.metadata);
+        CursorTable cursors = new CursorTable(storage.metadata);
+        ChangeFeed feed = new ChangeFeed(storage.records, settings);
+        LocalCopy localCopy = new LocalCopy(storage.records, bounds, cursors, feed, metrics);
+        localCopy.forgetUnreliableState(storage.condition);
+        this.context = new RepairContext(
+                settings,
+                environment,
+                rpc,
+                cluster,
+                publishedRanges,
+                storage.records,
+                metrics,
+                bounds,
+                cursors,
+                feed,
+                localCopy,
+                createThrottle(settings.streaming(), environment));
+        this.barrier = storage.barrier;
+        this.sharedRanges = new SharedRanges(localProcess, publishedRanges);
+        this.transfers = new TransferScheduler(context);
+    }
+
+    /** Starts to serve peers, to follow them, and to purge. */
+    public void start() {
+        Throttle sendThrottle = createThrottle(context.settings().streaming(), context.environment());
+        new RecordSource(context, sharedRanges, sendThrottle).registerHandlers();
+        new PurgeParticipant(context, barrier).registerHandler();
+        context.feed().detectEmptyStore();
+        new ContinuousRepair(context, sharedRanges).start();
+        new TombstoneSweeper(context).scheduleSweep();
+        context.environment()
+                .metrics()
+                .registerGauge(
+                        "streaming_transfers",
+                        "Snapshot transfers that this node is receiving",
+                        transfers::getTransferCount);
+    }
+
+    public RangeTransfer getRangeTransfer() {
+        return transfers;
+    }
+
+    /** Returns the fence, which any thread may read. */
+    public PurgeFence getPurgeFence() {
+        return context.bounds();
+    }
+
+    private static Throttle createThrottle(RepairSettings.Streaming settings, Environment environment) {
+        return new Throttle(environment, settings.maxConcurrentChunks(), settings::bytesPerSecond);
+    }
+}

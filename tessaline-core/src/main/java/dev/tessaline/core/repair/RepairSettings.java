@@ -1,0 +1,78 @@
+package dev.tessaline.core.repair;
+
+import java.time.Duration;
+
+/** The settings of streaming, continuous repair and tombstone purging. */
+public record RepairSettings(Streaming streaming, Polling polling, Purging purging) {
+    public static final RepairSettings DEFAULT = new RepairSettings(
+            new Streaming(1 << 20, 4096, 8, 400_000_000, Duration.ofSeconds(3)),
+            new Polling(Duration.ofMillis(200), 16 << 20),
+            new Purging(Duration.ofSeconds(30), Duration.ofSeconds(60), Duration.ofSeconds(5), 2048));
+
+    /** Returns these settings with buffers that suit a node with {@code memoryBytes} of memory in all. */
+    public RepairSettings fitToMemory(long memoryBytes) {
+        return new RepairSettings(
+                new Streaming(
+                        (int) Math.min(streaming.chunkBytes, memoryBytes / 1024),
+                        streaming.pageHeaderCount,
+                        streaming.maxConcurrentChunks,
+                        streaming.bytesPerSecond,
+                        streaming.requestTimeout),
+                new Polling(polling.interval, (int) Math.min(polling.recentChangeBytes, memoryBytes / 128)),
+                purging);
+    }
+
+    /**
+     * How records are copied.
+     *
+     * @param chunkBytes a chunk ends with the record that reaches this size
+     * @param pageHeaderCount the number of keys that one request compares, or reads from the change log
+     * @param maxConcurrentChunks the chunks that a node receives at a time, and the chunks that it reads for others
+     * @param bytesPerSecond the rate at which a node receives chunks, and the rate at which it sends them
+     */
+    public record Streaming(
+            int chunkBytes,
+            int pageHeaderCount,
+            int maxConcurrentChunks,
+            long bytesPerSecond,
+            Duration requestTimeout) {
+        public Streaming {
+            checkRange("chunkBytes", chunkBytes, 4 << 20);
+            checkRange("pageHeaderCount", pageHeaderCount, 1 << 16);
+            checkRange("maxConcurrentChunks", maxConcurrentChunks, 256);
+            checkRange("bytesPerSecond", bytesPerSecond, Long.MAX_VALUE);
+        }
+    }
+
+    /**
+     * How continuous repair follows peers.
+     *
+     * @param interval an idle node polls one peer per interval; a node that takes writes polls more
+     * @param recentChangeBytes the size of the in-memory tail of the change log
+     */
+    public record Polling(Duration interval, int recentChangeBytes) {
+        public Polling {
+            checkRange("recentChangeBytes", recentChangeBytes, 1 << 30);
+        }
+    }
+
+    /**
+     * When tombstones are erased. Safety depends on none of these values.
+     *
+     * @param sweepInterval the mean delay between two searches for tombstones
+     * @param minimumAge the age at which a tombstone or an expired value is purged
+     * @param floorDelay the time that requests in progress get to finish before the floor refuses them
+     * @param batchRecordCount the records that a sweep examines at a time; their keys must fit in one message
+     */
+    public record Purging(Duration sweepInterval, Duration minimumAge, Duration floorDelay, int batchRecordCount) {
+        public Purging {
+            checkRange("batchRecordCount", batchRecordCount, 2048);
+        }
+    }
+
+    private static void checkRange(String name, long value, long maxValue) {
+        if (value < 1 || value > maxValue) {
+            throw new IllegalArgumentException("%s must be in [1, %d], got %d".formatted(name, maxValue, value));
+        }
+    }
+}

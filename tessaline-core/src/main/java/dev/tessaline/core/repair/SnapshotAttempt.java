@@ -1,0 +1,163 @@
+package dev.tessaline.core.repair;
+
+import dev.tessaline.core.ownership.RangeTransfer;
+import dev.tessaline.core.ownership.ReplicaState;
+import dev.tessaline.core.ownership.Role;
+import dev.tessaline.core.repair.CopyProtocol.Description;
+import dev.tessaline.core.ring.Interval;
+import dev.tessaline.core.ring.IntervalMap;
+import dev.tessaline.core.ring.IntervalSnapshot;
+import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.runtime.Completion;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+
+/**
+ * One uninterrupted part of a {@link SnapshotTransfer}. It begins with the source's description, and every later reply
+ * must show a valid state and the same purge bounds. The local copy then inherits those bounds and the source's cursor.
+ */
+final class SnapshotAttempt implements RangePull.Listener {
+    private final RepairContext context;
+    private final PeerSession session;
+    private final RangeTransfer.Listener listener;
+    private final Completion onFinished;
+    private final Description description;
+    private final IntervalSnapshot<PurgeBounds> sourceBounds;
+    private RangeSet unfinishedRanges;
+
+    SnapshotAttempt(
+            RepairContext context,
+            PeerSession session,
+            Description description,
+            RangeTransfer.Listener listener,
+            Completion onFinished) {
+        this.context = context;
+        this.session = session;
+        this.description = description;
+        this.listener = listener;
+        this.onFinished = onFinished;
+        this.unfinishedRanges = session.getRanges();
+        IntervalMap<PurgeBounds> bounds = new IntervalMap<>(PurgeBounds.INITIAL);
+        description
+                .states()
+                .forEach(interval ->
+                        bounds.put(interval.range(), interval.value().bounds()));
+        this.sourceBounds = bounds.createSnapshot(Function.identity());
+    }
+
+    /** Returns the part of {@code ranges} that needs a scan. Only an owner's copy is known to match its cursors. */
+    static RangeSet findRangesToScan(RepairContext context, NodeId source, RangeSet ranges) {
+        return context.cursors()
+                .findUncoveredRanges(source, ranges)
+                .union(context.findLocalRanges(ranges, state -> state.role() != Role.OWNER));
+    }
+
+    void start() {
+        List<Interval<CopyState>> outdated = findOutdatedIntervals();
+        // A copy that takes stores cannot be erased, since it may hold acknowledged writes.
+        RangeSet rejected = findInvalidRanges(description.states())
+                .union(context.findLocalRanges(Intervals.getRanges(outdated), ReplicaState::acceptsStores));
+        if (!rejected.isEmpty()) {
+            listener.onRejected(rejected);
+            finishRanges(session.getRanges());
+        } else if (!outdated.isEmpty()) {
+            session.close();
+            context.localCopy().resetRanges(outdated, onFinished);
+        } else {
+            forgetLostPurges();
+            startPulls();
+        }
+    }
+
+    @Override
+    public void checkSource(List<Interval<CopyState>> states) {
+        boolean sameBounds = states.stream()
+                .allMatch(state -> sourceBounds.getIntervals(state.range()).stream()
+                        .allMatch(bounds -> bounds.value().equals(state.value().bounds())));
+        if (!sameBounds || !findInvalidRanges(states).isEmpty()) {
+            session.abort(new RepairException("the state of the source changed"));
+        }
+    }
+
+    @Override
+    public void onPulled(RangeSet ranges) {
+        context.cursors().putCursor(session.getPeer(), ranges, description.head());
+        context.bounds().combine(Intervals.select(sourceBounds, ranges), PurgeBounds::inheritFrom);
+        listener.onMerged(ranges);
+        finishRanges(ranges);
+    }
+
+    private void startPulls() {
+        RangeSet scanned = findRangesToScan(context, session.getPeer(), session.getRanges());
+        RangeSet pending = context.findLocalRanges(scanned, state -> state.role() == Role.PENDING);
+        new RangePull(context, session, context.settings().streaming().maxConcurrentChunks(), this)
+                .start(scanned.subtract(pending), pending);
+
+        RangeSet followed = session.getRanges().subtract(scanned);
+        List<CursorTable.Segment> segments = context.cursors().getSegments(session.getPeer(), followed);
+        new ChangePull(context, session, segments, description.head(), pulled -> {
+                    finishRanges(followed.subtract(pulled));
+                    confirmSource(pulled);
+                })
+                .pullNextSegment();
+    }
+
+    /** Losing a copy changes its owner's entry, so a valid state before and after the pull covers every read between. */
+    private void confirmSource(RangeSet pulled) {
+        if (!pulled.isEmpty()) {
+            session.requestDescription(pulled, after -> {
+                checkSource(after.states());
+                if (session.isOpen()) {
+                    onPulled(pulled);
+                }
+            });
+        }
+    }
+
+    private void finishRanges(RangeSet ranges) {
+        unfinishedRanges = unfinishedRanges.subtract(ranges);
+        if (unfinishedRanges.isEmpty() && session.isOpen()) {
+            session.close();
+            onFinished.onComplete(null);
+        }
+    }
+
+    private RangeSet findInvalidRanges(List<Interval<CopyState>> states) {
+        return Intervals.findRanges(
+                states,
+                state -> !listener.isValidSource(state.range(), state.value().replica()));
+    }
+
+    /** Returns the source's states wherever the local copy may hold keys whose tombstones the source has erased. */
+    private List<Interval<CopyState>> findOutdatedIntervals() {
+        return findIntervals((local, source) ->
+                local.predatesPurgeOf(source.bounds()) && !source.bounds().partial());
+    }
+
+    /**
+     * A source that is older than the local floor, yet votes or is all that remains, means that an operator has accepted
+     * the loss of the newer copies. Keeping the floor would refuse every record that the operator restored.
+     */
+    private void forgetLostPurges() {
+        RangeSet ranges = Intervals.getRanges(
+                findIntervals((local, source) -> source.bounds().predatesPurgeOf(local)
+                        && (local.partial() || source.replica().voting())));
+        context.bounds()
+                .update(context.findLocalRanges(ranges, state -> state.role() == Role.NONE), _ -> PurgeBounds.INITIAL);
+    }
+
+    private List<Interval<CopyState>> findIntervals(BiPredicate<PurgeBounds, CopyState> predicate) {
+        List<Interval<CopyState>> matches = new ArrayList<>();
+        for (Interval<CopyState> source : description.states()) {
+            for (Interval<PurgeBounds> local : context.bounds().getSnapshot().getIntervals(source.range())) {
+                if (predicate.test(local.value(), source.value())) {
+                    matches.add(new Interval<>(local.range(), source.value()));
+                }
+            }
+        }
+        return matches;
+    }
+}

@@ -1,0 +1,180 @@
+package dev.tessaline.core.repair;
+
+import dev.tessaline.core.ownership.RangeTransfer;
+import dev.tessaline.core.ownership.ReplicaState;
+import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenRange;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs {@link SnapshotAttempt}s until every token is merged or rejected. Progress survives a failed attempt, so a dropped
+ * connection costs only the chunks in flight. It reports whole ranges, so that chunks do not split the descriptors.
+ */
+final class SnapshotTransfer implements RangeTransfer.Transfer, RangeTransfer.Listener {
+    /** After a failure, the next attempt starts after this fraction of the request timeout. */
+    private static final int RETRY_DELAY_DIVISOR = 30;
+
+    private final RepairContext context;
+    private final TransferScheduler scheduler;
+    private final NodeId source;
+    private final RangeTransfer.Listener listener;
+    private RangeSet unmergedRanges;
+    private RangeSet unreportedRanges;
+    private @Nullable PeerSession session;
+    private long transferredBytes;
+    private long lastProgressNanos;
+    private int failureCount;
+    private boolean queued;
+    private boolean cancelled;
+
+    SnapshotTransfer(
+            RepairContext context,
+            TransferScheduler scheduler,
+            NodeId source,
+            RangeSet ranges,
+            RangeTransfer.Listener listener) {
+        this.context = context;
+        this.scheduler = scheduler;
+        this.source = source;
+        this.listener = listener;
+        this.unmergedRanges = ranges;
+        this.unreportedRanges = ranges;
+        this.lastProgressNanos = context.getTimeNanos();
+    }
+
+    @Override
+    public long getTransferredBytes() {
+        return transferredBytes + (session == null ? 0 : session.getMergedBytes());
+    }
+
+    @Override
+    public long getLastProgressNanos() {
+        if (queued) {
+            return context.getTimeNanos();
+        }
+        return session == null ? lastProgressNanos : session.getLastProgressNanos(lastProgressNanos);
+    }
+
+    @Override
+    public void cancel() {
+        cancelled = true;
+        if (session != null) {
+            session.close();
+        }
+        scheduler.removeTransfer(this);
+    }
+
+    /** Returns the ranges that later transfers should wait for. */
+    RangeSet getBlockingRanges() {
+        return failureCount == 0 ? unmergedRanges : RangeSet.EMPTY;
+    }
+
+    void startAttemptIfIdle() {
+        if (cancelled || session != null) {
+            return;
+        }
+        RangeSet blocked = scheduler.getBlockedRanges(this).intersect(unmergedRanges);
+        RangeSet ranges = unmergedRanges.subtract(SnapshotAttempt.findRangesToScan(context, source, blocked));
+        lastProgressNanos = getLastProgressNanos();
+        queued = ranges.isEmpty() && !unmergedRanges.isEmpty();
+        if (ranges.isEmpty()) {
+            return;
+        }
+        PeerSession attemptSession = new PeerSession(context, source, ranges, failureCount, this::handleOutcome);
+        session = attemptSession;
+        if (!context.localCopy().addWriter(attemptSession)) {
+            context.environment().loop().schedule(getRetryDelay(), this::finishAttempt);
+            return;
+        }
+        attemptSession.requestDescription(
+                ranges,
+                description ->
+                        new SnapshotAttempt(context, attemptSession, description, this, this::handleOutcome).start());
+    }
+
+    /** Rejects the part of this transfer that is in {@code erasedRanges}, merged or not. */
+    void rejectErasedRanges(RangeSet erasedRanges) {
+        RangeSet rejected = unreportedRanges.intersect(erasedRanges);
+        if (!rejected.isEmpty()) {
+            onRejected(rejected);
+        }
+    }
+
+    @Override
+    public boolean isValidSource(TokenRange range, ReplicaState state) {
+        return listener.isValidSource(range, state);
+    }
+
+    @Override
+    public void onMerged(RangeSet ranges) {
+        failureCount = 0;
+        unmergedRanges = unmergedRanges.subtract(ranges);
+        reportMergedRanges();
+        scheduler.startIdleTransfers();
+    }
+
+    @Override
+    public void onRejected(RangeSet ranges) {
+        unmergedRanges = unmergedRanges.subtract(ranges);
+        unreportedRanges = unreportedRanges.subtract(ranges);
+        // Deferred, because the listener may be the caller of discardCopy.
+        context.environment().loop().execute(() -> reportOutcome(ranges, listener::onRejected));
+        reportMergedRanges();
+    }
+
+    private void reportMergedRanges() {
+        RangeSet merged = unreportedRanges.subtract(unmergedRanges);
+        Set<TokenRange> wholeRanges = new LinkedHashSet<>(merged.getRanges());
+        wholeRanges.retainAll(new HashSet<>(unreportedRanges.getRanges()));
+        if (cancelled || wholeRanges.isEmpty()) {
+            return;
+        }
+        context.bounds()
+                .save(failure -> context.environment().loop().execute(() -> {
+                    if (failure != null) {
+                        context.environment().loop().schedule(getRetryDelay(), this::reportMergedRanges);
+                        return;
+                    }
+                    RangeSet reported = RangeSet.of(wholeRanges).intersect(unreportedRanges);
+                    unreportedRanges = unreportedRanges.subtract(reported);
+                    reportOutcome(reported, listener::onMerged);
+                }));
+    }
+
+    private void reportOutcome(RangeSet ranges, Consumer<RangeSet> outcome) {
+        if (unreportedRanges.isEmpty()) {
+            scheduler.removeTransfer(this);
+        }
+        if (!cancelled && !ranges.isEmpty()) {
+            outcome.accept(ranges);
+        }
+    }
+
+    private void handleOutcome(@Nullable Exception failure) {
+        if (failure == null) {
+            finishAttempt();
+            return;
+        }
+        failureCount++;
+        context.metrics().transferRetries().increment();
+        context.environment().loop().schedule(getRetryDelay(), this::finishAttempt);
+        scheduler.startIdleTransfers();
+    }
+
+    private void finishAttempt() {
+        transferredBytes = getTransferredBytes();
+        lastProgressNanos = getLastProgressNanos();
+        session = null;
+        startAttemptIfIdle();
+    }
+
+    private Duration getRetryDelay() {
+        return context.settings().streaming().requestTimeout().dividedBy(RETRY_DELAY_DIVISOR);
+    }
+}

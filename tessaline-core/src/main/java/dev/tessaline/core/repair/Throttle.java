@@ -1,0 +1,81 @@
+package dev.tessaline.core.repair;
+
+import dev.tessaline.core.runtime.Environment;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/** Limits the number of chunks in progress and their byte rate. Tasks start in submission order. */
+final class Throttle {
+    /** Unused time up to this much is credited, so that the granularity of timers does not lower the rate. */
+    private static final long BURST_NANOS = Duration.ofMillis(10).toNanos();
+
+    private final Environment environment;
+    private final int maxRunningCount;
+    private final LongSupplier bytesPerSecond;
+    private final Queue<Consumer<Permit>> waitingTasks = new ArrayDeque<>();
+    private int runningCount;
+    private long nextStartNanos;
+    private boolean dispatchScheduled;
+
+    Throttle(Environment environment, int maxRunningCount, LongSupplier bytesPerSecond) {
+        this.environment = environment;
+        this.maxRunningCount = maxRunningCount;
+        this.bytesPerSecond = bytesPerSecond;
+        this.nextStartNanos = environment.clock().getTimeNanos();
+    }
+
+    /** The right of one task to run. */
+    final class Permit {
+        private boolean released;
+
+        boolean isReleased() {
+            return released;
+        }
+
+        /** Ends the task, and delays later tasks in proportion to {@code byteCount}. Only the first call counts. */
+        void release(long byteCount) {
+            if (released) {
+                return;
+            }
+            released = true;
+            runningCount--;
+            long nowNanos = environment.clock().getTimeNanos();
+            long costNanos = (long) (byteCount * 1e9 / (double) bytesPerSecond.getAsLong());
+            nextStartNanos = nowNanos + Math.max(nextStartNanos - nowNanos, -BURST_NANOS) + costNanos;
+            scheduleDispatch();
+        }
+    }
+
+    /** Runs {@code task} in a later turn of the loop. The task must release its permit. */
+    void submit(Consumer<Permit> task) {
+        waitingTasks.add(task);
+        scheduleDispatch();
+    }
+
+    int getWaitingCount() {
+        return waitingTasks.size();
+    }
+
+    private void scheduleDispatch() {
+        if (dispatchScheduled || waitingTasks.isEmpty() || runningCount == maxRunningCount) {
+            return;
+        }
+        dispatchScheduled = true;
+        long delayNanos = nextStartNanos - environment.clock().getTimeNanos();
+        if (delayNanos > 0) {
+            environment.loop().schedule(Duration.ofNanos(delayNanos), this::dispatchTask);
+        } else {
+            environment.loop().execute(this::dispatchTask);
+        }
+    }
+
+    private void dispatchTask() {
+        dispatchScheduled = false;
+        runningCount++;
+        waitingTasks.remove().accept(new Permit());
+        scheduleDispatch();
+    }
+}

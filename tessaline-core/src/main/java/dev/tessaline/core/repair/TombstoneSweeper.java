@@ -1,0 +1,122 @@
+package dev.tessaline.core.repair;
+
+import dev.tessaline.core.ownership.Entry;
+import dev.tessaline.core.ownership.ReplicaState;
+import dev.tessaline.core.ring.Interval;
+import dev.tessaline.core.ring.IntervalSnapshot;
+import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.runtime.EventLoop;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.Page;
+import dev.tessaline.core.store.RecordHeader;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Walks the local tombstones and expiring values in key order, and runs a {@link PurgeRound} per set of owners. */
+final class TombstoneSweeper {
+    /** Each record that was examined in vain delays the next sweep, so that a store full of expiring values stays cheap. */
+    private static final Duration DELAY_PER_RETAINED_RECORD = Duration.ofNanos(100_000);
+
+    /** The rounds that wait out the floor delay hold at most this many chunks of tombstones. */
+    private static final int MAX_WAITING_CHUNKS = 4;
+
+    private final RepairContext context;
+    private final RepairSettings.Purging settings;
+    private final EventLoop loop;
+    private long retainedRecordCount;
+    private long waitingBytes;
+
+    /** The purgeable records of one page that have the same three owners, and the intervals that hold them. */
+    private record Group(List<NodeId> owners, List<Interval<ReplicaState>> states, List<RecordHeader> candidates) {}
+
+    TombstoneSweeper(RepairContext context) {
+        this.context = context;
+        this.settings = context.settings().purging();
+        this.loop = context.environment().loop();
+    }
+
+    /** The delay is random, so that the three replicas seldom run rounds for the same tombstones. */
+    void scheduleSweep() {
+        double jitter = 0.5 + context.environment().random().nextDouble();
+        Duration delay = Duration.ofNanos(
+                        (long) (jitter * (double) settings.sweepInterval().toNanos()))
+                .plus(DELAY_PER_RETAINED_RECORD.multipliedBy(retainedRecordCount));
+        retainedRecordCount = 0;
+        loop.schedule(delay, () -> readPage(null));
+    }
+
+    private void readPage(@Nullable Key afterKey) {
+        if (waitingBytes
+                > (long) MAX_WAITING_CHUNKS * context.settings().streaming().chunkBytes()) {
+            loop.schedule(context.settings().polling().interval(), () -> readPage(afterKey));
+            return;
+        }
+        IntervalSnapshot<PurgeBounds> boundsBeforeRead = context.bounds().getSnapshot();
+        Consumer<Page<RecordHeader>> onPage = page -> {
+            Key lastKey = page.complete() ? null : page.items().getLast().key();
+            Runnable onFinished = lastKey == null ? this::scheduleSweep : () -> readPage(lastKey);
+            runRounds(groupByOwners(page.items()).iterator(), boundsBeforeRead, onFinished);
+        };
+        context.store()
+                .scanPurgeCandidates(
+                        TokenRange.ALL,
+                        afterKey,
+                        settings.batchRecordCount(),
+                        Callback.of(onPage, _ -> scheduleSweep()));
+    }
+
+    private Collection<Group> groupByOwners(List<RecordHeader> headers) {
+        long wallTimeMicros = context.environment().clock().getWallTimeMicros();
+        Map<List<NodeId>, Group> groups = new LinkedHashMap<>();
+        for (RecordHeader header : headers) {
+            Interval<ReplicaState> state = context.publishedRanges()
+                    .getSnapshot()
+                    .getInterval(header.key().getToken());
+            if (!PurgeRound.isPurgeable(header, wallTimeMicros, settings) || !canRunRound(state.value())) {
+                retainedRecordCount++;
+                continue;
+            }
+            Group group = groups.computeIfAbsent(
+                    getOwners(state.value()), owners -> new Group(owners, new ArrayList<>(), new ArrayList<>()));
+            if (group.states.isEmpty() || !group.states.getLast().range().equals(state.range())) {
+                group.states.add(state);
+            }
+            group.candidates.add(header);
+        }
+        return groups.values();
+    }
+
+    private boolean canRunRound(ReplicaState state) {
+        return PurgeProtocol.isStable(state) && getOwners(state).stream().allMatch(context.cluster()::isUp);
+    }
+
+    private static List<NodeId> getOwners(ReplicaState state) {
+        return state.descriptor().entries().stream().map(Entry::owner).toList();
+    }
+
+    private void runRounds(
+            Iterator<Group> groups, IntervalSnapshot<PurgeBounds> boundsBeforeRead, Runnable onFinished) {
+        if (!groups.hasNext()) {
+            onFinished.run();
+            return;
+        }
+        Group group = groups.next();
+        PurgeRound round = new PurgeRound(context, group.owners, group.states);
+        round.prepare(group.candidates, boundsBeforeRead, failure -> {
+            if (failure == null) {
+                waitingBytes += round.getSizeBytes();
+                loop.schedule(settings.floorDelay(), () -> round.purge(_ -> waitingBytes -= round.getSizeBytes()));
+            }
+            loop.execute(() -> runRounds(groups, boundsBeforeRead, onFinished));
+        });
+    }
+}
