@@ -21,7 +21,7 @@ public record Entry(
         ProcessRef author,
         @Nullable Epoch reservedEpoch) implements Encodable {
     /** The void entry of a node that knows nothing about a rack. Every other entry supersedes it. */
-    public static final Entry UNKNOWN = createVoid(Epoch.ZERO);
+    public static final Entry UNKNOWN = createVoid(Epoch.ZERO, null);
 
     public Entry {
         if (reservedEpoch != null && !reservedEpoch.isAbove(epoch)) {
@@ -38,8 +38,8 @@ public record Entry(
         return new Entry(Epoch.GENESIS, owner, null, ProcessRef.NONE);
     }
 
-    private static Entry createVoid(Epoch epoch) {
-        return new Entry(epoch, NodeId.NONE, null, ProcessRef.NONE);
+    private static Entry createVoid(Epoch epoch, @Nullable Epoch reservedEpoch) {
+        return new Entry(epoch, NodeId.NONE, null, ProcessRef.NONE, reservedEpoch);
     }
 
     public static Entry decode(WireReader reader) {
@@ -66,7 +66,13 @@ public record Entry(
         if (!other.supersedes(this)) {
             return this;
         }
-        return other.epoch.isAbove(epoch) ? other : createVoid(epoch);
+        if (other.epoch.isAbove(epoch)) {
+            return other;
+        }
+        // The owner may have used a reserved epoch already, so claims must still exceed it.
+        boolean keepsOwn =
+                other.reservedEpoch == null || (reservedEpoch != null && reservedEpoch.isAbove(other.reservedEpoch));
+        return createVoid(epoch, keepsOwn ? reservedEpoch : other.reservedEpoch);
     }
 
     /** Returns the epoch of every entry that the owner may write after this one. */

@@ -1,0 +1,90 @@
+package dev.tessaline.core.ownership;
+
+import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.runtime.Completion;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Deletes the records of ranges in which this node has no role, in batches. Until a deletion has ended, its range runs no
+ * procedure, so it gains no role and no records. Confined to the control loop.
+ */
+final class CopyDiscarder {
+    private final OwnershipContext context;
+    private final RangeTable table;
+    private final RangeCommitter committer;
+    private final RangeTransfer rangeTransfer;
+    private final List<TokenRange> queuedDiscards = new ArrayList<>();
+    private final Map<NodeId, List<TokenRange>> queuedPreparations = new LinkedHashMap<>();
+
+    CopyDiscarder(OwnershipContext context, RangeTable table, RangeCommitter committer, RangeTransfer rangeTransfer) {
+        this.context = context;
+        this.table = table;
+        this.committer = committer;
+        this.rangeTransfer = rangeTransfer;
+    }
+
+    void discardCopy(LocalRange range) {
+        markDiscarding(range);
+        queuedDiscards.add(range.getTokens());
+        context.events()
+                .recordEvent(OwnershipEvent.COPY_DISCARDED, range.getEntry().owner());
+    }
+
+    /** Discards the copy and makes the store ready for a handoff from the owner of the present entry. */
+    void prepareCopy(LocalRange range) {
+        markDiscarding(range);
+        range.getWork().copyPrepared = true;
+        queuedPreparations
+                .computeIfAbsent(range.getEntry().owner(), _ -> new ArrayList<>())
+                .add(range.getTokens());
+    }
+
+    /** Starts the queued deletions after the commit of the current cycle. */
+    void flushDiscards() {
+        if (!queuedDiscards.isEmpty()) {
+            RangeSet ranges = RangeSet.of(queuedDiscards);
+            committer.runAfterCommit(() -> rangeTransfer.discardCopy(ranges, createCompletion(ranges)));
+        }
+        queuedPreparations.forEach((source, tokens) -> {
+            RangeSet ranges = RangeSet.of(tokens);
+            committer.runAfterCommit(() -> rangeTransfer.prepareCopy(source, ranges, createCompletion(ranges)));
+        });
+        queuedDiscards.clear();
+        queuedPreparations.clear();
+    }
+
+    private static void markDiscarding(LocalRange range) {
+        if (range.getRole() != Role.NONE) {
+            throw new IllegalStateException("role of range %s must be NONE to discard it, got %s"
+                    .formatted(range.getTokens(), range.getRole()));
+        }
+        range.discarding = true;
+        range.dirty = true;
+    }
+
+    /** After a failure the procedures resume with a delay, and decide again whether to delete. */
+    private Completion createCompletion(RangeSet ranges) {
+        return failure -> {
+            if (failure == null) {
+                resumeRanges(ranges, range -> range.setRecord(range.getRecord().withHoldsData(false)));
+            } else {
+                context.environment()
+                        .loop()
+                        .schedule(
+                                context.settings().maxRetryInterval(),
+                                () -> resumeRanges(ranges, range -> range.getWork().copyPrepared = false));
+            }
+        };
+    }
+
+    private void resumeRanges(RangeSet ranges, Consumer<LocalRange> update) {
+        table.updateRanges(ranges, update.andThen(range -> range.discarding = false));
+        committer.requestCycle();
+    }
+}

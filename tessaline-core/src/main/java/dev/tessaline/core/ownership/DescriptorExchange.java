@@ -1,0 +1,102 @@
+package dev.tessaline.core.ownership;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.tessaline.core.messaging.Rpc;
+import dev.tessaline.core.ring.IntervalMap;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.wire.Empty;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Repairs descriptors that missed a Record. In each period this node asks one co-owner, in turn, for a hash of the
+ * descriptors that they share, and exchanges the descriptors only if it differs. Confined to the control loop.
+ */
+final class DescriptorExchange {
+    private final OwnershipContext context;
+    private final RangeTable table;
+    private final RangeCommitter committer;
+    private final RangeClient client;
+    private final Rpc rpc;
+    private final Queue<NodeId> remainingPeers = new ArrayDeque<>();
+    private boolean sharing;
+
+    DescriptorExchange(
+            OwnershipContext context, RangeTable table, RangeCommitter committer, RangeClient client, Rpc rpc) {
+        this.context = context;
+        this.table = table;
+        this.committer = committer;
+        this.client = client;
+        this.rpc = rpc;
+    }
+
+    void start() {
+        rpc.register(OwnershipRpc.GET_DIGEST, (sender, _, reply) -> reply.accept(computeDigest(sender.getNodeId())));
+        context.environment()
+                .loop()
+                .scheduleRepeatedly(context.settings().exchangeInterval(), this::compareWithNextPeer);
+    }
+
+    private void compareWithNextPeer() {
+        Member peer = selectNextPeer();
+        if (peer == null) {
+            return;
+        }
+        rpc.call(
+                OwnershipRpc.GET_DIGEST,
+                peer.address(),
+                Empty.INSTANCE,
+                context.settings().exchangeInterval(),
+                (_, digest) -> {
+                    if (!digest.equals(computeDigest(peer.id()))) {
+                        shareDescriptors(peer.id());
+                    }
+                },
+                () -> {});
+    }
+
+    private @Nullable Member selectNextPeer() {
+        if (remainingPeers.isEmpty()) {
+            table.getRanges().stream()
+                    .filter(range -> range.getRole() == Role.OWNER)
+                    .flatMap(range -> range.getDescriptor().entries().stream())
+                    .map(Entry::owner)
+                    .distinct()
+                    .filter(owner -> context.findPeer(owner) != null)
+                    .forEach(remainingPeers::add);
+        }
+        return remainingPeers.isEmpty() ? null : context.findPeer(remainingPeers.remove());
+    }
+
+    /** At most one exchange waits for a commit, so a stalled disk does not make them pile up. */
+    private void shareDescriptors(NodeId peer) {
+        if (!sharing) {
+            sharing = true;
+            listSharedRanges(peer).forEach(range -> client.shareOnce(range, peer));
+            committer.runAfterCommit(() -> sharing = false);
+        }
+    }
+
+    private OwnershipRpc.Digest computeDigest(NodeId peer) {
+        // Coalescing makes the hash independent of where either node happens to have split its ranges.
+        IntervalMap<RangeDescriptor> descriptors = new IntervalMap<>(RangeDescriptor.UNKNOWN);
+        listSharedRanges(peer).forEach(range -> descriptors.put(range.getTokens(), range.getDescriptor()));
+        byte[] encoded = new RangeBatch<>(descriptors.getIntervals(TokenRange.ALL)).toBytes();
+        return new OwnershipRpc.Digest(Hashing.xxh3_64().hashBytesToLong(encoded));
+    }
+
+    private List<LocalRange> listSharedRanges(NodeId peer) {
+        Member member = context.findPeer(peer);
+        if (member == null) {
+            return List.of();
+        }
+        return table.getRanges().stream()
+                .filter(range -> range.getRole() == Role.OWNER
+                        && range.getDescriptor().getEntry(member.rack()).owner().equals(peer))
+                .toList();
+    }
+}

@@ -1,0 +1,46 @@
+package dev.tessaline.core.ownership;
+
+/** Records an owner's entry with the witnesses, and then writes the successor that a restart or a reservation needs. */
+final class EntryRecorder implements RangeProcedure {
+    private final OwnershipContext context;
+    private final OwnerLocator locator;
+
+    EntryRecorder(OwnershipContext context, OwnerLocator locator) {
+        this.context = context;
+        this.locator = locator;
+    }
+
+    @Override
+    public void reconcileRange(LocalRange range) {
+        if (range.getStage() == Stage.UNRECORDED) {
+            RecordProgress progress =
+                    locator.sendRecord(range, new RangeRequest.RecordEntry(context.rack(), range.getEntry()));
+            if (isRecorded(range, progress)) {
+                range.setStage(Stage.RECORDED);
+            } else if (progress.isFullyRecorded()) {
+                range.getWork().waitFor(MoveKind.RECORD, WaitCause.TAKEOVER, range.target);
+            } else {
+                progress.waitForMissingNode(range.getWork(), MoveKind.RECORD);
+            }
+        }
+        if (range.getStage() == Stage.RECORDED
+                && (range.needsRestartEntry || range.getEntry().reservedEpoch() != null)) {
+            range.needsRestartEntry = false;
+            range.renewEntry();
+        }
+    }
+
+    private static boolean isRecorded(LocalRange range, RecordProgress progress) {
+        Entry entry = range.getEntry();
+        if (entry.getHighestTerm().isAbove(entry.epoch().term())) {
+            // The successor will supersede every takeover with a term in between. Both witnesses now refuse such
+            // claims,
+            // and their replies would have shown any that they accepted earlier.
+            return progress.isFullyRecorded() && !range.isFenced();
+        }
+        return progress.isFullyRecorded()
+                || progress.witnesses().stream()
+                        .anyMatch(witness ->
+                                witness.voting() && !range.getDescriptor().isFenced(witness.rack()));
+    }
+}

@@ -1,0 +1,105 @@
+package dev.tessaline.core.ownership;
+
+import java.util.Collection;
+
+/** The old owner's side of a handoff: steps 1 and 3, the abort, and the wait for the new owner's confirmation. */
+final class HandoffSender implements RangeProcedure {
+    private final OwnershipContext context;
+    private final RangeClient client;
+    private final OwnerLocator locator;
+    private int runningCount;
+
+    HandoffSender(OwnershipContext context, RangeClient client, OwnerLocator locator) {
+        this.context = context;
+        this.client = client;
+        this.locator = locator;
+    }
+
+    /** Counts the running handoffs at the start of a cycle. */
+    void countRunningHandoffs(Collection<LocalRange> ranges) {
+        runningCount = (int) ranges.stream()
+                .filter(range -> range.isVoting() && range.getEntry().pending() != null)
+                .count();
+    }
+
+    boolean hasCapacity() {
+        return runningCount < context.settings().maxConcurrentHandoffs();
+    }
+
+    @Override
+    public void reconcileRange(LocalRange range) {
+        ProcessRef pending = range.getEntry().pending();
+        if (range.getStage() == Stage.GRANTING) {
+            awaitConfirmation(range);
+        } else if (range.isVoting() && !range.needsRestartEntry) {
+            if (pending != null) {
+                continueHandoff(range, pending);
+            } else if (!range.isLocalTarget()) {
+                startHandoffIfPossible(range);
+            }
+        }
+    }
+
+    private void startHandoffIfPossible(LocalRange range) {
+        RangeWork work = range.getWork();
+        RangeReport report = client.askPeer(range, range.target, new RangeRequest.Poll());
+        boolean delayExpired = work.awaitTimeout(
+                RangeWork.Timeout.HANDOFF_DELAY, context.settings().handoffDelay());
+        if (report == null
+                || client.isSilent(range, range.target)
+                || !context.clusterView().isUp(range.target)) {
+            work.waitFor(MoveKind.HANDOFF_OUT, WaitCause.TARGET, range.target);
+        } else if (range.isFenced()) {
+            work.waitFor(MoveKind.HANDOFF_OUT, WaitCause.TAKEOVER, range.target);
+        } else if (!delayExpired || !hasCapacity() || range.getStage() != Stage.RECORDED) {
+            work.awaitsHandoffCapacity = delayExpired && !hasCapacity();
+            work.waitFor(MoveKind.HANDOFF_OUT, WaitCause.HANDOFF_QUEUE, range.target);
+        } else {
+            runningCount++;
+            range.advanceEntry(context.process().node(), report.process(), null);
+            context.events().recordEvent(OwnershipEvent.HANDOFF_STARTED, range.target);
+        }
+    }
+
+    private void continueHandoff(LocalRange range, ProcessRef pending) {
+        RangeWork work = range.getWork();
+        RangeReport report = client.askPeer(range, pending.node(), range.createShareRequest());
+        boolean obsolete = !pending.node().equals(range.target)
+                || (report != null && !report.process().equals(pending));
+        Stage pendingStage = report != null && report.getEntry(context.rack()).equals(range.getEntry())
+                ? report.getStage()
+                : Stage.NONE;
+        boolean cooperating = pendingStage.getRole() == Role.PENDING && !client.isSilent(range, pending.node());
+        if (cooperating) {
+            work.resetTimeout(RangeWork.Timeout.PENDING_NODE);
+        }
+        boolean timedOut = work.awaitTimeout(
+                RangeWork.Timeout.PENDING_NODE, context.settings().pendingTimeout());
+        boolean recorded = range.getStage() == Stage.RECORDED;
+        if (recorded && (obsolete || timedOut)) {
+            runningCount--;
+            range.renewEntry();
+            context.events().recordEvent(OwnershipEvent.HANDOFF_ABORTED, pending.node());
+        } else if (recorded && pendingStage == Stage.RECEIVED) {
+            runningCount--;
+            range.advanceEntry(pending.node(), null, null);
+            context.events().recordEvent(OwnershipEvent.HANDOFF_SENT, pending.node());
+        } else {
+            work.waitFor(MoveKind.HANDOFF_OUT, cooperating ? WaitCause.SNAPSHOT : WaitCause.TARGET, pending.node());
+        }
+    }
+
+    /** Repeats step 3 until the new owner votes and is recorded, or until a reply supersedes the entry. */
+    private void awaitConfirmation(LocalRange range) {
+        RangeReport report = locator.askOwner(range, context.rack(), range.createShareRequest());
+        if (report != null && report.isVotingAndRecorded()) {
+            range.setStage(Stage.NONE);
+        } else {
+            range.getWork()
+                    .waitFor(
+                            MoveKind.HANDOFF_OUT,
+                            WaitCause.OWNER,
+                            range.getEntry().owner());
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package dev.tessaline.core.ownership;
+
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.MembershipControl;
+import dev.tessaline.core.ring.NodeState;
+import java.time.Duration;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/** Publishes NORMAL when a join is complete, and LEFT when a leave is. Confined to the control loop. */
+final class LifecyclePublisher {
+    private final OwnershipContext context;
+    private final RangeTable table;
+    private final RangeCommitter committer;
+    private final MembershipControl membershipControl;
+    private @Nullable NodeState stateBeingPublished;
+
+    LifecyclePublisher(
+            OwnershipContext context, RangeTable table, RangeCommitter committer, MembershipControl membershipControl) {
+        this.context = context;
+        this.table = table;
+        this.committer = committer;
+        this.membershipControl = membershipControl;
+    }
+
+    /** Returns the state of the local member, which is LEFT from the decision on, or null before it is announced. */
+    @Nullable
+    NodeState getLocalState() {
+        return stateBeingPublished == NodeState.LEFT ? NodeState.LEFT : getPublishedState();
+    }
+
+    /** Checks the conditions. The table must be reconciled with the present token map. */
+    void publishStateIfComplete(NodeState state) {
+        if (stateBeingPublished != null) {
+            return;
+        }
+        Collection<LocalRange> ranges = table.getRanges();
+        if (state == NodeState.JOINING
+                && ranges.stream().allMatch(range -> range.isVoting() || !range.isLocalTarget())) {
+            publishTransition(state, NodeState.NORMAL);
+        } else if (state == NodeState.LEAVING
+                && ranges.stream().allMatch(range -> range.isIdle() && range.getStage() == Stage.NONE)) {
+            // A range stays active while it has a copy, an open claim or no successor, or has this node as its target.
+            publishTransition(state, NodeState.LEFT);
+        }
+    }
+
+    private @Nullable NodeState getPublishedState() {
+        Member local = context.clusterView().getMember(context.process().node());
+        return local != null && local.processId() == context.process().processId() ? local.state() : null;
+    }
+
+    private void publishTransition(NodeState from, NodeState to) {
+        stateBeingPublished = to;
+        committer.runAfterCommit(() -> {
+            // An operator may have cancelled the join or the leave during the commit.
+            if (getPublishedState() == from) {
+                membershipControl.publishState(to, this::finishPublishing);
+            } else {
+                finishPublishing(null);
+            }
+        });
+    }
+
+    private void finishPublishing(@Nullable Exception failure) {
+        Duration delay = failure == null ? Duration.ZERO : context.settings().maxRetryInterval();
+        context.environment().loop().schedule(delay, () -> {
+            stateBeingPublished = null;
+            committer.requestCycle();
+        });
+    }
+}

@@ -1,0 +1,235 @@
+package dev.tessaline.core.ownership;
+
+import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.TokenRange;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's state for a run of tokens, with the transitions that more than one procedure makes. The state runs ahead
+ * of the disk: {@link RangeCommitter} holds back every effect of a change until the change is durable. Confined to the
+ * control loop.
+ */
+final class LocalRange {
+    private final OwnershipContext context;
+    private TokenRange tokens;
+    private RangeRecord record;
+    private boolean voting;
+    private @Nullable ReplicaState replicaState;
+    private @Nullable RangeWork work;
+
+    /** The node that should own the range in the local rack; {@link NodeId#NONE} until the token map is consulted. */
+    NodeId target = NodeId.NONE;
+
+    /** Whether the owner has yet to write the entry that voids the replies of its earlier process. */
+    boolean needsRestartEntry;
+
+    /** Whether this LEAVING node has yet to see another node of its rack vote on the range. */
+    boolean awaitsSuccessor;
+
+    /** Whether the local copy is being deleted. No procedure runs meanwhile. */
+    boolean discarding;
+
+    /** Whether an input of the procedures has changed since they last ran. */
+    boolean dirty = true;
+
+    /** Whether the record or the voting flag has changed since the last commit began. */
+    boolean uncommitted;
+
+    LocalRange(OwnershipContext context, TokenRange tokens, RangeRecord record) {
+        this.context = context;
+        this.tokens = tokens;
+        this.record = record;
+    }
+
+    /** Shortens this range to end before {@code token}, and returns the rest with a copy of the state. */
+    LocalRange splitAt(long token) {
+        LocalRange rest = new LocalRange(context, new TokenRange(token, tokens.last()), record);
+        tokens = new TokenRange(tokens.first(), token - 1);
+        rest.voting = voting;
+        rest.replicaState = replicaState;
+        rest.work = work == null ? null : new RangeWork(work);
+        rest.target = target;
+        rest.needsRestartEntry = needsRestartEntry;
+        rest.awaitsSuccessor = awaitsSuccessor;
+        rest.discarding = discarding;
+        rest.dirty = dirty;
+        rest.uncommitted = uncommitted;
+        return rest;
+    }
+
+    /** Extends this range over {@code next} if both are idle, adjacent and equal, and returns whether it did. */
+    boolean tryAppend(LocalRange next) {
+        if (!isIdle()
+                || !next.isIdle()
+                || !precedes(next)
+                || !target.equals(next.target)
+                || awaitsSuccessor != next.awaitsSuccessor
+                || voting != next.voting
+                || !record.equals(next.record)) {
+            return false;
+        }
+        tokens = new TokenRange(tokens.first(), next.tokens.last());
+        return true;
+    }
+
+    boolean precedes(LocalRange next) {
+        return tokens.last() + 1 == next.tokens.first();
+    }
+
+    TokenRange getTokens() {
+        return tokens;
+    }
+
+    RangeRecord getRecord() {
+        return record;
+    }
+
+    RangeDescriptor getDescriptor() {
+        return record.descriptor();
+    }
+
+    /** Returns the entry of the local rack. */
+    Entry getEntry() {
+        return getDescriptor().getEntry(context.rack());
+    }
+
+    Stage getStage() {
+        return record.stage();
+    }
+
+    Role getRole() {
+        return getStage().getRole();
+    }
+
+    boolean isVoting() {
+        return voting;
+    }
+
+    boolean isFenced() {
+        return getDescriptor().isFenced(context.rack());
+    }
+
+    boolean isLocalTarget() {
+        return context.isLocal(target);
+    }
+
+    boolean isLocalProcessPending() {
+        return context.process().equals(getEntry().pending());
+    }
+
+    /** Returns whether the procedures have seen the present state and have nothing to do. */
+    boolean isIdle() {
+        return work == null && !dirty;
+    }
+
+    /** Returns the volatile progress, and creates it if the range is idle. */
+    RangeWork getWork() {
+        if (work == null) {
+            work = new RangeWork();
+        }
+        return work;
+    }
+
+    void becomeIdle() {
+        work = null;
+    }
+
+    ReplicaState getReplicaState() {
+        // A restarted PENDING node may have lost stores that its earlier process acknowledged.
+        Role role = getRole() == Role.PENDING && !isLocalProcessPending() ? Role.NONE : getRole();
+        ReplicaState state = new ReplicaState(role, voting, getDescriptor());
+        if (replicaState == null || !replicaState.equals(state)) {
+            replicaState = state;
+        }
+        return replicaState;
+    }
+
+    RangeReport createReport(boolean accepted) {
+        return new RangeReport(context.process(), record, voting, accepted);
+    }
+
+    RangeRequest createShareRequest() {
+        return new RangeRequest.Share(createReport(false));
+    }
+
+    void setRecord(RangeRecord newRecord) {
+        if (newRecord.equals(record)) {
+            return;
+        }
+        Epoch previousEpoch = getEntry().epoch();
+        boolean losesRole = getRole() != Role.NONE && newRecord.stage().getRole() == Role.NONE;
+        record = newRecord;
+        dirty = true;
+        uncommitted = true;
+        if (losesRole) {
+            voting = false;
+            needsRestartEntry = false;
+        }
+        if (work != null && (losesRole || !previousEpoch.equals(getEntry().epoch()))) {
+            work.resetForNewEntry();
+        }
+    }
+
+    void setStage(Stage stage) {
+        setRecord(record.withStage(stage));
+    }
+
+    void setEntry(Entry entry, Stage stage) {
+        setRecord(record.withStage(stage).withDescriptor(getDescriptor().withEntry(context.rack(), entry)));
+    }
+
+    /** Writes the successor of the present entry. If {@code owner} is another node, this is handoff step 3. */
+    void advanceEntry(NodeId owner, @Nullable ProcessRef pending, @Nullable Epoch reservedEpoch) {
+        // Invariant: at most one entry of an owner is unknown to the witnesses. After a disk rollback, the restart
+        // entry therefore draws a conflict or has the epoch of that lost entry, and supersedes it.
+        if (getStage() != Stage.RECORDED) {
+            throw new IllegalStateException(
+                    "stage of range %s must be RECORDED to advance its entry, got %s".formatted(tokens, getStage()));
+        }
+        setEntry(
+                new Entry(getEntry().getNextEpoch(), owner, pending, context.process(), reservedEpoch),
+                context.isLocal(owner) ? Stage.UNRECORDED : Stage.GRANTING);
+    }
+
+    /** Writes a successor entry that names this node as the owner and nothing else. */
+    void renewEntry() {
+        advanceEntry(context.process().node(), null, null);
+    }
+
+    void startVoting() {
+        setRecord(record.withoutCopied());
+        voting = true;
+        dirty = true;
+        uncommitted = true;
+    }
+
+    /** Merges a peer's descriptor, and gives up the role if that changes the entry of the local rack. */
+    void mergeDescriptor(RangeDescriptor other) {
+        if (other.equals(getDescriptor())) {
+            return;
+        }
+        Entry entry = selectLocalEntry(other.getEntry(context.rack()));
+        boolean superseded = !entry.equals(getEntry());
+        if (superseded && getRole() == Role.OWNER) {
+            context.events().recordEvent(OwnershipEvent.ROLE_SUPERSEDED, entry.owner());
+        }
+        RangeDescriptor merged = getDescriptor().merge(other).withEntry(context.rack(), entry);
+        setRecord(record.withStage(superseded ? Stage.NONE : getStage()).withDescriptor(merged));
+    }
+
+    /** Returns whether {@code entry} is the step 3 entry of the handoff in which this node is PENDING. */
+    boolean isGrantEntry(Entry entry) {
+        return getRole() == Role.PENDING
+                && context.isLocal(entry.owner())
+                && entry.epoch().equals(getEntry().getNextEpoch());
+    }
+
+    private Entry selectLocalEntry(Entry received) {
+        Entry held = getEntry();
+        if (!received.supersedes(held) || isGrantEntry(received)) {
+            return held;
+        }
+        // A node creates no void entry for its own rack: that would depose the rack's present owner as well.
+        return held.isVoid() ? held.merge(received) : received;
+    }
+}

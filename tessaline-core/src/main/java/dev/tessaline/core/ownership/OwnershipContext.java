@@ -1,0 +1,43 @@
+package dev.tessaline.core.ownership;
+
+import dev.tessaline.core.ring.ClusterView;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.runtime.Environment;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The identity of the local process and the services that all ownership procedures use. */
+record OwnershipContext(
+        OwnershipSettings settings,
+        Environment environment,
+        ClusterView clusterView,
+        OwnershipEvents events,
+        ProcessRef process,
+        int rack,
+        long startNanos) {
+    /** Returns the time since the service started, which is never negative. */
+    long getUptimeNanos() {
+        return environment.clock().getTimeNanos() - startNanos;
+    }
+
+    boolean isLocal(NodeId id) {
+        return process.node().equals(id);
+    }
+
+    boolean isDeparted(NodeId id) {
+        Member member = clusterView.getMember(id);
+        return member != null && member.state().isDeparted();
+    }
+
+    /** Returns the member if it is another node that has not departed, whatever its liveness. */
+    @Nullable
+    Member findPeer(NodeId id) {
+        Member member = clusterView.getMember(id);
+        return member == null || member.state().isDeparted() || isLocal(id) ? null : member;
+    }
+
+    List<Integer> getWitnessRacks() {
+        return List.of((rack + 1) % Member.RACK_COUNT, (rack + 2) % Member.RACK_COUNT);
+    }
+}

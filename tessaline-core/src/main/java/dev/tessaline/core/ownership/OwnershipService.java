@@ -1,0 +1,152 @@
+package dev.tessaline.core.ownership;
+
+import dev.tessaline.core.messaging.Rpc;
+import dev.tessaline.core.ring.ClusterView;
+import dev.tessaline.core.ring.Interval;
+import dev.tessaline.core.ring.IntervalMap;
+import dev.tessaline.core.ring.IntervalSnapshot;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.MembershipControl;
+import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenMap;
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.runtime.Environment;
+import dev.tessaline.core.store.DataPlaneBarrier;
+import dev.tessaline.core.store.MetadataBatch;
+import dev.tessaline.core.store.MetadataStore;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the ownership protocol of one node: it compares the token map with the local ranges, moves them by handoff and
+ * takeover, and publishes NORMAL or LEFT when a join or a leave is complete. Confined to the control loop.
+ *
+ * <p>{@link RangeTable} holds the state, {@link RangeReconciler} runs each {@link RangeProcedure} on it, and {@link
+ * RangeCommitter} orders the disk, the data loops and the network.
+ */
+public final class OwnershipService {
+    private final OwnershipSettings settings;
+    private final Environment environment;
+    private final Rpc rpc;
+    private final ClusterView clusterView;
+    private final MembershipControl membershipControl;
+    private final MetadataStore metadataStore;
+    private final DataPlaneBarrier barrier;
+    private final RangeTransfer rangeTransfer;
+    private final PublishedRanges publishedRanges;
+    private @Nullable Components components;
+
+    /** The parts that exist once the identity of the node is known. */
+    private record Components(NodeId local, RangeTable table, RangeCommitter committer, StatusReporter reporter) {}
+
+    public OwnershipService(
+            OwnershipSettings settings,
+            Environment environment,
+            Rpc rpc,
+            ClusterView clusterView,
+            MembershipControl membershipControl,
+            MetadataStore metadataStore,
+            DataPlaneBarrier barrier,
+            RangeTransfer rangeTransfer,
+            PublishedRanges publishedRanges) {
+        this.settings = settings;
+        this.environment = environment;
+        this.rpc = rpc;
+        this.clusterView = clusterView;
+        this.membershipControl = membershipControl;
+        this.metadataStore = metadataStore;
+        this.barrier = barrier;
+        this.rangeTransfer = rangeTransfer;
+        this.publishedRanges = publishedRanges;
+    }
+
+    /** Adds the records that make the founder {@code local} the recorded owner of its ranges in {@code tokenMap}. */
+    public static void addGenesis(MetadataBatch batch, TokenMap tokenMap, NodeId local) {
+        for (TokenRange range : tokenMap.getTargetRanges(local).getRanges()) {
+            IntervalMap<RangeDescriptor> descriptors = new IntervalMap<>(RangeDescriptor.UNKNOWN);
+            IntStream.range(0, Member.RACK_COUNT)
+                    .forEach(rack -> tokenMap.forEachTarget(
+                            range,
+                            rack,
+                            (part, target) -> descriptors.update(
+                                    part, descriptor -> descriptor.withEntry(rack, Entry.createGenesis(target)))));
+            for (Interval<RangeDescriptor> interval : descriptors.getIntervals(range)) {
+                RangeRecordCodec.addRecord(
+                        batch,
+                        interval.range(),
+                        new RangeRecord(Stage.RECORDED, interval.value(), List.of(), true, false));
+            }
+        }
+    }
+
+    /**
+     * Loads the ranges and begins to answer peers. Moves begin once the cluster view shows this process as the member.
+     *
+     * @param onDurable runs once the consequences of {@code mode} are on disk, before any message is sent
+     */
+    public void start(Member local, StartMode mode, Runnable onDurable) {
+        OwnershipContext context = new OwnershipContext(
+                settings,
+                environment,
+                clusterView,
+                new OwnershipEvents(environment, clusterView),
+                new ProcessRef(local.id(), local.processId()),
+                local.rack(),
+                environment.clock().getTimeNanos());
+        RangeTable table = new RangeTable(context);
+        RangeCommitter committer = new RangeCommitter(context, table, metadataStore, barrier, publishedRanges);
+        RangeClient client = new RangeClient(context, table, committer, rpc);
+        StatusReporter reporter = new StatusReporter(context, table, committer, publishedRanges);
+        components = new Components(local.id(), table, committer, reporter);
+
+        restoreRanges(table, committer.getDurableRecords(), mode);
+        committer.setReconciler(
+                new RangeReconciler(context, table, committer, client, rangeTransfer, membershipControl)
+                        ::reconcileRanges);
+        committer.runAfterCommit(onDurable);
+        rpc.register(OwnershipRpc.REQUEST_RANGES, new RangeServer(context, table, committer));
+        clusterView.addListener(committer::requestCycle);
+        new DescriptorExchange(context, table, committer, client, rpc).start();
+        new IntervalCompactor(context, table, committer).start(publishedRanges);
+        reporter.registerGauges();
+    }
+
+    private static void restoreRanges(RangeTable table, IntervalSnapshot<RangeRecord> records, StartMode mode) {
+        for (Interval<RangeRecord> interval : records.getIntervals(TokenRange.ALL)) {
+            if (interval.value().equals(RangeRecord.EMPTY)) {
+                continue;
+            }
+            LocalRange range = table.splitRanges(interval.range()).getFirst();
+            range.setRecord(interval.value().adjustForStart(mode));
+            if (mode == StartMode.FOUNDER) {
+                range.startVoting();
+            } else {
+                range.needsRestartEntry = range.getRole() == Role.OWNER;
+            }
+        }
+    }
+
+    public OwnershipStatus getStatus() {
+        return components == null
+                ? new OwnershipStatus(false, RangeSet.EMPTY, 0, List.of())
+                : components.reporter().createStatus();
+    }
+
+    /**
+     * Accepts data loss for {@code ranges}: where this node is the target and its rack gets no voting owner otherwise, it
+     * merges every retained copy and becomes the owner. The request does not survive a restart.
+     *
+     * @return the part of {@code ranges} that this node is the target of
+     */
+    public RangeSet recover(RangeSet ranges) {
+        if (components == null) {
+            return RangeSet.EMPTY;
+        }
+        RangeSet targetRanges = ranges.intersect(clusterView.getTokenMap().getTargetRanges(components.local()));
+        components.table().updateRanges(targetRanges, range -> range.getWork().recoveryRequested = true);
+        components.committer().requestCycle();
+        return targetRanges;
+    }
+}

@@ -1,0 +1,152 @@
+package dev.tessaline.core.ownership;
+
+import dev.tessaline.core.ring.IntervalSnapshot;
+import dev.tessaline.core.runtime.EventLog;
+import dev.tessaline.core.runtime.Metrics;
+import dev.tessaline.core.store.DataPlaneBarrier;
+import dev.tessaline.core.store.MetadataBatch;
+import dev.tessaline.core.store.MetadataStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the cycle that makes changes to the {@link RangeTable} take effect, one cycle at a time:
+ *
+ * <ol>
+ *   <li>reconcile: the procedures change the table and queue their effects;
+ *   <li>persist the intervals that changed, in one atomic batch;
+ *   <li>publish the new states to the data loops;
+ *   <li>wait for the stores that were accepted under the old states;
+ *   <li>run the effects: replies, requests, transfers and deletions.
+ * </ol>
+ *
+ * <p>So a peer that learns of a state knows that it is durable, and that a snapshot taken from now on contains every
+ * store acknowledged under an earlier one. A failed write is retried until it succeeds; meanwhile the node serves under
+ * its last durable state, as if the later messages were still in transit. Confined to the control loop.
+ */
+final class RangeCommitter {
+    private static final int MAX_QUEUED_EFFECTS = 1024;
+
+    private final OwnershipContext context;
+    private final RangeTable table;
+    private final MetadataStore metadataStore;
+    private final DataPlaneBarrier barrier;
+    private final PublishedRanges publishedRanges;
+    private final Metrics.Counter writeFailures;
+    private IntervalSnapshot<RangeRecord> durableRecords;
+    private BooleanSupplier reconciler = () -> false;
+    private List<Runnable> queuedEffects = new ArrayList<>();
+    private boolean cycleRunning;
+    private boolean cycleRequested;
+    private OptionalLong failureStartNanos = OptionalLong.empty();
+
+    RangeCommitter(
+            OwnershipContext context,
+            RangeTable table,
+            MetadataStore metadataStore,
+            DataPlaneBarrier barrier,
+            PublishedRanges publishedRanges) {
+        this.context = context;
+        this.table = table;
+        this.metadataStore = metadataStore;
+        this.barrier = barrier;
+        this.publishedRanges = publishedRanges;
+        this.durableRecords = RangeRecordCodec.loadRecords(metadataStore);
+        this.writeFailures = context.environment()
+                .metrics()
+                .registerCounter("ownership_metadata_write_failures", "Failed writes of ownership metadata");
+    }
+
+    IntervalSnapshot<RangeRecord> getDurableRecords() {
+        return durableRecords;
+    }
+
+    /** Sets the first step of each cycle. It returns whether the table has changed since the previous cycle. */
+    void setReconciler(BooleanSupplier newReconciler) {
+        reconciler = newReconciler;
+    }
+
+    /** Runs {@code effect} once all changes made so far are committed. */
+    void runAfterCommit(Runnable effect) {
+        queuedEffects.add(effect);
+        requestCycle();
+    }
+
+    void requestCycle() {
+        cycleRequested = true;
+        if (!cycleRunning) {
+            cycleRunning = true;
+            context.environment().loop().execute(this::runCycle);
+        }
+    }
+
+    /** Returns whether requests of peers must be dropped, because their replies could not be sent soon. */
+    boolean isSaturated() {
+        return failureStartNanos.isPresent() || queuedEffects.size() >= MAX_QUEUED_EFFECTS;
+    }
+
+    /** Returns the uptime since which the metadata write has been failing, if it is. */
+    OptionalLong getFailureStartNanos() {
+        return failureStartNanos;
+    }
+
+    private void runCycle() {
+        boolean changed = reconciler.getAsBoolean();
+        cycleRequested = false;
+        List<Runnable> effects = queuedEffects;
+        queuedEffects = new ArrayList<>();
+        if (!changed) {
+            finishCycle(effects);
+            return;
+        }
+        IntervalSnapshot<RangeRecord> records = table.createSnapshot(LocalRange::getRecord, RangeRecord.EMPTY);
+        IntervalSnapshot<ReplicaState> states = table.createSnapshot(LocalRange::getReplicaState, ReplicaState.NONE);
+        persistBatch(RangeRecordCodec.encodeChanges(durableRecords, records), () -> {
+            durableRecords = records;
+            publishedRanges.publish(states);
+            barrier.runAfterPendingWrites(() -> finishCycle(effects));
+        });
+    }
+
+    private void persistBatch(MetadataBatch batch, Runnable onDurable) {
+        if (batch.isEmpty()) {
+            onDurable.run();
+            return;
+        }
+        metadataStore.write(batch, failure -> {
+            reportWriteOutcome(failure);
+            if (failure == null) {
+                onDurable.run();
+            } else {
+                context.environment()
+                        .loop()
+                        .schedule(context.settings().maxRetryInterval(), () -> persistBatch(batch, onDurable));
+            }
+        });
+    }
+
+    private void reportWriteOutcome(@Nullable Exception failure) {
+        EventLog log = context.environment().log();
+        if (failure != null) {
+            writeFailures.increment();
+            if (failureStartNanos.isEmpty()) {
+                failureStartNanos = OptionalLong.of(context.getUptimeNanos());
+                log.warn("cannot write ownership metadata, so moves wait: " + failure.getMessage());
+            }
+        } else if (failureStartNanos.isPresent()) {
+            failureStartNanos = OptionalLong.empty();
+            log.info("ownership metadata is writable again");
+        }
+    }
+
+    private void finishCycle(List<Runnable> effects) {
+        effects.forEach(Runnable::run);
+        cycleRunning = false;
+        if (cycleRequested) {
+            requestCycle();
+        }
+    }
+}

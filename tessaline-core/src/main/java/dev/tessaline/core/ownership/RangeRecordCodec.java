@@ -1,0 +1,69 @@
+package dev.tessaline.core.ownership;
+
+import dev.tessaline.core.ring.Interval;
+import dev.tessaline.core.ring.IntervalMap;
+import dev.tessaline.core.ring.IntervalSnapshot;
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.store.MetadataBatch;
+import dev.tessaline.core.store.MetadataStore;
+import dev.tessaline.core.wire.WireFormatException;
+import dev.tessaline.core.wire.WireReader;
+import java.util.HexFormat;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * The disk format of range records: one metadata entry per interval that is not {@link RangeRecord#EMPTY}.
+ *
+ * <pre>
+ * key   = "ownership/range/" firstToken:hex
+ * value = formatVersion:1 firstToken:8 lastToken:8 record
+ * </pre>
+ */
+final class RangeRecordCodec {
+    private static final String KEY_PREFIX = "ownership/range/";
+    private static final int FORMAT_VERSION = 1;
+
+    private RangeRecordCodec() {}
+
+    static IntervalSnapshot<RangeRecord> loadRecords(MetadataStore store) {
+        IntervalMap<RangeRecord> records = new IntervalMap<>(RangeRecord.EMPTY);
+        store.load(KEY_PREFIX).forEach((key, value) -> {
+            WireReader reader = new WireReader(value);
+            int version = reader.readByte();
+            if (version != FORMAT_VERSION) {
+                throw new WireFormatException(
+                        "format version of %s must be %d, got %d".formatted(key, FORMAT_VERSION, version));
+            }
+            records.put(reader.read(TokenRange::decode), reader.read(RangeRecord::decode));
+        });
+        return records.createSnapshot(Function.identity());
+    }
+
+    static void addRecord(MetadataBatch batch, TokenRange range, RangeRecord record) {
+        batch.put(formatKey(range), writer -> {
+            writer.writeByte(FORMAT_VERSION);
+            range.encode(writer);
+            record.encode(writer);
+        });
+    }
+
+    /** Returns the batch that turns the persisted {@code previous} records into {@code next}. */
+    static MetadataBatch encodeChanges(IntervalSnapshot<RangeRecord> previous, IntervalSnapshot<RangeRecord> next) {
+        MetadataBatch batch = new MetadataBatch();
+        findMissingIntervals(previous, next).forEach(interval -> batch.delete(formatKey(interval.range())));
+        findMissingIntervals(next, previous).forEach(interval -> addRecord(batch, interval.range(), interval.value()));
+        return batch;
+    }
+
+    private static Stream<Interval<RangeRecord>> findMissingIntervals(
+            IntervalSnapshot<RangeRecord> source, IntervalSnapshot<RangeRecord> other) {
+        return source.getIntervals(TokenRange.ALL).stream()
+                .filter(interval -> !interval.value().equals(RangeRecord.EMPTY)
+                        && !interval.equals(other.getInterval(interval.range().first())));
+    }
+
+    private static String formatKey(TokenRange range) {
+        return KEY_PREFIX + HexFormat.of().toHexDigits(range.first());
+    }
+}

@@ -1,0 +1,157 @@
+package dev.tessaline.core.ownership;
+
+import dev.tessaline.core.ring.NodeId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The volatile progress of the procedures that run on one range. It exists only while the range waits for something. */
+final class RangeWork {
+    /** The timeouts of a range. */
+    enum Timeout {
+        SECOND_WITNESS,
+        HANDOFF_DELAY,
+        PENDING_NODE,
+        RECOVERY_DELAY
+    }
+
+    /** What the range waits for, and the uptimes at which {@code kind} and {@code cause} took their values. */
+    record Wait(MoveKind kind, WaitCause cause, NodeId peer, long kindStartNanos, long causeStartNanos) {}
+
+    final List<Probe> probes = new ArrayList<>();
+    final List<SnapshotPull> pulls = new ArrayList<>();
+
+    /** The claim of the running takeover or recovery. */
+    @Nullable
+    Claim claim;
+
+    /** The witnesses with which {@link #claim} is fully recorded, in the order in which their snapshots are merged. */
+    List<Witness> takeoverSources = List.of();
+
+    /** Whether the store holds no records that are older than {@link #claim} and outside a role. */
+    boolean oldCopyDiscarded;
+
+    /** Whether the snapshots of the running restart were requested after its entry was fully recorded. */
+    boolean restartFullyRecorded;
+
+    /** Whether a handoff would start as soon as another one ends. */
+    boolean awaitsHandoffCapacity;
+
+    /** Whether the store is ready for a handoff under the present entry, once the range is no longer discarding. */
+    boolean copyPrepared;
+
+    boolean recoveryRequested;
+    boolean recoveryRunning;
+
+    private final Map<Timeout, Long> deadlinesNanos = new EnumMap<>(Timeout.class);
+    private @Nullable Wait previousWait;
+    private @Nullable Wait wait;
+    private long nowNanos;
+    private long wakeNanos;
+
+    RangeWork() {}
+
+    RangeWork(RangeWork other) {
+        other.probes.forEach(probe -> probes.add(new Probe(probe)));
+        pulls.addAll(other.pulls);
+        claim = other.claim;
+        takeoverSources = other.takeoverSources;
+        oldCopyDiscarded = other.oldCopyDiscarded;
+        restartFullyRecorded = other.restartFullyRecorded;
+        awaitsHandoffCapacity = other.awaitsHandoffCapacity;
+        copyPrepared = other.copyPrepared;
+        recoveryRequested = other.recoveryRequested;
+        recoveryRunning = other.recoveryRunning;
+        deadlinesNanos.putAll(other.deadlinesNanos);
+        wait = other.wait;
+        wakeNanos = other.wakeNanos;
+    }
+
+    /** Begins a run of the procedures, which state again every probe that they need and what they wait for. */
+    void beginRun(long uptimeNanos, Duration maxSleep) {
+        nowNanos = uptimeNanos;
+        wakeNanos = uptimeNanos + maxSleep.toNanos();
+        if (wait != null) {
+            previousWait = wait;
+        }
+        wait = null;
+        awaitsHandoffCapacity = false;
+        probes.forEach(probe -> probe.setInUse(false));
+    }
+
+    /** Keeps the range active. The first call of a run gives its status. */
+    void waitFor(MoveKind kind, WaitCause cause, NodeId peer) {
+        if (wait != null) {
+            return;
+        }
+        if (previousWait == null || previousWait.kind != kind) {
+            wait = new Wait(kind, cause, peer, nowNanos, nowNanos);
+        } else {
+            long causeStartNanos = previousWait.cause == cause ? previousWait.causeStartNanos : nowNanos;
+            wait = new Wait(kind, cause, peer, previousWait.kindStartNanos, causeStartNanos);
+        }
+    }
+
+    @Nullable
+    Wait getWait() {
+        return wait;
+    }
+
+    /** Returns how long the range had waited for one cause when this run began. */
+    Duration getWaitDuration() {
+        return Duration.ofNanos(previousWait == null ? 0 : nowNanos - previousWait.causeStartNanos);
+    }
+
+    /** Starts {@code timeout} unless it runs already, and returns whether it has expired. */
+    boolean awaitTimeout(Timeout timeout, Duration duration) {
+        long deadlineNanos = deadlinesNanos.computeIfAbsent(timeout, _ -> nowNanos + duration.toNanos());
+        if (nowNanos >= deadlineNanos) {
+            return true;
+        }
+        wakeBy(deadlineNanos);
+        return false;
+    }
+
+    void resetTimeout(Timeout timeout) {
+        deadlinesNanos.remove(timeout);
+    }
+
+    void wakeBy(long uptimeNanos) {
+        wakeNanos = Math.min(wakeNanos, uptimeNanos);
+    }
+
+    long getWakeNanos() {
+        return wakeNanos;
+    }
+
+    List<SnapshotPull> getPulls(MoveKind purpose) {
+        return pulls.stream().filter(pull -> pull.purpose() == purpose).toList();
+    }
+
+    /** Drops the snapshots of {@code purpose} and the replies that led to them, so that the procedure asks again. */
+    void resetPulls(MoveKind purpose) {
+        pulls.removeIf(pull -> pull.purpose() == purpose);
+        probes.clear();
+    }
+
+    /** Drops everything that was asked, transferred or timed under the previous entry of the local rack. */
+    void resetForNewEntry() {
+        copyPrepared = false;
+        resetPulls(MoveKind.RESTART);
+        resetPulls(MoveKind.HANDOFF_IN);
+        deadlinesNanos.keySet().removeIf(timeout -> timeout != Timeout.RECOVERY_DELAY);
+    }
+
+    /** Ends the running takeover or recovery, if any, and begins one for {@code newClaim} unless that is null. */
+    void setClaim(@Nullable Claim newClaim) {
+        claim = newClaim;
+        takeoverSources = List.of();
+        oldCopyDiscarded = false;
+        recoveryRunning = false;
+        resetPulls(MoveKind.TAKEOVER);
+        resetPulls(MoveKind.RECOVERY);
+    }
+}

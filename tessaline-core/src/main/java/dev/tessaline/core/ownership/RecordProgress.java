@@ -1,0 +1,26 @@
+package dev.tessaline.core.ownership;
+
+import dev.tessaline.core.ring.NodeId;
+import java.util.List;
+
+/**
+ * Who has accepted an entry or a claim so far.
+ *
+ * @param witnesses the witnesses that accepted it, and whose entries the local descriptor does not supersede
+ * @param missingWitnesses the owners that the local descriptor names for the remaining racks
+ * @param missingClaimants the makers of other racks' claims that have not accepted it
+ */
+record RecordProgress(List<Witness> witnesses, List<NodeId> missingWitnesses, List<NodeId> missingClaimants) {
+    boolean isFullyRecorded() {
+        return missingWitnesses.isEmpty() && missingClaimants.isEmpty();
+    }
+
+    /** Makes {@code work} wait for a node that has not accepted. There must be one. */
+    void waitForMissingNode(RangeWork work, MoveKind kind) {
+        if (missingWitnesses.isEmpty()) {
+            work.waitFor(kind, WaitCause.CLAIMANT, missingClaimants.getFirst());
+        } else {
+            work.waitFor(kind, WaitCause.WITNESS, missingWitnesses.getFirst());
+        }
+    }
+}

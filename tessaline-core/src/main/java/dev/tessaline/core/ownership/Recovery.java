@@ -1,0 +1,120 @@
+package dev.tessaline.core.ownership;
+
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * A takeover without two witnesses, for a range that lost two racks. Only an operator starts it, because writes that
+ * were on the lost replicas alone are gone, and an old copy can bring back deleted keys. The target keeps its own copy
+ * and merges every other that a live node retains, whatever that node's role.
+ */
+final class Recovery implements RangeProcedure {
+    /** The number of nodes per rack, clockwise, that are asked for copies. Former owners are the nearest ones. */
+    private static final int SURVEY_WIDTH = 16;
+
+    /** Puts the new term above those that only unreachable nodes remember. */
+    private static final long TERM_INCREMENT = 1000;
+
+    private final OwnershipContext context;
+    private final RangeClient client;
+    private final OwnerLocator locator;
+    private final SnapshotPuller puller;
+    private final Takeover takeover;
+
+    private record Survey(List<NodeId> copyHolders, List<NodeId> missingNodes) {}
+
+    Recovery(
+            OwnershipContext context,
+            RangeClient client,
+            OwnerLocator locator,
+            SnapshotPuller puller,
+            Takeover takeover) {
+        this.context = context;
+        this.client = client;
+        this.locator = locator;
+        this.puller = puller;
+        this.takeover = takeover;
+    }
+
+    @Override
+    public void reconcileRange(LocalRange range) {
+        RangeWork work = range.getWork();
+        if (work.recoveryRunning) {
+            mergeCopies(range, Objects.requireNonNull(work.claim));
+        } else if (work.recoveryRequested) {
+            work.recoveryRequested = range.isLocalTarget() && !hasVotingOwner(range);
+            if (work.recoveryRequested) {
+                startRecoveryIfStuck(range);
+            }
+        }
+    }
+
+    private boolean hasVotingOwner(LocalRange range) {
+        RangeReport owner = locator.askOwner(range, context.rack(), new RangeRequest.Poll());
+        return !range.isFenced() && (range.isVoting() || (owner != null && owner.voting()));
+    }
+
+    /** Gives the procedures that lose nothing the time to start, and never interrupts their transfers. */
+    private void startRecoveryIfStuck(LocalRange range) {
+        RangeWork work = range.getWork();
+        surveyNodes(range, new RangeRequest.Poll());
+        Duration delay = context.settings().witnessTimeout().multipliedBy(2);
+        if (work.pulls.stream().anyMatch(puller::isProgressing)) {
+            work.resetTimeout(RangeWork.Timeout.RECOVERY_DELAY);
+        }
+        if (work.awaitTimeout(RangeWork.Timeout.RECOVERY_DELAY, delay)) {
+            context.events()
+                    .recordEvent(
+                            OwnershipEvent.RECOVERY_STARTED, range.getEntry().owner());
+            takeover.makeClaim(range, TERM_INCREMENT);
+            work.recoveryRunning = true;
+        }
+        work.waitFor(MoveKind.RECOVERY, WaitCause.SURVEY, NodeId.NONE);
+    }
+
+    private void mergeCopies(LocalRange range, Claim claim) {
+        RangeWork work = range.getWork();
+        Survey survey = surveyNodes(range, new RangeRequest.RecordClaim(claim));
+        List<SnapshotPull> pulls = work.getPulls(MoveKind.RECOVERY);
+        if (!survey.missingNodes().isEmpty()) {
+            work.waitFor(
+                    MoveKind.RECOVERY,
+                    WaitCause.RETAINED_COPY,
+                    survey.missingNodes().getFirst());
+        } else if (pulls.stream()
+                .anyMatch(pull -> pull.outcome() == SnapshotPull.Outcome.REJECTED
+                        || !survey.copyHolders().contains(pull.source()))) {
+            // The source died, or deleted its copy because its own rack has recovered and now holds the records.
+            work.resetPulls(MoveKind.RECOVERY);
+            range.dirty = true;
+        } else {
+            if (pulls.isEmpty()) {
+                survey.copyHolders().forEach(holder -> puller.startPull(range, MoveKind.RECOVERY, holder, _ -> true));
+            }
+            if (puller.awaitPulls(range, MoveKind.RECOVERY)) {
+                takeover.becomeOwner(range, claim);
+            }
+        }
+    }
+
+    private Survey surveyNodes(LocalRange range, RangeRequest request) {
+        Survey survey = new Survey(new ArrayList<>(), new ArrayList<>());
+        for (int rack = 0; rack < Member.RACK_COUNT; rack++) {
+            for (NodeId node : locator.listCandidates(range, rack, SURVEY_WIDTH)) {
+                RangeReport report = client.askPeer(range, node, request);
+                if (report != null && report.record().holdsData()) {
+                    survey.copyHolders().add(node);
+                } else if (report == null
+                        && !context.isLocal(node)
+                        && context.clusterView().isUp(node)) {
+                    survey.missingNodes().add(node);
+                }
+            }
+        }
+        return survey;
+    }
+}

@@ -1,0 +1,30 @@
+package dev.tessaline.core.ownership;
+
+import dev.tessaline.core.ring.NodeId;
+import java.util.function.Predicate;
+
+/**
+ * The share of one range in a transfer from {@code source}.
+ *
+ * @param validator tests the state under which the source read a chunk
+ */
+record SnapshotPull(
+        MoveKind purpose, NodeId source, long transferId, Predicate<ReplicaState> validator, Outcome outcome) {
+    enum Outcome {
+        RUNNING,
+        MERGED,
+        REJECTED
+    }
+
+    boolean isMerged() {
+        return outcome == Outcome.MERGED;
+    }
+
+    boolean isRunningIn(long id) {
+        return transferId == id && outcome == Outcome.RUNNING;
+    }
+
+    SnapshotPull withOutcome(Outcome newOutcome) {
+        return new SnapshotPull(purpose, source, transferId, validator, newOutcome);
+    }
+}

@@ -1,0 +1,87 @@
+package dev.tessaline.core.ownership;
+
+import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.runtime.Metrics;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Describes the ownership state of this node to operators and metrics. Confined to the control loop. */
+final class StatusReporter {
+    private static final Duration BLOCKED_THRESHOLD = Duration.ofSeconds(3);
+
+    private final OwnershipContext context;
+    private final RangeTable table;
+    private final RangeCommitter committer;
+    private final PublishedRanges publishedRanges;
+
+    StatusReporter(
+            OwnershipContext context, RangeTable table, RangeCommitter committer, PublishedRanges publishedRanges) {
+        this.context = context;
+        this.table = table;
+        this.committer = committer;
+        this.publishedRanges = publishedRanges;
+    }
+
+    void registerGauges() {
+        Metrics metrics = context.environment().metrics();
+        metrics.registerGauge(
+                "ownership_intervals",
+                "Intervals with a descriptor on this node",
+                () -> table.getRanges().size());
+        metrics.registerGauge(
+                "ownership_moves",
+                "Ranges with unfinished ownership work",
+                () -> listMoves().size());
+        metrics.registerGauge(
+                "ownership_blocked_moves", "Ranges whose ownership work waits for a failed node or disk", () -> (double)
+                        listMoves().stream().filter(MoveStatus::blocked).count());
+    }
+
+    OwnershipStatus createStatus() {
+        RangeSet votingRanges = publishedRanges
+                .getSnapshot()
+                .findRanges(state -> state.voting() && !state.descriptor().isFenced(context.rack()));
+        NodeId local = context.process().node();
+        boolean ready = context.clusterView().getMember(local) != null
+                && !context.isDeparted(local)
+                && votingRanges.containsAll(context.clusterView().getTokenMap().getTargetRanges(local));
+        return new OwnershipStatus(ready, votingRanges, table.getRanges().size(), listMoves());
+    }
+
+    private List<MoveStatus> listMoves() {
+        List<MoveStatus> moves = new ArrayList<>();
+        for (LocalRange range : table.getRanges()) {
+            RangeWork.Wait wait = range.isIdle() ? null : range.getWork().getWait();
+            if (wait != null) {
+                moves.add(describeWait(range.getTokens(), wait));
+            }
+        }
+        committer
+                .getFailureStartNanos()
+                .ifPresent(startNanos -> moves.addFirst(describeWait(
+                        TokenRange.ALL,
+                        new RangeWork.Wait(
+                                MoveKind.RECORD,
+                                WaitCause.METADATA_WRITE,
+                                context.process().node(),
+                                startNanos,
+                                startNanos))));
+        return moves;
+    }
+
+    private MoveStatus describeWait(TokenRange tokens, RangeWork.Wait wait) {
+        long nowNanos = context.getUptimeNanos();
+        boolean blocked = wait.cause().isBlocking() && nowNanos - wait.causeStartNanos() >= BLOCKED_THRESHOLD.toNanos();
+        long ageMillis = Duration.ofNanos(nowNanos - wait.kindStartNanos()).toMillis();
+        return new MoveStatus(
+                wait.kind(),
+                tokens,
+                wait.peer(),
+                ageMillis,
+                blocked,
+                wait.cause().getDescription());
+    }
+}

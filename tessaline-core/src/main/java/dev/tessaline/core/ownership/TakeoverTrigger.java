@@ -1,0 +1,84 @@
+package dev.tessaline.core.ownership;
+
+/**
+ * Lets the target of a range watch its rack's owner, and starts a takeover if the rack has none. Silence is never a
+ * reason. A wrong decision costs a transfer but no safety, because a takeover fences the old owner.
+ */
+final class TakeoverTrigger implements RangeProcedure {
+    private final OwnershipContext context;
+    private final RangeClient client;
+    private final OwnerLocator locator;
+    private final Takeover takeover;
+
+    TakeoverTrigger(OwnershipContext context, RangeClient client, OwnerLocator locator, Takeover takeover) {
+        this.context = context;
+        this.client = client;
+        this.locator = locator;
+        this.takeover = takeover;
+    }
+
+    @Override
+    public void reconcileRange(LocalRange range) {
+        if (!range.isLocalTarget() || range.getWork().claim != null) {
+            return;
+        }
+        if (range.isFenced() || (range.getRole() == Role.NONE && pollForLostOwner(range))) {
+            if (awaitVotingWitnesses(range) && awaitPendingNode(range)) {
+                context.events()
+                        .recordEvent(
+                                OwnershipEvent.TAKEOVER_STARTED,
+                                range.getEntry().owner());
+                takeover.makeClaim(range, 1);
+            }
+        }
+    }
+
+    private boolean pollForLostOwner(LocalRange range) {
+        Entry entry = range.getEntry();
+        RangeReport ownerReport = locator.askOwner(range, context.rack(), new RangeRequest.Poll());
+        if (entry.isVoid() || context.isLocal(entry.owner()) || context.isDeparted(entry.owner())) {
+            return true;
+        }
+        // A reply with a higher entry is not seen here: merging it has replaced the entry and dropped the probe.
+        RangeReport report = client.askPeer(range, entry.owner(), new RangeRequest.Poll());
+        if (report != null && report.getRole() == Role.NONE) {
+            return true;
+        }
+        WaitCause cause = ownerReport != null && ownerReport.voting() ? WaitCause.HANDOFF_QUEUE : WaitCause.OWNER;
+        range.getWork().waitFor(MoveKind.HANDOFF_IN, cause, entry.owner());
+        return false;
+    }
+
+    /**
+     * These polls begin after the owner was found lost, so they reveal the successor of an owner that has left. They
+     * also avoid a claim that could not be recorded, and that other racks would have to wait for.
+     */
+    private boolean awaitVotingWitnesses(LocalRange range) {
+        boolean allVoting = true;
+        for (int rack : context.getWitnessRacks()) {
+            RangeReport report = locator.askOwner(range, rack, new RangeRequest.Poll());
+            if (report == null || !report.voting()) {
+                allVoting = false;
+                range.getWork()
+                        .waitFor(
+                                MoveKind.TAKEOVER,
+                                report == null ? WaitCause.WITNESS : WaitCause.VOTING_WITNESS,
+                                range.getDescriptor().getEntry(rack).owner());
+            }
+        }
+        return allVoting;
+    }
+
+    /** The pending node may have become the owner without the witnesses knowing yet. */
+    private boolean awaitPendingNode(LocalRange range) {
+        ProcessRef pending = range.getEntry().pending();
+        if (pending == null
+                || context.findPeer(pending.node()) == null
+                || client.askPeer(range, pending.node(), new RangeRequest.Poll()) != null
+                || client.isSilent(range, pending.node())) {
+            return true;
+        }
+        range.getWork().waitFor(MoveKind.TAKEOVER, WaitCause.OWNER, pending.node());
+        return false;
+    }
+}

@@ -1,0 +1,17 @@
+package dev.tessaline.core.ownership;
+
+import dev.tessaline.core.ring.NodeId;
+
+/** The owner of a range in another rack, as of the reply in which it accepted a Record. */
+record Witness(int rack, Entry entry, boolean voting) {
+    NodeId getNode() {
+        return entry.owner();
+    }
+
+    /** Returns whether {@code state} shows this witness as it was, so that it cannot have lost its copy in between. */
+    boolean isUnchangedIn(ReplicaState state) {
+        return state.role() == Role.OWNER
+                && (state.voting() || !voting)
+                && state.descriptor().getEntry(rack).equals(entry);
+    }
+}
