@@ -1,0 +1,83 @@
+package dev.tessaline.bench.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.file.PathUtils;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The command-line options of commands that start a {@link LocalCluster}. */
+public final class ClusterOptions {
+    @Option(names = "--nodes", paramLabel = "COUNT", description = "Nodes at the start, in three racks.")
+    int nodeCount;
+
+    @Option(
+            names = "--cores-per-node",
+            paramLabel = "COUNT",
+            description = "Pin each initial node to this many CPUs and the generator to the rest; 0 pins nothing.")
+    int coresPerNode;
+
+    @Option(names = "--memory", paramLabel = "SIZE", description = "Memory of each node.")
+    String memory;
+
+    @Option(names = "--port", paramLabel = "PORT", description = "Client port of the first node; 0 chooses free ports.")
+    int firstPort;
+
+    @Option(
+            names = "--directory",
+            paramLabel = "DIRECTORY",
+            description = "Empty directory for data and logs. Default: a new temporary directory.")
+    @Nullable
+    Path directory;
+
+    @Option(
+            names = "--node-argument",
+            paramLabel = "ARGUMENT",
+            description = "Additional argument of `tessaline start`; repeatable.")
+    List<String> startArguments = new ArrayList<>();
+
+    @Option(names = "--node-java-options", paramLabel = "OPTIONS", description = "JVM options of the nodes.")
+    String javaOptions = "";
+
+    public ClusterOptions(int nodeCount, int coresPerNode, String memory) {
+        this.nodeCount = nodeCount;
+        this.coresPerNode = coresPerNode;
+        this.memory = memory;
+    }
+
+    public int getNodeCount() {
+        return nodeCount;
+    }
+
+    public NodeHosts createLoopbackHosts() {
+        return new LoopbackHosts(firstPort);
+    }
+
+    /** Creates the directory, pins this process if requested, and returns the resulting settings. */
+    public ClusterSettings prepareSettings() throws IOException, InterruptedException {
+        List<String> cpuLists = coresPerNode > 0 ? CpuAffinity.reserveCpus(nodeCount, coresPerNode) : List.of();
+        Path created =
+                directory == null ? Files.createTempDirectory("tessaline-bench-") : Files.createDirectories(directory);
+        if (!PathUtils.isEmptyDirectory(created)) {
+            throw new IllegalArgumentException("--directory must be empty, got " + created);
+        }
+        System.out.printf(
+                "Starting %d nodes in %s%s%n", nodeCount, created, cpuLists.isEmpty() ? "" : " on CPUs " + cpuLists);
+        return new ClusterSettings(
+                created.toAbsolutePath(), memory, cpuLists, List.copyOf(startArguments), javaOptions);
+    }
+
+    /** Deletes the data directories of a closed cluster and keeps its logs. A failed run keeps both. */
+    public static void deleteDataDirectories(ClusterSettings settings) throws IOException {
+        try (Stream<Path> entries = Files.list(settings.directory())) {
+            for (Path dataDirectory : entries.filter(Files::isDirectory).toList()) {
+                FileUtils.deleteDirectory(dataDirectory.toFile());
+            }
+        }
+    }
+}

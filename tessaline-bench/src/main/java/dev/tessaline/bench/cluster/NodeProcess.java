@@ -1,0 +1,199 @@
+package dev.tessaline.bench.cluster;
+
+import dev.tessaline.core.ring.NodeAddress;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.apache.commons.io.FileUtils;
+import org.jspecify.annotations.Nullable;
+
+/** One node of a {@link LocalCluster}, across its restarts. Confined to the thread that controls the cluster. */
+public final class NodeProcess {
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
+
+    private final String name;
+    private final String rack;
+    private final NodeHosts.Host host;
+    private final ClusterSettings settings;
+    private final Supplier<List<NodeAddress>> seeds;
+    private volatile @Nullable Process process;
+    private boolean exitExpected = true;
+    private boolean paused;
+    private long earlierCpuNanos;
+    private long currentCpuNanos;
+
+    NodeProcess(
+            String name,
+            String rack,
+            NodeHosts.Host host,
+            ClusterSettings settings,
+            Supplier<List<NodeAddress>> seeds) {
+        this.name = name;
+        this.rack = rack;
+        this.host = host;
+        this.settings = settings;
+        this.seeds = seeds;
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    public String getRack() {
+        return rack;
+    }
+
+    public NodeAddress getAddress() {
+        return host.address();
+    }
+
+    public Path getDataDirectory() {
+        return settings.directory().resolve(name);
+    }
+
+    public Path getLogFile() {
+        return settings.directory().resolve(name + ".log");
+    }
+
+    public long getPid() {
+        return getProcess().pid();
+    }
+
+    public boolean isRunning() {
+        Process current = process;
+        return current != null && current.isAlive();
+    }
+
+    public boolean isPaused() {
+        return paused;
+    }
+
+    /** Returns whether the process ended without {@link #kill} or {@link #terminate}. */
+    public boolean hasExitedOnItsOwn() {
+        return !exitExpected && !isRunning();
+    }
+
+    /** Returns the CPU time of all of this node's processes so far. */
+    public long getCpuNanos() {
+        if (isRunning()) {
+            getProcess().info().totalCpuDuration().ifPresent(duration -> currentCpuNanos = duration.toNanos());
+        }
+        return earlierCpuNanos + currentCpuNanos;
+    }
+
+    /** Launches the process and returns at once. */
+    public void start() throws IOException {
+        if (isRunning()) {
+            throw new IllegalStateException("node %s is already running".formatted(name));
+        }
+        ProcessBuilder builder = Commands.createBuilder(buildStartCommand())
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
+        builder.environment().put("TESSALINE_JAVA_OPTS", settings.javaOptions());
+        process = builder.start();
+        exitExpected = false;
+        earlierCpuNanos += currentCpuNanos;
+        currentCpuNanos = 0;
+    }
+
+    /** Sends SIGKILL and waits for the process to end. */
+    public void kill() {
+        killAll(List.of(this));
+    }
+
+    /** Sends SIGKILL to all {@code nodes} before it waits for any of them. */
+    public static void killAll(Collection<NodeProcess> nodes) {
+        List<NodeProcess> running =
+                nodes.stream().filter(NodeProcess::isRunning).toList();
+        running.forEach(NodeProcess::prepareForExit);
+        running.forEach(node -> node.getProcess().destroyForcibly());
+        running.forEach(node -> node.getProcess().onExit().join());
+    }
+
+    /** Sends SIGTERM, waits for the process to end and returns its exit code. */
+    public int terminate() throws InterruptedException {
+        prepareForExit();
+        getProcess().destroy();
+        return awaitExit(STOP_TIMEOUT);
+    }
+
+    public int awaitExit(Duration timeout) throws InterruptedException {
+        if (!getProcess().waitFor(timeout)) {
+            throw new IllegalStateException("node %s did not exit within %d s".formatted(name, timeout.toSeconds()));
+        }
+        return getProcess().exitValue();
+    }
+
+    public void pause() throws IOException, InterruptedException {
+        sendSignal("STOP");
+        paused = true;
+    }
+
+    public void resume() throws IOException, InterruptedException {
+        sendSignal("CONT");
+        paused = false;
+    }
+
+    /** Deletes the data directory of a stopped node. */
+    public void deleteData() throws IOException {
+        FileUtils.deleteDirectory(getDataDirectory().toFile());
+    }
+
+    public void waitUntilReady(Duration timeout) throws IOException, InterruptedException {
+        Polling.waitUntil(name + " answers /ready with 200", timeout, () -> {
+            checkNotCrashed();
+            return NodeHttp.isReady(getAddress());
+        });
+    }
+
+    /** Throws IllegalStateException, with the end of the node's log, if the process ended on its own. */
+    public void checkNotCrashed() throws IOException {
+        if (hasExitedOnItsOwn()) {
+            List<String> lines = Files.readAllLines(getLogFile(), StandardCharsets.ISO_8859_1);
+            String tail = String.join("\n", lines.subList(Math.max(0, lines.size() - 30), lines.size()));
+            throw new IllegalStateException("node %s exited with code %d; %s ends with:%n%s"
+                    .formatted(name, getProcess().exitValue(), getLogFile(), tail));
+        }
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+
+    private List<String> buildStartCommand() {
+        List<String> command = new ArrayList<>(host.commandPrefix());
+        Collections.addAll(command, Commands.getLauncher(), "start", "--name", name, "--rack", rack);
+        Collections.addAll(command, "--data-dir", getDataDirectory().toString(), "--memory", settings.memory());
+        Collections.addAll(command, "--port", Integer.toString(getAddress().port()));
+        Collections.addAll(
+                command,
+                "--seeds",
+                seeds.get().stream().map(NodeAddress::toString).collect(Collectors.joining(",")));
+        command.addAll(host.startArguments());
+        command.addAll(settings.startArguments());
+        return command;
+    }
+
+    private void prepareForExit() {
+        var _ = getCpuNanos();
+        exitExpected = true;
+        paused = false;
+    }
+
+    private void sendSignal(String signal) throws IOException, InterruptedException {
+        Commands.run("sh", "-c", "kill -%s %d".formatted(signal, getPid()));
+    }
+
+    private Process getProcess() {
+        return Objects.requireNonNull(process, () -> "node %s was never started".formatted(name));
+    }
+}

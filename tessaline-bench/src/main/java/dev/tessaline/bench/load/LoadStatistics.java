@@ -1,0 +1,140 @@
+package dev.tessaline.bench.load;
+
+import dev.tessaline.checker.OperationType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.SingleWriterRecorder;
+
+/** Merges the generator threads' measurements into phases and a timeline. Thread-safe. */
+final class LoadStatistics {
+    private static final int SIGNIFICANT_DIGITS = 3;
+    private static final long FAILURE_MICROS = LatencySummary.FAILURE_MILLIS * 1000;
+
+    /** The recording side. Each instance has one writing thread. */
+    final class ThreadRecorder {
+        private final SingleWriterRecorder reads = new SingleWriterRecorder(FAILURE_MICROS, SIGNIFICANT_DIGITS);
+        private final SingleWriterRecorder writes = new SingleWriterRecorder(FAILURE_MICROS, SIGNIFICANT_DIGITS);
+
+        void recordSuccess(OperationType type, long latencyNanos) {
+            (type.isRead() ? reads : writes).recordValue(Math.clamp(latencyNanos / 1000, 0, FAILURE_MICROS));
+        }
+
+        void recordFailure(OperationType type, String failure) {
+            (type.isRead() ? reads : writes).recordValue(FAILURE_MICROS);
+            newFailures.computeIfAbsent(failure, _ -> new LongAdder()).increment();
+        }
+    }
+
+    private final long originNanos = System.nanoTime();
+    private final Map<String, LongAdder> newFailures = new ConcurrentHashMap<>();
+    private final List<ThreadRecorder> recorders = new ArrayList<>();
+    private final List<PhaseResult> phases = new ArrayList<>();
+    private final List<TimelinePoint> timeline = new ArrayList<>();
+    private final Histogram sample = createHistogram();
+    private final Histogram intervalLatency = createHistogram();
+    private final Histogram phaseReads = createHistogram();
+    private final Histogram phaseWrites = createHistogram();
+    private final Map<String, Long> phaseFailures = new TreeMap<>();
+    private LongSupplier serverCpuNanos = () -> 0;
+    private long intervalFailureCount;
+    private long phaseStartNanos;
+    private long phaseStartServerCpuNanos;
+    private long phaseStartClientCpuNanos;
+
+    long getElapsedNanos() {
+        return System.nanoTime() - originNanos;
+    }
+
+    synchronized ThreadRecorder createRecorder() {
+        recorders.add(new ThreadRecorder());
+        return recorders.getLast();
+    }
+
+    synchronized void setServerCpuSource(LongSupplier serverCpuNanos) {
+        this.serverCpuNanos = serverCpuNanos;
+    }
+
+    synchronized void beginPhase() {
+        phaseReads.reset();
+        phaseWrites.reset();
+        phaseFailures.clear();
+        phaseStartNanos = getElapsedNanos();
+        phaseStartServerCpuNanos = serverCpuNanos.getAsLong();
+        phaseStartClientCpuNanos = getClientCpuNanos();
+    }
+
+    /** Ends the current phase and begins the next. */
+    synchronized PhaseResult endPhase(String name) {
+        collectSamples();
+        Histogram all = phaseReads.copy();
+        all.add(phaseWrites);
+        long failureCount =
+                phaseFailures.values().stream().mapToLong(Long::longValue).sum();
+        long successCount = Math.max(0, all.getTotalCount() - failureCount);
+        double durationSeconds = (getElapsedNanos() - phaseStartNanos) / 1e9;
+        phases.add(new PhaseResult(
+                name,
+                phaseStartNanos / 1e9,
+                durationSeconds,
+                successCount / durationSeconds,
+                LatencySummary.of(all),
+                LatencySummary.of(phaseReads),
+                LatencySummary.of(phaseWrites),
+                failureCount,
+                new TreeMap<>(phaseFailures),
+                (serverCpuNanos.getAsLong() - phaseStartServerCpuNanos) / 1e3 / Math.max(1, successCount),
+                (getClientCpuNanos() - phaseStartClientCpuNanos) / 1e3 / Math.max(1, successCount)));
+        beginPhase();
+        return phases.getLast();
+    }
+
+    synchronized void endInterval() {
+        collectSamples();
+        timeline.add(
+                new TimelinePoint(getElapsedNanos() / 1e9, intervalFailureCount, LatencySummary.of(intervalLatency)));
+        intervalLatency.reset();
+        intervalFailureCount = 0;
+    }
+
+    synchronized List<PhaseResult> getPhases() {
+        return List.copyOf(phases);
+    }
+
+    synchronized List<TimelinePoint> getTimeline() {
+        return List.copyOf(timeline);
+    }
+
+    private void collectSamples() {
+        for (ThreadRecorder recorder : recorders) {
+            collectSample(recorder.reads, phaseReads);
+            collectSample(recorder.writes, phaseWrites);
+        }
+        newFailures.forEach((failure, counter) -> {
+            long count = counter.sumThenReset();
+            if (count > 0) {
+                phaseFailures.merge(failure, count, Long::sum);
+                intervalFailureCount += count;
+            }
+        });
+    }
+
+    private void collectSample(SingleWriterRecorder recorder, Histogram phaseLatency) {
+        recorder.getIntervalHistogramInto(sample);
+        phaseLatency.add(sample);
+        intervalLatency.add(sample);
+    }
+
+    private static Histogram createHistogram() {
+        return new Histogram(FAILURE_MICROS, SIGNIFICANT_DIGITS);
+    }
+
+    private static long getClientCpuNanos() {
+        return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
+    }
+}

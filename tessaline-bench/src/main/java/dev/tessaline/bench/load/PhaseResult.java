@@ -1,0 +1,43 @@
+package dev.tessaline.bench.load;
+
+import java.util.Map;
+
+/**
+ * The requests that completed during one named part of a run.
+ *
+ * @param startSeconds measured from the creation of the generator
+ * @param requestsPerSecond successful requests only
+ * @param failures counts by error category and node
+ * @param serverCpuMicrosPerRequest 0 unless {@link LoadGenerator#measureServerCpu} was called
+ */
+public record PhaseResult(
+        String name,
+        double startSeconds,
+        double durationSeconds,
+        double requestsPerSecond,
+        LatencySummary all,
+        LatencySummary reads,
+        LatencySummary writes,
+        long failureCount,
+        Map<String, Long> failures,
+        double serverCpuMicrosPerRequest,
+        double clientCpuMicrosPerRequest) {
+
+    public boolean isP99Within(double limitMillis) {
+        return reads.p99Millis() <= limitMillis && writes.p99Millis() <= limitMillis;
+    }
+
+    public String formatLine() {
+        String serverCpu = serverCpuMicrosPerRequest > 0 ? "server %.1f, ".formatted(serverCpuMicrosPerRequest) : "";
+        return "%-26s %6.1f s %,9.0f/s".formatted(name, durationSeconds, requestsPerSecond)
+                + " | ms: p50 %.2f, read p99 %.2f, write p99 %.2f, p99.9 %.2f, max %.0f"
+                        .formatted(
+                                all.p50Millis(),
+                                reads.p99Millis(),
+                                writes.p99Millis(),
+                                all.p999Millis(),
+                                all.maxMillis())
+                + " | CPU us/request: %sclient %.1f".formatted(serverCpu, clientCpuMicrosPerRequest)
+                + " | failed %d%s".formatted(failureCount, failures.isEmpty() ? "" : " " + failures);
+    }
+}

@@ -1,0 +1,51 @@
+package dev.tessaline.bench.load;
+
+/**
+ * The keys, values and request mix of a run. Writes visit the keys in turn, and reads follow a Zipf distribution.
+ *
+ * @param writeFraction the share of requests that are writes or deletes
+ * @param deleteFraction the share of those that are deletes
+ * @param valueSizeBytes the median value size
+ * @param valueSizeSigma the standard deviation of the logarithm of the value size; 0 for a fixed size
+ * @param keysPerRead more than 1 makes each read an MGET
+ * @param hotKeyFraction the share of all requests that go to the first {@code hotKeyCount} keys
+ * @param coldKeyCount additional keys that only the preload writes and only the read-back reads
+ */
+public record Workload(
+        int keyCount,
+        double writeFraction,
+        double deleteFraction,
+        double zipfExponent,
+        int valueSizeBytes,
+        double valueSizeSigma,
+        int keysPerRead,
+        double hotKeyFraction,
+        int hotKeyCount,
+        int coldKeyCount,
+        int coldValueSizeBytes) {
+    private static final int MAX_KEY_COUNT = 1_000_000_000;
+
+    public Workload {
+        Arguments.checkRange("keyCount", keyCount, 1, MAX_KEY_COUNT);
+        Arguments.checkRange("writeFraction", writeFraction, 0.0, 1.0);
+        Arguments.checkRange("deleteFraction", deleteFraction, 0.0, 1.0);
+        Arguments.checkRange("zipfExponent", zipfExponent, 0.0, 10.0);
+        Arguments.checkRange("valueSizeBytes", valueSizeBytes, ValueCodec.MIN_SIZE_BYTES, ValueCodec.MAX_SIZE_BYTES);
+        Arguments.checkRange("valueSizeSigma", valueSizeSigma, 0.0, 3.0);
+        Arguments.checkRange("keysPerRead", keysPerRead, 1, 10_000);
+        Arguments.checkRange("hotKeyFraction", hotKeyFraction, 0.0, 1.0);
+        Arguments.checkRange("hotKeyCount", hotKeyCount, 1, keyCount);
+        Arguments.checkRange("coldKeyCount", coldKeyCount, 0, MAX_KEY_COUNT);
+        Arguments.checkRange(
+                "coldValueSizeBytes", coldValueSizeBytes, ValueCodec.MIN_SIZE_BYTES, ValueCodec.MAX_SIZE_BYTES);
+    }
+
+    /** Returns the {@code fleet} workload: 1 write to 2 reads, Zipf 0.99, values of about 512 bytes. */
+    public static Workload createFleet(int keyCount) {
+        return new Workload(keyCount, 1.0 / 3, 0, 0.99, 512, 0.3, 1, 0, 1, 0, 16_384);
+    }
+
+    public int getTotalKeyCount() {
+        return keyCount + coldKeyCount;
+    }
+}

@@ -1,0 +1,57 @@
+package dev.tessaline.bench.load;
+
+import dev.tessaline.checker.OperationType;
+import java.util.random.RandomGenerator;
+import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
+import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
+
+/** The endless request mix of a {@link Workload}. Failed requests are not retried. */
+final class WorkloadSource implements RequestSource {
+    /** A prime above any key count: multiplying by it permutes the keys, so popular keys are not written together. */
+    private static final long RANK_MULTIPLIER = 2_654_435_761L;
+
+    private final Workload workload;
+    private final RandomGenerator random;
+    private final DiscreteSampler rankSampler;
+    private int nextWriteKey;
+
+    WorkloadSource(Workload workload, RandomGenerator random, int firstWriteKey) {
+        this.workload = workload;
+        this.random = random;
+        this.rankSampler =
+                RejectionInversionZipfSampler.of(random::nextLong, workload.keyCount(), workload.zipfExponent());
+        this.nextWriteKey = firstWriteKey;
+    }
+
+    @Override
+    public Request createRequest(LoadWorker worker, long intendedNanos) {
+        if (random.nextDouble() < workload.writeFraction()) {
+            OperationType type =
+                    random.nextDouble() < workload.deleteFraction() ? OperationType.DELETE : OperationType.WRITE;
+            return new Request(worker, type, new int[] {chooseWriteKey()}, intendedNanos);
+        }
+        int[] keys = new int[workload.keysPerRead()];
+        for (int index = 0; index < keys.length; index++) {
+            keys[index] = chooseReadKey();
+        }
+        return new Request(worker, OperationType.READ, keys, intendedNanos);
+    }
+
+    @Override
+    public void recordResult(Request request, boolean succeeded) {}
+
+    private int chooseWriteKey() {
+        if (random.nextDouble() < workload.hotKeyFraction()) {
+            return random.nextInt(workload.hotKeyCount());
+        }
+        nextWriteKey = (nextWriteKey + 1) % workload.keyCount();
+        return nextWriteKey;
+    }
+
+    private int chooseReadKey() {
+        if (random.nextDouble() < workload.hotKeyFraction()) {
+            return random.nextInt(workload.hotKeyCount());
+        }
+        return (int) (rankSampler.sample() * RANK_MULTIPLIER % workload.keyCount());
+    }
+}

@@ -1,0 +1,81 @@
+package dev.tessaline.bench.resp;
+
+import dev.tessaline.bench.load.Request;
+import dev.tessaline.checker.Outcome;
+import dev.tessaline.core.ring.NodeAddress;
+import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+
+/**
+ * One thread's connections to one node, opened on demand, and the requests that wait for one of them. The generator's
+ * in-flight limit bounds that queue. Confined to its event loop.
+ */
+final class ConnectionPool {
+    private static final long RECONNECT_DELAY_NANOS = 100_000_000;
+
+    private final EventLoop loop;
+    private final NodeAddress address;
+    private final String target;
+    private final RespSettings settings;
+    private final List<RespConnection> connections = new ArrayList<>();
+    private final Queue<Request> waitingRequests = new ArrayDeque<>();
+    private long nextConnectNanos = System.nanoTime();
+    private int nextIndex;
+
+    ConnectionPool(EventLoop loop, NodeAddress address, RespSettings settings) {
+        this.loop = loop;
+        this.address = address;
+        this.target = address.toString();
+        this.settings = settings;
+    }
+
+    void enqueue(Request request) {
+        waitingRequests.add(request);
+    }
+
+    /** Transmits as many waiting requests as the connections have capacity for. */
+    void flush() {
+        if (connections.removeIf(RespConnection::isClosed)) {
+            nextConnectNanos = System.nanoTime() + RECONNECT_DELAY_NANOS;
+        }
+        if (waitingRequests.isEmpty()) {
+            return;
+        }
+        openMissingConnections();
+        if (connections.isEmpty()) {
+            failWaitingRequests();
+        }
+        for (int count = 0; count < connections.size() && !waitingRequests.isEmpty(); count++) {
+            nextIndex = (nextIndex + 1) % connections.size();
+            sendWaitingRequests(connections.get(nextIndex));
+        }
+    }
+
+    private void sendWaitingRequests(RespConnection connection) {
+        while (connection.isReady()
+                && connection.getPendingCount() < settings.pipelineDepth()
+                && !waitingRequests.isEmpty()) {
+            Request request = waitingRequests.remove();
+            request.begin(target);
+            RequestCommands.sendRequest(request, connection);
+        }
+        connection.flush();
+    }
+
+    private void openMissingConnections() {
+        while (connections.size() < settings.connectionsPerThread() && System.nanoTime() - nextConnectNanos >= 0) {
+            connections.add(RespConnection.open(loop, address, settings, this::flush));
+        }
+    }
+
+    private void failWaitingRequests() {
+        while (!waitingRequests.isEmpty()) {
+            Request request = waitingRequests.remove();
+            request.begin(target);
+            request.fail(Outcome.REFUSED, "UNREACHABLE the request was not sent");
+        }
+    }
+}

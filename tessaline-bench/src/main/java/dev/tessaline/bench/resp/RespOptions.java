@@ -1,0 +1,46 @@
+package dev.tessaline.bench.resp;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+
+/** The command-line form of {@link RespSettings}. */
+public final class RespOptions {
+    @Option(
+            names = "--routing",
+            paramLabel = "MODE",
+            description =
+                    "SLOTS follows the slot map, LISTED_SLOTS does so among the given nodes only, PLAIN uses the given nodes in turn.")
+    RespSettings.Routing routing;
+
+    @Option(names = "--connections", paramLabel = "COUNT", description = "Connections from each thread to each node.")
+    int connectionsPerThread;
+
+    @Option(names = "--pipeline", paramLabel = "DEPTH", description = "Most requests in flight on one connection.")
+    int pipelineDepth;
+
+    @Option(names = "--timeout", paramLabel = "SECONDS", description = "Longest wait for a connection or a reply.")
+    long timeoutSeconds;
+
+    @Option(
+            names = "--password",
+            paramLabel = "TEXT",
+            defaultValue = "${env:TESSALINE_PASSWORD}",
+            showDefaultValue = CommandLine.Help.Visibility.NEVER,
+            description = "Client password; also read from TESSALINE_PASSWORD.")
+    @Nullable
+    String password;
+
+    public RespOptions(RespSettings defaults) {
+        routing = defaults.routing();
+        connectionsPerThread = defaults.connectionsPerThread();
+        pipelineDepth = defaults.pipelineDepth();
+        timeoutSeconds = defaults.timeout().toSeconds();
+    }
+
+    public RespSettings toSettings() {
+        return new RespSettings(
+                routing, connectionsPerThread, pipelineDepth, Duration.ofSeconds(timeoutSeconds), password);
+    }
+}

@@ -1,0 +1,41 @@
+package dev.tessaline.bench.resp;
+
+import dev.tessaline.bench.load.Arguments;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a {@link RespDriver} reaches the nodes.
+ *
+ * @param connectionsPerThread the connections from each generator thread to each node
+ * @param pipelineDepth the most requests in flight on one connection; further requests wait in the client
+ * @param timeout the longest wait for a connection or a reply
+ */
+public record RespSettings(
+        Routing routing,
+        int connectionsPerThread,
+        int pipelineDepth,
+        Duration timeout,
+        @Nullable String password) {
+    public static final RespSettings DEFAULT = new RespSettings(Routing.SLOTS, 1, 4096, Duration.ofSeconds(10), null);
+
+    /** Which node receives a request. */
+    public enum Routing {
+        /** The node that CLUSTER SLOTS names for the key, whether listed or not. */
+        SLOTS,
+        /** The first listed node that CLUSTER SLOTS names for the key, or else the listed nodes in turn. */
+        LISTED_SLOTS,
+        /** The listed nodes in turn. */
+        PLAIN
+    }
+
+    public RespSettings {
+        Arguments.checkRange("connectionsPerThread", connectionsPerThread, 1, 10_000);
+        Arguments.checkRange("pipelineDepth", pipelineDepth, 1, 1_000_000);
+        Arguments.checkRange("timeout in milliseconds", timeout.toMillis(), 1L, 3_600_000L);
+    }
+
+    public RespSettings withRouting(Routing newRouting) {
+        return new RespSettings(newRouting, connectionsPerThread, pipelineDepth, timeout, password);
+    }
+}
