@@ -3,6 +3,8 @@ package dev.tessaline.server.resp;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 
 /** Serializes replies as RESP2 or RESP3. */
 final class ReplyEncoder {
@@ -26,6 +28,17 @@ final class ReplyEncoder {
             case Reply.Verbatim(byte[] bytes) -> writeVerbatim(output, bytes, resp3);
             case Reply.Aggregate aggregate -> writeAggregate(output, aggregate, resp3);
         }
+    }
+
+    /** Returns an equivalent reply that is cheap to send many times. */
+    static Reply encodeInAdvance(Reply reply) {
+        return new Reply.Encoded(encodeReply(reply, false), encodeReply(reply, true));
+    }
+
+    static byte[] encodeReply(Reply reply, boolean resp3) {
+        ByteBuf output = Unpooled.buffer();
+        writeReply(output, reply, resp3);
+        return ByteBufUtil.getBytes(output);
     }
 
     /** Returns an upper bound of the serialized size of {@code reply} in either protocol version. */

@@ -1,0 +1,68 @@
+package dev.tessaline.server.resp;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Bounds the heap that client connections hold for requests and replies. Thread-safe. */
+final class BufferBudget {
+    /** Accounts draw whole units, rounded down. So small requests touch no shared state and are never refused. */
+    private static final int UNIT_BYTES = 32 << 10;
+
+    private final long maxUnitCount;
+    private final AtomicLong usedUnitCount = new AtomicLong();
+
+    BufferBudget(long maxBytes) {
+        this.maxUnitCount = maxBytes / UNIT_BYTES;
+    }
+
+    boolean isScarce() {
+        return usedUnitCount.get() > maxUnitCount / 2;
+    }
+
+    Account openAccount() {
+        return new Account();
+    }
+
+    /** The share of one connection. Confined to that connection's loop. */
+    final class Account {
+        private long usedBytes;
+        private boolean closed;
+
+        long getUsedBytes() {
+            return usedBytes;
+        }
+
+        boolean canReserve(long byteCount) {
+            long unitCount = (usedBytes + byteCount) / UNIT_BYTES;
+            return unitCount == 0 || usedUnitCount.get() + unitCount - usedBytes / UNIT_BYTES <= maxUnitCount;
+        }
+
+        boolean tryReserve(long byteCount) {
+            boolean available = !closed && canReserve(byteCount);
+            if (available) {
+                reserve(byteCount);
+            }
+            return available;
+        }
+
+        /** Counts memory that is already allocated, even beyond the budget. */
+        void reserve(long byteCount) {
+            if (closed) {
+                return;
+            }
+            long unitChange = (usedBytes + byteCount) / UNIT_BYTES - usedBytes / UNIT_BYTES;
+            usedBytes += byteCount;
+            if (unitChange != 0) {
+                usedUnitCount.addAndGet(unitChange);
+            }
+        }
+
+        void release(long byteCount) {
+            reserve(-byteCount);
+        }
+
+        void close() {
+            release(usedBytes);
+            closed = true;
+        }
+    }
+}

@@ -1,0 +1,28 @@
+package dev.tessaline.server.resp;
+
+import org.jspecify.annotations.Nullable;
+
+/** The settings that a client has chosen for its connection. Confined to that connection's loop. */
+final class ClientSession {
+    /** What the credentials of a connection allow. */
+    enum Access {
+        NONE,
+        DATA,
+        ADMIN
+    }
+
+    final long id;
+    final RedirectPolicy redirectPolicy = new RedirectPolicy();
+    Access access;
+    boolean resp3;
+    boolean inTransaction;
+    boolean transactionHasCommands;
+
+    @Nullable
+    String name;
+
+    ClientSession(long id, Access access) {
+        this.id = id;
+        this.access = access;
+    }
+}

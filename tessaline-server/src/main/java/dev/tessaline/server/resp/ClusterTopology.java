@@ -1,0 +1,135 @@
+package dev.tessaline.server.resp;
+
+import dev.tessaline.core.ring.KeyTokens;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeAddress;
+import dev.tessaline.core.ring.NodeId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** One slot map as the replies of CLUSTER SLOTS, SHARDS, NODES and INFO, each encoded once. Confined to the control loop. */
+final class ClusterTopology {
+    /** Redis node ids have 40 hexadecimal digits, and ours have 16. */
+    private static final String NODE_ID_PADDING = "0".repeat(24);
+
+    private final SlotMap slotMap;
+    private final List<Member> coordinators;
+    private final Member local;
+    private final Map<String, Reply> encodedReplies = new HashMap<>();
+
+    ClusterTopology(SlotMap slotMap, List<Member> coordinators, Member local) {
+        this.slotMap = slotMap;
+        this.coordinators = coordinators;
+        this.local = local;
+    }
+
+    SlotMap getSlotMap() {
+        return slotMap;
+    }
+
+    Reply getLocalId() {
+        return Reply.ofText(formatId(local));
+    }
+
+    Reply getSlots() {
+        return encodeOnce(
+                "slots",
+                () -> Reply.ofArray(slotMap.getRuns().stream()
+                        .map(ClusterTopology::describeRun)
+                        .toList()));
+    }
+
+    Reply getShards() {
+        return encodeOnce(
+                "shards",
+                () -> Reply.ofArray(groupRuns().values().stream()
+                        .map(ClusterTopology::describeShard)
+                        .toList()));
+    }
+
+    /** Lists the local node even if it has no slots, because clients require a line flagged {@code myself}. */
+    Reply getNodes() {
+        return encodeOnce("nodes", () -> {
+            Map<NodeId, List<SlotMap.Run>> runsByNode = groupRuns();
+            StringBuilder text =
+                    new StringBuilder(runsByNode.containsKey(local.id()) ? "" : describeNode(local, List.of()));
+            runsByNode
+                    .values()
+                    .forEach(runs -> text.append(describeNode(runs.getFirst().node(), runs)));
+            return Reply.ofVerbatim(text.toString());
+        });
+    }
+
+    /** The state is always {@code ok}: some clients refuse all commands otherwise, although most keys are available. */
+    Reply getInfo() {
+        return Reply.ofVerbatim(String.join(
+                "\r\n",
+                "cluster_state:ok",
+                "cluster_slots_assigned:" + KeyTokens.SLOT_COUNT,
+                "cluster_slots_ok:" + KeyTokens.SLOT_COUNT,
+                "cluster_slots_pfail:0",
+                "cluster_slots_fail:0",
+                "cluster_known_nodes:" + coordinators.size(),
+                "cluster_size:" + coordinators.size(),
+                "cluster_current_epoch:0",
+                "cluster_my_epoch:0",
+                ""));
+    }
+
+    private Reply encodeOnce(String name, Supplier<Reply> builder) {
+        return encodedReplies.computeIfAbsent(name, _ -> ReplyEncoder.encodeInAdvance(builder.get()));
+    }
+
+    private Map<NodeId, List<SlotMap.Run>> groupRuns() {
+        return slotMap.getRuns().stream()
+                .collect(Collectors.groupingBy(run -> run.node().id(), TreeMap::new, Collectors.toList()));
+    }
+
+    private static Reply describeRun(SlotMap.Run run) {
+        NodeAddress address = run.node().address();
+        return Reply.ofArray(
+                Reply.ofInteger(run.firstSlot()),
+                Reply.ofInteger(run.lastSlot()),
+                Reply.ofArray(
+                        Reply.ofText(address.host()),
+                        Reply.ofInteger(address.port()),
+                        Reply.ofText(formatId(run.node()))));
+    }
+
+    private static Reply describeShard(List<SlotMap.Run> runs) {
+        Member member = runs.getFirst().node();
+        Reply node = Reply.ofMap(List.of(
+                Map.entry("id", Reply.ofText(formatId(member))),
+                Map.entry("port", Reply.ofInteger(member.address().port())),
+                Map.entry("ip", Reply.ofText(member.address().host())),
+                Map.entry("endpoint", Reply.ofText(member.address().host())),
+                Map.entry("role", Reply.ofText("master")),
+                Map.entry("replication-offset", Reply.ofInteger(0)),
+                Map.entry("health", Reply.ofText("online"))));
+        List<Reply> bounds = runs.stream()
+                .flatMap(run -> Stream.of(Reply.ofInteger(run.firstSlot()), Reply.ofInteger(run.lastSlot())))
+                .toList();
+        return Reply.ofMap(List.of(Map.entry("slots", Reply.ofArray(bounds)), Map.entry("nodes", Reply.ofArray(node))));
+    }
+
+    private String describeNode(Member member, List<SlotMap.Run> runs) {
+        NodeAddress address = member.address();
+        String flags = member.id().equals(local.id()) ? "myself,master" : "master";
+        String slots = runs.stream()
+                .map(run -> " " + run.firstSlot() + (run.firstSlot() == run.lastSlot() ? "" : "-" + run.lastSlot()))
+                .collect(Collectors.joining());
+        return "%s %s:%d@%d %s - 0 0 0 connected%s"
+                        .formatted(
+                                formatId(member), address.host(), address.port(), address.getPeerPort(), flags, slots)
+                + "\n";
+    }
+
+    private static String formatId(Member member) {
+        return member.id() + NODE_ID_PADDING;
+    }
+}

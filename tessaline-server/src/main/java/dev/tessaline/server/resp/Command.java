@@ -1,0 +1,69 @@
+package dev.tessaline.server.resp;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+
+/**
+ * The definition of a command.
+ *
+ * @param arity the argument count including the name, or its negated minimum, as {@code COMMAND} reports it
+ * @param handler completes the request, now or later, or throws {@link CommandException} before it has any effect
+ */
+record Command(String name, int arity, Category category, KeyLayout keys, Consumer<Request> handler) {
+    /** How the server treats a command. */
+    enum Category {
+        READ,
+        WRITE,
+        /** Allowed before authentication. */
+        HANDSHAKE,
+        /** Allowed inside a MULTI block. */
+        TRANSACTION,
+        ADMIN,
+        OTHER
+    }
+
+    /** The argument indexes of the keys. A negative {@code lastIndex} counts from the end. */
+    record KeyLayout(int firstIndex, int lastIndex, int step) {
+        static final KeyLayout NONE = new KeyLayout(0, 0, 0);
+        static final KeyLayout FIRST = new KeyLayout(1, 1, 1);
+        static final KeyLayout ALL = new KeyLayout(1, -1, 1);
+        static final KeyLayout PAIRS = new KeyLayout(1, -1, 2);
+    }
+
+    Command(String name, int arity, Category category, Consumer<Request> handler) {
+        this(name, arity, category, KeyLayout.NONE, handler);
+    }
+
+    Command(String name, int arity, Consumer<Request> handler) {
+        this(name, arity, Category.OTHER, handler);
+    }
+
+    /** Creates a command that dispatches on its second argument. The arities of {@code subcommands} count both names. */
+    static Command createContainer(String name, List<Command> subcommands) {
+        return new Command(name, -2, request -> runSubcommand(name, subcommands, request));
+    }
+
+    private static void runSubcommand(String name, List<Command> subcommands, Request request) {
+        String keyword = request.getKeyword(1);
+        if (keyword.equals("help")) {
+            request.complete(Reply.ofArray(subcommands.stream()
+                    .map(subcommand -> Reply.ofStatus((name + " " + subcommand.name).toUpperCase(Locale.ROOT)))
+                    .toList()));
+            return;
+        }
+        Command subcommand = subcommands.stream()
+                .filter(candidate -> candidate.name.equals(keyword))
+                .findFirst()
+                .orElseThrow(() -> new CommandException("ERR unknown subcommand '%s'. Try %s HELP."
+                        .formatted(request.getText(1), name.toUpperCase(Locale.ROOT))));
+        if (!subcommand.acceptsArgumentCount(request.getArgumentCount())) {
+            throw CommandException.createArityError(name + "|" + keyword);
+        }
+        subcommand.handler.accept(request);
+    }
+
+    boolean acceptsArgumentCount(int argumentCount) {
+        return arity < 0 ? argumentCount >= -arity : argumentCount == arity;
+    }
+}

@@ -1,0 +1,96 @@
+package dev.tessaline.server.resp;
+
+import dev.tessaline.core.runtime.Metrics;
+import dev.tessaline.server.resp.ClientSession.Access;
+import dev.tessaline.server.resp.Command.Category;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Looks up the command of a request, checks its arity and the session's access, and runs it. Thread-safe. */
+final class CommandTable {
+    private static final int MAX_QUOTED_ARGUMENTS_LENGTH = 128;
+
+    private final Map<String, Registration> registrations = new LinkedHashMap<>();
+
+    private record Registration(Command command, Metrics.@Nullable Timer timer) {}
+
+    CommandTable(ServerState server, AdminHandler adminHandler) {
+        KeyAccess keyAccess = new KeyAccess(server);
+        Stream.of(
+                        new ReadCommands(server, keyAccess).getCommands(),
+                        new WriteCommands(server, keyAccess).getCommands(),
+                        ScanCommand.getCommands())
+                .flatMap(List::stream)
+                .forEach(command -> register(command, server.getMetrics().registerCommandTimer(command.name())));
+        Stream.of(
+                        new ConnectionCommands(server.getCredentials()).getCommands(),
+                        new ServerCommands(server, adminHandler).getCommands(),
+                        new ClusterCommands(server).getCommands(),
+                        new CommandCatalog(this::getCommands).getCommands(),
+                        UnsupportedCommands.getCommands())
+                .flatMap(List::stream)
+                .forEach(command -> register(command, null));
+    }
+
+    private void register(Command command, Metrics.@Nullable Timer timer) {
+        registrations.put(command.name(), new Registration(command, timer));
+    }
+
+    private List<Command> getCommands() {
+        return registrations.values().stream().map(Registration::command).toList();
+    }
+
+    void execute(Request request) {
+        try {
+            Registration registration = registrations.get(request.getKeyword(0));
+            if (registration == null) {
+                throw refuseUnknownCommand(request);
+            }
+            checkRequest(registration.command, request);
+            request.setTimer(registration.timer);
+            registration.command.handler().accept(request);
+        } catch (CommandException e) {
+            request.refuse(e);
+        }
+    }
+
+    private static void checkRequest(Command command, Request request) {
+        ClientSession session = request.getSession();
+        if (!command.acceptsArgumentCount(request.getArgumentCount())) {
+            throw CommandException.createArityError(command.name());
+        }
+        if (session.access == Access.NONE && command.category() != Category.HANDSHAKE) {
+            throw new CommandException("NOAUTH Authentication required.");
+        }
+        if (session.access != Access.ADMIN && command.category() == Category.ADMIN) {
+            throw new CommandException("NOPERM this command needs the admin password (AUTH admin <password>)");
+        }
+        if (session.inTransaction
+                && command.category() != Category.TRANSACTION
+                && command.category() != Category.HANDSHAKE) {
+            throw new CommandException("ERR transactions are not supported, and no command of this MULTI block is run;"
+                    + " use a pipeline without a transaction");
+        }
+    }
+
+    private static CommandException refuseUnknownCommand(Request request) {
+        // A web page can make a browser send HTTP to this port. Its body must never run as inline commands.
+        if (request.getKeyword(0).equals("post") || request.getKeyword(0).equals("host:")) {
+            request.getConnection().closeAfterReplies();
+            return new CommandException("ERR this port speaks the Redis protocol; HTTP is served on this port + 2000");
+        }
+        StringBuilder quoted = new StringBuilder();
+        for (int index = 1;
+                index < request.getArgumentCount() && quoted.length() < MAX_QUOTED_ARGUMENTS_LENGTH;
+                index++) {
+            String text = request.getText(index);
+            int length = Math.min(text.length(), MAX_QUOTED_ARGUMENTS_LENGTH - quoted.length());
+            quoted.append('\'').append(text, 0, length).append("' ");
+        }
+        return new CommandException(
+                "ERR unknown command '%s', with args beginning with: %s".formatted(request.getText(0), quoted));
+    }
+}

@@ -1,0 +1,154 @@
+package dev.tessaline.server.resp;
+
+import dev.tessaline.server.resp.ClientSession.Access;
+import dev.tessaline.server.resp.Command.Category;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The commands that set up or test a connection. */
+final class ConnectionCommands {
+    private static final Reply PONG = Reply.ofStatus("PONG");
+
+    private final Credentials credentials;
+
+    ConnectionCommands(Credentials credentials) {
+        this.credentials = credentials;
+    }
+
+    List<Command> getCommands() {
+        Consumer<Request> acknowledge = request -> request.complete(Reply.OK);
+        return List.of(
+                new Command("hello", -1, Category.HANDSHAKE, this::runHello),
+                new Command("auth", -2, Category.HANDSHAKE, this::runAuth),
+                new Command("quit", -1, Category.HANDSHAKE, ConnectionCommands::runQuit),
+                new Command("ping", -1, ConnectionCommands::runPing),
+                new Command("echo", 2, request -> request.complete(Reply.ofBytes(request.getBytes(1)))),
+                new Command("select", 2, ConnectionCommands::runSelect),
+                new Command("readonly", 1, acknowledge),
+                new Command("readwrite", 1, acknowledge),
+                new Command("asking", 1, acknowledge),
+                new Command("unwatch", 1, acknowledge),
+                Command.createContainer(
+                        "client",
+                        List.of(
+                                new Command(
+                                        "id", 2, request -> request.complete(Reply.ofInteger(request.getSession().id))),
+                                new Command("getname", 2, ConnectionCommands::runGetName),
+                                new Command("setname", 3, ConnectionCommands::runSetName),
+                                new Command("setinfo", 4, acknowledge),
+                                new Command("no-redirect", 3, ConnectionCommands::runNoRedirect))));
+    }
+
+    /** {@code HELLO [version [AUTH user password] [SETNAME name]]}. A failure leaves the session unchanged. */
+    private void runHello(Request request) {
+        ClientSession session = request.getSession();
+        boolean resp3 = request.getArgumentCount() > 1 ? parseProtocolVersion(request) == 3 : session.resp3;
+        Access access = session.access;
+        String name = session.name;
+        int index = 2;
+        while (index < request.getArgumentCount()) {
+            int remainingCount = request.getArgumentCount() - index - 1;
+            if (request.getKeyword(index).equals("auth") && remainingCount >= 2) {
+                access = credentials.authenticate(request.getText(index + 1), request.getBytes(index + 2));
+                index += 3;
+            } else if (request.getKeyword(index).equals("setname") && remainingCount >= 1) {
+                name = parseClientName(request, index + 1);
+                index += 2;
+            } else {
+                throw new CommandException("ERR Syntax error in HELLO option '%s'".formatted(request.getText(index)));
+            }
+        }
+        if (access == Access.NONE) {
+            throw new CommandException(
+                    "NOAUTH HELLO must be called with the client already authenticated, otherwise the HELLO AUTH"
+                            + " <user> <pass> option can be used to authenticate the client and select the RESP protocol version at the same time");
+        }
+        session.access = access;
+        session.name = name;
+        request.selectProtocol(resp3);
+        request.complete(describeServer(session));
+    }
+
+    private static long parseProtocolVersion(Request request) {
+        long version = request.getLong(1, "ERR Protocol version is not an integer or out of range");
+        if (version != 2 && version != 3) {
+            throw new CommandException("NOPROTO unsupported protocol version");
+        }
+        return version;
+    }
+
+    private static Reply describeServer(ClientSession session) {
+        return Reply.ofMap(List.of(
+                Map.entry("server", Reply.ofText("redis")),
+                Map.entry("version", Reply.ofText(ServerState.REDIS_VERSION)),
+                Map.entry("proto", Reply.ofInteger(session.resp3 ? 3 : 2)),
+                Map.entry("id", Reply.ofInteger(session.id)),
+                Map.entry("mode", Reply.ofText("cluster")),
+                Map.entry("role", Reply.ofText("master")),
+                Map.entry("modules", Reply.ofArray())));
+    }
+
+    private void runAuth(Request request) {
+        if (request.getArgumentCount() > 3) {
+            throw CommandException.createSyntaxError();
+        }
+        boolean hasUser = request.getArgumentCount() == 3;
+        if (!hasUser && credentials.getInitialAccess() != Access.NONE) {
+            throw new CommandException(
+                    "ERR AUTH <password> called without any password configured for the default user."
+                            + " Are you sure your configuration is correct?");
+        }
+        request.getSession().access = credentials.authenticate(
+                hasUser ? request.getText(1) : Credentials.DEFAULT_USER,
+                request.getArguments().getLast());
+        request.complete(Reply.OK);
+    }
+
+    private static void runQuit(Request request) {
+        request.complete(Reply.OK);
+        request.getConnection().closeAfterReplies();
+    }
+
+    private static void runPing(Request request) {
+        if (request.getArgumentCount() > 2) {
+            throw CommandException.createArityError("ping");
+        }
+        request.complete(request.getArgumentCount() == 1 ? PONG : Reply.ofBytes(request.getBytes(1)));
+    }
+
+    private static void runSelect(Request request) {
+        if (request.getLong(1) != 0) {
+            throw new CommandException("ERR SELECT is not allowed in cluster mode");
+        }
+        request.complete(Reply.OK);
+    }
+
+    private static void runGetName(Request request) {
+        String name = request.getSession().name;
+        request.complete(name == null ? Reply.NULL : Reply.ofText(name));
+    }
+
+    private static void runSetName(Request request) {
+        request.getSession().name = parseClientName(request, 2);
+        request.complete(Reply.OK);
+    }
+
+    private static @Nullable String parseClientName(Request request, int index) {
+        String name = request.getText(index);
+        if (name.chars().anyMatch(character -> character < '!' || character > '~')) {
+            throw new CommandException("ERR Client names cannot contain spaces, newlines or special characters.");
+        }
+        return name.isEmpty() ? null : name;
+    }
+
+    private static void runNoRedirect(Request request) {
+        String mode = request.getKeyword(2);
+        if (!mode.equals("on") && !mode.equals("off")) {
+            throw CommandException.createSyntaxError();
+        }
+        request.getSession().redirectPolicy.setEnabled(mode.equals("off"));
+        request.complete(Reply.OK);
+    }
+}

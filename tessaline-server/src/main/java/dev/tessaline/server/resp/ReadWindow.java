@@ -1,0 +1,30 @@
+package dev.tessaline.server.resp;
+
+/**
+ * Limits the concurrent reads of one connection by the size of their values. A size is unknown until the read completes,
+ * so the window starts small and follows the largest recent value. Confined to the connection's loop.
+ */
+final class ReadWindow {
+    private static final long WINDOW_BYTES = 8 << 20;
+    private static final long INITIAL_VALUE_BYTES = 1 << 20;
+
+    private long expectedValueBytes = INITIAL_VALUE_BYTES;
+    private int pendingReadCount;
+
+    boolean isFull() {
+        return pendingReadCount * expectedValueBytes >= WINDOW_BYTES;
+    }
+
+    void startRead() {
+        pendingReadCount++;
+    }
+
+    void cancelRead() {
+        pendingReadCount--;
+    }
+
+    void finishRead(int valueBytes) {
+        pendingReadCount--;
+        expectedValueBytes = Math.max(valueBytes, expectedValueBytes - expectedValueBytes / 4);
+    }
+}

@@ -1,0 +1,140 @@
+package dev.tessaline.server.resp;
+
+import dev.tessaline.core.replication.KeyValueService;
+import dev.tessaline.core.ring.ClusterView;
+import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.runtime.Cancellable;
+import dev.tessaline.core.runtime.Clock;
+import dev.tessaline.core.runtime.Metrics;
+import dev.tessaline.server.transport.EventLoops;
+import dev.tessaline.server.transport.NettyEventLoop;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import java.net.BindException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Listens on the client port and spreads connections over the data loops. Until {@link #startServing}, data commands
+ * get a CLUSTERDOWN error and all others work. {@link #bind}, {@link #drain} and {@link #close} block, so they must not be
+ * called on an event loop.
+ */
+public final class RespServer implements AutoCloseable {
+    private static final Duration STALL_CHECK_INTERVAL = Duration.ofSeconds(2);
+    private static final int MAX_STALLED_CHECKS = 30;
+    private static final int MAX_STALLED_CHECKS_UNDER_PRESSURE = 2;
+
+    private final RespSettings settings;
+    private final EventLoops loops;
+    private final @Nullable SslContext sslContext;
+    private final ServerState state;
+    private final CommandTable commands;
+    private final ChannelGroup clientChannels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
+    private final ChannelGroup listeners = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+
+    public RespServer(
+            RespSettings settings,
+            EventLoops loops,
+            Clock clock,
+            Metrics metrics,
+            AdminHandler adminHandler,
+            @Nullable SslContext sslContext) {
+        this.settings = settings;
+        this.loops = loops;
+        this.sslContext = sslContext;
+        this.state = new ServerState(settings, loops, clock, metrics);
+        this.commands = new CommandTable(state, adminHandler);
+    }
+
+    /** Starts to accept connections, and returns the bound address. */
+    public InetSocketAddress bind(InetSocketAddress address) throws BindException {
+        ChannelFuture result = new ServerBootstrap()
+                .group(loops.getControlLoop().getNettyLoop(), loops.getDataGroup())
+                .channel(EventLoops.SERVER_CHANNEL)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+                .childHandler(new ChannelInitializer<Channel>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        acceptConnection(channel);
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!result.isSuccess()) {
+            throw new BindException("cannot listen for clients on %s:%d: %s"
+                    .formatted(
+                            address.getHostString(),
+                            address.getPort(),
+                            result.cause().getMessage()));
+        }
+        listeners.add(result.channel());
+        return (InetSocketAddress) result.channel().localAddress();
+    }
+
+    /**
+     * Enables data commands. Call it on the control loop once the node is a member.
+     *
+     * @param services the coordinator of each data loop, in the order of {@link EventLoops#getDataLoops}
+     */
+    public void startServing(ClusterView cluster, NodeId localId, List<? extends KeyValueService> services) {
+        SlotHints slotHints = new SlotHints(loops.getControlLoop(), cluster, localId);
+        slotHints.start();
+        state.setBackend(new ServerState.Backend(List.copyOf(services), slotHints));
+    }
+
+    /** Stops accepting connections and commands, and waits up to {@code timeout} for the replies of those in progress. */
+    public void drain(Duration timeout) {
+        listeners.close().awaitUninterruptibly();
+        for (Channel channel : clientChannels) {
+            ClientConnection connection = channel.pipeline().get(ClientConnection.class);
+            if (connection != null) {
+                connection.getLoop().execute(connection::closeAfterReplies);
+            }
+        }
+        clientChannels.newCloseFuture().awaitUninterruptibly(timeout.toMillis());
+    }
+
+    @Override
+    public void close() {
+        listeners.close().awaitUninterruptibly();
+        clientChannels.close().awaitUninterruptibly();
+    }
+
+    private void acceptConnection(Channel channel) {
+        if (sslContext != null) {
+            channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
+        }
+        int loopIndex = loops.getDataLoops().stream()
+                .map(NettyEventLoop::getNettyLoop)
+                .toList()
+                .indexOf(channel.eventLoop());
+        ClientConnection connection = new ClientConnection(state, commands, channel, loopIndex);
+        channel.pipeline().addLast(connection);
+        Cancellable stallCheck = connection
+                .getLoop()
+                .scheduleRepeatedly(
+                        STALL_CHECK_INTERVAL,
+                        () -> connection.checkStall(
+                                state.getBudget().isScarce() ? MAX_STALLED_CHECKS_UNDER_PRESSURE : MAX_STALLED_CHECKS));
+        var _ = channel.closeFuture().addListener(_ -> {
+            stallCheck.cancel();
+            state.getConnectionCount().decrementAndGet();
+        });
+        if (state.getConnectionCount().incrementAndGet() > settings.maxConnections()) {
+            state.getMetrics().countRefusedConnection();
+            connection.closeWithError(Reply.ofError("ERR max number of clients reached"));
+        }
+        clientChannels.add(channel);
+    }
+}

@@ -1,0 +1,114 @@
+package dev.tessaline.server.resp;
+
+import dev.tessaline.core.store.VersionedValue;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** The commands that describe or administer this node. */
+final class ServerCommands {
+    private static final long MICROS_PER_SECOND = 1_000_000;
+    private static final Set<String> ALL_SECTIONS = Set.of("all", "default", "everything");
+    /** The Redis settings that tools ask for, with the values that describe this server's behavior. */
+    private static final List<Map.Entry<String, String>> CONFIGURATION = List.of(
+            Map.entry("save", ""),
+            Map.entry("appendonly", "yes"),
+            Map.entry("appendfsync", "always"),
+            Map.entry("databases", "1"),
+            Map.entry("maxmemory-policy", "noeviction"),
+            Map.entry("cluster-require-full-coverage", "no"),
+            Map.entry("proto-max-bulk-len", Integer.toString(VersionedValue.MAX_VALUE_BYTES)));
+
+    private final ServerState server;
+    private final AdminHandler adminHandler;
+    private final long startNanos;
+
+    ServerCommands(ServerState server, AdminHandler adminHandler) {
+        this.server = server;
+        this.adminHandler = adminHandler;
+        this.startNanos = server.getClock().getTimeNanos();
+    }
+
+    private record Section(String title, List<String> fields) {
+        String format() {
+            return "# " + title + "\r\n" + String.join("\r\n", fields) + "\r\n";
+        }
+    }
+
+    List<Command> getCommands() {
+        return List.of(
+                new Command("info", -1, this::runInfo),
+                new Command("time", 1, this::runTime),
+                new Command("tessaline", -2, Command.Category.ADMIN, this::runAdminCommand),
+                Command.createContainer("config", List.of(new Command("get", -3, ServerCommands::runConfigGet))));
+    }
+
+    private void runInfo(Request request) {
+        List<String> requested = IntStream.range(1, request.getArgumentCount())
+                .mapToObj(request::getKeyword)
+                .toList();
+        boolean all = requested.isEmpty() || requested.stream().anyMatch(ALL_SECTIONS::contains);
+        request.complete(Reply.ofVerbatim(getSections().stream()
+                .filter(section -> all || requested.contains(section.title.toLowerCase(Locale.ROOT)))
+                .map(Section::format)
+                .collect(Collectors.joining("\r\n"))));
+    }
+
+    private List<Section> getSections() {
+        long uptimeSeconds = TimeUnit.NANOSECONDS.toSeconds(server.getClock().getTimeNanos() - startNanos);
+        return List.of(
+                new Section(
+                        "Server",
+                        List.of(
+                                "redis_version:" + ServerState.REDIS_VERSION,
+                                "server_name:tessaline",
+                                "redis_mode:cluster",
+                                "process_id:" + ProcessHandle.current().pid(),
+                                "uptime_in_seconds:" + uptimeSeconds)),
+                new Section(
+                        "Clients",
+                        List.of("connected_clients:"
+                                + server.getConnectionCount().get())),
+                new Section("Persistence", List.of("loading:0")),
+                new Section("Replication", List.of("role:master", "connected_slaves:0", "master_repl_offset:0")),
+                new Section("Cluster", List.of("cluster_enabled:1")));
+    }
+
+    private void runTime(Request request) {
+        long micros = server.getClock().getWallTimeMicros();
+        request.complete(Reply.ofArray(
+                Reply.ofText(Long.toString(micros / MICROS_PER_SECOND)),
+                Reply.ofText(Long.toString(micros % MICROS_PER_SECOND))));
+    }
+
+    private static void runConfigGet(Request request) {
+        List<GlobPattern> patterns = IntStream.range(2, request.getArgumentCount())
+                .mapToObj(index -> new GlobPattern(request.getKeyword(index).getBytes(StandardCharsets.UTF_8)))
+                .toList();
+        request.complete(Reply.ofMap(CONFIGURATION.stream()
+                .filter(setting -> patterns.stream()
+                        .anyMatch(pattern -> pattern.matches(setting.getKey().getBytes(StandardCharsets.UTF_8))))
+                .map(setting -> Map.entry(setting.getKey(), Reply.ofText(setting.getValue())))
+                .toList()));
+    }
+
+    private void runAdminCommand(Request request) {
+        var _ = adminHandler
+                .execute(request.getArguments().subList(1, request.getArgumentCount()))
+                .exceptionally(ServerCommands::describeFailure)
+                .thenAcceptAsync(
+                        request::completeIfFits, request.getConnection().getLoop());
+    }
+
+    private static Reply describeFailure(Throwable failure) {
+        Throwable cause =
+                failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+        return Reply.ofError("ERR " + cause.getMessage());
+    }
+}

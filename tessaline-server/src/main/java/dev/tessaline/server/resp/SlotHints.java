@@ -1,0 +1,93 @@
+package dev.tessaline.server.resp;
+
+import dev.tessaline.core.ring.ClusterView;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeAddress;
+import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.NodeState;
+import dev.tessaline.core.runtime.Cancellable;
+import dev.tessaline.core.runtime.EventLoop;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the slot map in step with membership and liveness. Confined to the control loop, except for {@link #getHistory}.
+ *
+ * <p>The map is computed when a client asks for it, and once the cluster has been unchanged for a while. Redirects begin
+ * only then, so a redirected client gets the new map from whichever node it asks.
+ */
+final class SlotHints {
+    private static final Duration SETTLING_TIME = Duration.ofSeconds(5);
+
+    private final EventLoop controlLoop;
+    private final ClusterView cluster;
+    private final NodeId localId;
+    private volatile HintHistory history = HintHistory.EMPTY;
+    private @Nullable Inputs inputs;
+    private @Nullable ClusterTopology topology;
+    private Cancellable settlingTimer = () -> {};
+
+    SlotHints(EventLoop controlLoop, ClusterView cluster, NodeId localId) {
+        this.controlLoop = controlLoop;
+        this.cluster = cluster;
+        this.localId = localId;
+    }
+
+    /** Everything that the map depends on. */
+    private record Inputs(long tokenMapDigest, Map<NodeId, NodeAddress> coordinatorAddresses) {}
+
+    void start() {
+        cluster.addListener(this::handleClusterChange);
+        handleClusterChange();
+        // Clients may have loaded the present map from another node.
+        getTopology();
+    }
+
+    /** Any thread may call this method. */
+    HintHistory getHistory() {
+        return history;
+    }
+
+    ClusterTopology getTopology() {
+        if (topology == null) {
+            List<Member> coordinators = selectCoordinators();
+            SlotMap slotMap = SlotMap.compute(cluster.getTokenMap(), coordinators);
+            history = history.withMap(slotMap, localId);
+            topology = new ClusterTopology(slotMap, coordinators, getLocalMember());
+        }
+        return topology;
+    }
+
+    private void handleClusterChange() {
+        Inputs current = new Inputs(
+                cluster.getTokenMap().getDigest(),
+                selectCoordinators().stream().collect(Collectors.toMap(Member::id, Member::address)));
+        if (!current.equals(inputs)) {
+            inputs = current;
+            topology = null;
+            history = history.withRedirectMap(null);
+            settlingTimer.cancel();
+            settlingTimer = controlLoop.schedule(SETTLING_TIME, this::enableRedirects);
+        }
+    }
+
+    private void enableRedirects() {
+        SlotMap slotMap = getTopology().getSlotMap();
+        history = history.withRedirectMap(slotMap);
+    }
+
+    private List<Member> selectCoordinators() {
+        List<Member> members = cluster.getMembers().stream()
+                .filter(member -> member.state() == NodeState.NORMAL && cluster.isUp(member.id()))
+                .toList();
+        return members.isEmpty() ? List.of(getLocalMember()) : members;
+    }
+
+    private Member getLocalMember() {
+        return Objects.requireNonNull(cluster.getMember(localId));
+    }
+}

@@ -1,0 +1,82 @@
+package dev.tessaline.server.resp;
+
+import dev.tessaline.server.resp.Command.Category;
+import dev.tessaline.server.resp.Command.KeyLayout;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * Commands that need consensus, and get an error that says so.
+ *
+ * <p>MULTI itself succeeds. Clients pipeline a whole block without waiting for that reply, so the block has to be tracked
+ * until EXEC or DISCARD to keep its commands from running one by one.
+ */
+final class UnsupportedCommands {
+    private static final List<String> READ_MODIFY_WRITE_NAMES = List.of(
+            "append",
+            "decr",
+            "decrby",
+            "expire",
+            "expireat",
+            "getdel",
+            "getex",
+            "getset",
+            "incr",
+            "incrby",
+            "incrbyfloat",
+            "msetnx",
+            "persist",
+            "pexpire",
+            "pexpireat",
+            "rename",
+            "renamenx",
+            "setnx",
+            "setrange",
+            "watch");
+
+    private UnsupportedCommands() {}
+
+    static List<Command> getCommands() {
+        List<Command> commands = new ArrayList<>();
+        commands.add(new Command("multi", 1, Category.TRANSACTION, UnsupportedCommands::beginTransaction));
+        commands.add(new Command("exec", 1, Category.TRANSACTION, UnsupportedCommands::abortTransaction));
+        commands.add(new Command("discard", 1, Category.TRANSACTION, UnsupportedCommands::discardTransaction));
+        for (String name : READ_MODIFY_WRITE_NAMES) {
+            commands.add(new Command(name, -2, Category.WRITE, KeyLayout.FIRST, _ -> {
+                throw CommandException.createConsensusError(name.toUpperCase(Locale.ROOT));
+            }));
+        }
+        return commands;
+    }
+
+    private static void beginTransaction(Request request) {
+        ClientSession session = request.getSession();
+        if (session.inTransaction) {
+            throw new CommandException("ERR MULTI calls can not be nested");
+        }
+        session.inTransaction = true;
+        session.transactionHasCommands = false;
+        request.complete(Reply.OK);
+    }
+
+    private static void abortTransaction(Request request) {
+        endTransaction(request.getSession(), "EXEC");
+        request.complete(
+                request.getSession().transactionHasCommands
+                        ? Reply.ofError("EXECABORT Transaction discarded because of previous errors.")
+                        : Reply.ofArray());
+    }
+
+    private static void discardTransaction(Request request) {
+        endTransaction(request.getSession(), "DISCARD");
+        request.complete(Reply.OK);
+    }
+
+    private static void endTransaction(ClientSession session, String commandName) {
+        if (!session.inTransaction) {
+            throw new CommandException("ERR %s without MULTI".formatted(commandName));
+        }
+        session.inTransaction = false;
+    }
+}
