@@ -6,7 +6,6 @@ import dev.tessaline.core.ring.IntervalSnapshot;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.core.store.MetadataStore;
-import dev.tessaline.core.wire.WireFormatException;
 import dev.tessaline.core.wire.WireReader;
 import java.util.HexFormat;
 import java.util.function.Function;
@@ -30,11 +29,7 @@ final class RangeRecordCodec {
         IntervalMap<RangeRecord> records = new IntervalMap<>(RangeRecord.EMPTY);
         store.load(KEY_PREFIX).forEach((key, value) -> {
             WireReader reader = new WireReader(value);
-            int version = reader.readByte();
-            if (version != FORMAT_VERSION) {
-                throw new WireFormatException(
-                        "format version of %s must be %d, got %d".formatted(key, FORMAT_VERSION, version));
-            }
+            reader.readFormatVersion(key, FORMAT_VERSION);
             records.put(reader.read(TokenRange::decode), reader.read(RangeRecord::decode));
         });
         return records.createSnapshot(Function.identity());
