@@ -1,0 +1,75 @@
+package dev.tessaline.core.node;
+
+import dev.tessaline.core.messaging.LocalProcess;
+import dev.tessaline.core.messaging.Rpc;
+import dev.tessaline.core.ownership.PublishedRanges;
+import dev.tessaline.core.replication.Coordinator;
+import dev.tessaline.core.ring.ClusterView;
+import dev.tessaline.core.store.DiskInspection;
+import dev.tessaline.core.store.MetadataStore;
+import java.util.List;
+
+/**
+ * One peer of the ring, without I/O: the server and the simulator both run this class. Construct it before any message
+ * can arrive, then call {@link #start} on the control loop.
+ */
+public final class Node {
+    private final NodeServices services;
+    private final PeerProgressTable peerProgress;
+    private final NodeLifecycle lifecycle;
+    private final NodeAdmin admin;
+
+    public Node(
+            NodeSettings settings,
+            LocalProcess localProcess,
+            LoopContext control,
+            List<LoopContext> dataLoops,
+            MetadataStore metadata,
+            DiskInspection disk,
+            NodeListener listener) {
+        Rpc rpc = new Rpc(control.environment(), control.transport(), control.dispatcher());
+        ControlContext context = new ControlContext(settings, localProcess, control.environment(), rpc, metadata);
+        services = new NodeServices(context, control, dataLoops, disk.condition());
+        peerProgress = new PeerProgressTable(metadata);
+        control.dispatcher().setSenderListener(peerProgress::recordSender);
+        for (LoopContext dataLoop : dataLoops) {
+            dataLoop.dispatcher().setSenderListener(peerProgress::recordSender);
+        }
+        lifecycle = new NodeLifecycle(context, services, peerProgress, disk, listener);
+        admin = new NodeAdmin(context, lifecycle, services);
+    }
+
+    public void start() {
+        lifecycle.start();
+    }
+
+    /** Tells the peers that this process is about to stop. Confined to the control loop. */
+    public void announceStop() {
+        if (lifecycle.isStarted()) {
+            peerProgress.persistChanges(services.getMembership());
+            services.getMembership().announceStop();
+        }
+    }
+
+    /** Returns whether the process has started as a member, and so can coordinate. Any thread may call this method. */
+    public boolean isMember() {
+        return lifecycle.isStarted();
+    }
+
+    /** Returns the coordinator that is confined to data loop {@code loopIndex}. */
+    public Coordinator getCoordinator(int loopIndex) {
+        return services.getCoordinator(loopIndex);
+    }
+
+    public NodeAdmin getAdmin() {
+        return admin;
+    }
+
+    public ClusterView getClusterView() {
+        return services.getMembership();
+    }
+
+    public PublishedRanges getPublishedRanges() {
+        return services.getPublishedRanges();
+    }
+}

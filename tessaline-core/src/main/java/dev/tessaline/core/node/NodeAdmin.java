@@ -1,0 +1,221 @@
+package dev.tessaline.core.node;
+
+import dev.tessaline.core.liveness.MembershipService;
+import dev.tessaline.core.node.ClusterStatus.MemberStatus;
+import dev.tessaline.core.node.KeyLocation.ReplicaLocation;
+import dev.tessaline.core.ring.KeyTokens;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.NodeState;
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenMap;
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.store.Key;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * The operator's commands. Confined to the control loop. A refusal is an {@link AdminException}. Commands that start a
+ * move complete once the request is durable, and may be repeated; {@link #getStatus} shows their progress.
+ */
+public final class NodeAdmin {
+    private static final Duration RECOVER_TIMEOUT = Duration.ofSeconds(5);
+
+    private final ControlContext context;
+    private final NodeLifecycle lifecycle;
+    private final NodeServices services;
+    private final MembershipService membership;
+    private final ClusterCreation creation;
+    private final StatusCollector statusCollector;
+
+    NodeAdmin(ControlContext context, NodeLifecycle lifecycle, NodeServices services) {
+        this.context = context;
+        this.lifecycle = lifecycle;
+        this.services = services;
+        this.membership = services.getMembership();
+        this.creation = new ClusterCreation(context, lifecycle.getDiscovery());
+        this.statusCollector = new StatusCollector(context, services, lifecycle::isStarted);
+        context.rpc()
+                .register(
+                        NodeMessages.RECOVER,
+                        (_, request, reply) -> reply.accept(
+                                lifecycle.isStarted() ? services.getOwnership().recover(request) : RangeSet.EMPTY));
+    }
+
+    /** Creates a cluster of {@code expectedCount} blank nodes. The caller repeats the call until the phase is final. */
+    public void initialize(int expectedCount, Callback<InitProgress> callback) {
+        creation.initialize(expectedCount, callback);
+    }
+
+    /** Returns whether the node votes on every range that it should own. */
+    public boolean isReady() {
+        return lifecycle.isStarted() && services.getOwnership().getStatus().ready();
+    }
+
+    public void getStatus(Consumer<ClusterStatus> callback) {
+        if (lifecycle.isStarted()) {
+            statusCollector.collectStatus(lifecycle.getCluster(), callback);
+        } else {
+            callback.accept(new ClusterStatus(
+                    context.settings().name(),
+                    null,
+                    lifecycle.getDiscovery().getCandidates(),
+                    0,
+                    0,
+                    RangeSet.ALL,
+                    RangeSet.ALL,
+                    List.of()));
+        }
+    }
+
+    public KeyLocation locateKey(Key key) throws AdminException {
+        checkStarted();
+        TokenMap tokenMap = membership.getTokenMap();
+        List<ReplicaLocation> replicas = IntStream.range(0, Member.RACK_COUNT)
+                .filter(rack -> tokenMap.getNodeCount(rack) > 0)
+                .mapToObj(rack -> getMember(tokenMap.getTarget(key.getToken(), rack)))
+                .map(member -> new ReplicaLocation(member, getRackName(member), membership.isUp(member.id())))
+                .toList();
+        return new KeyLocation(key.getToken(), KeyTokens.getSlot(key.getToken()), replicas);
+    }
+
+    /** Validates a leave of this node, and returns what it would move. */
+    public List<PlannedMove> planLeave() throws AdminException {
+        return planDeparture(getLocalMember());
+    }
+
+    /** Starts handing off this node's ranges. The node stops when it has left. */
+    public void startLeave(Completion onDurable) throws AdminException {
+        checkRackRemains(getLocalMember());
+        publishState(NodeState.LEAVING, onDurable);
+    }
+
+    /** Validates the removal of member {@code name}, and returns what it would move. */
+    public List<PlannedMove> planRemoval(String name) throws AdminException {
+        return planDeparture(findRemovableMember(name));
+    }
+
+    /** Removes the DOWN member {@code name} for ever. The other nodes of its rack rebuild its ranges. */
+    public void removeMember(String name, Completion onDurable) throws AdminException {
+        Member member = findRemovableMember(name);
+        checkRackRemains(member);
+        membership.publishRemoval(member.id(), onDurable);
+    }
+
+    /** Reverses this node's unfinished join or leave, and returns its new state. */
+    public NodeState cancelMove(Completion onDurable) throws AdminException {
+        Member local = getLocalMember();
+        if (local.state() == NodeState.JOINING) {
+            startLeave(onDurable);
+            return NodeState.LEAVING;
+        }
+        if (local.state() == NodeState.LEAVING) {
+            publishState(NodeState.JOINING, onDurable);
+            return NodeState.JOINING;
+        }
+        throw new AdminException(
+                "node %s is %s, so it has no join or leave to cancel".formatted(local.name(), local.state()));
+    }
+
+    /** Has each UP member rebuild the unavailable ranges that it is the target of from whatever copies remain. */
+    public void recoverUnavailableRanges(Consumer<RangeSet> onStarted) throws AdminException {
+        checkStarted();
+        getStatus(status -> {
+            List<Member> upMembers = status.nodes().stream()
+                    .filter(MemberStatus::up)
+                    .map(MemberStatus::member)
+                    .toList();
+            context.createPoll(NodeMessages.RECOVER, RECOVER_TIMEOUT)
+                    .collectReplies(
+                            upMembers,
+                            status.unavailableRanges(),
+                            replies -> onStarted.accept(
+                                    replies.values().stream().reduce(RangeSet.EMPTY, RangeSet::union)));
+        });
+    }
+
+    private void publishState(NodeState state, Completion onDurable) throws AdminException {
+        NodeState current = getLocalMember().state();
+        if (current == state || current.isDeparted()) {
+            onDurable.onComplete(null);
+        } else {
+            membership.publishState(state, onDurable);
+        }
+    }
+
+    private List<PlannedMove> planDeparture(Member member) throws AdminException {
+        checkRackRemains(member);
+        TokenMap current = membership.getTokenMap();
+        TokenMap next = current.withMember(member.withState(NodeState.LEFT));
+        Map<String, List<TokenRange>> rangesByTarget = new TreeMap<>();
+        for (TokenRange range : current.getTokenRanges(member.id()).getRanges()) {
+            next.forEachTarget(
+                    range,
+                    member.rack(),
+                    (part, target) -> rangesByTarget
+                            .computeIfAbsent(getMember(target).name(), _ -> new ArrayList<>())
+                            .add(part));
+        }
+        return rangesByTarget.entrySet().stream()
+                .map(entry -> new PlannedMove(
+                        member.name(),
+                        entry.getKey(),
+                        entry.getValue().size(),
+                        RangeSet.of(entry.getValue()).getRingFraction()))
+                .toList();
+    }
+
+    private Member findRemovableMember(String name) throws AdminException {
+        checkStarted();
+        Member member = membership.getMembers().stream()
+                .filter(candidate ->
+                        candidate.name().equals(name) && !candidate.state().isDeparted())
+                .findAny()
+                .orElseThrow(
+                        () -> new AdminException("no member is named '%s'; status lists the members".formatted(name)));
+        if (membership.isUp(member.id())) {
+            throw new AdminException(
+                    "node %s is UP, and only a DOWN node can be removed; run 'tessaline leave --host %s' instead"
+                            .formatted(name, member.address()));
+        }
+        return member;
+    }
+
+    private void checkRackRemains(Member departing) throws AdminException {
+        if (membership.getMembers().stream()
+                .noneMatch(member -> member.rack() == departing.rack()
+                        && !member.id().equals(departing.id())
+                        && (member.state() == NodeState.NORMAL || member.state() == NodeState.JOINING))) {
+            throw new AdminException("node %s is the last node of rack %s; add another node to that rack first"
+                    .formatted(departing.name(), getRackName(departing)));
+        }
+    }
+
+    private void checkStarted() throws AdminException {
+        if (!lifecycle.isStarted()) {
+            throw new AdminException("node %s is not a member of a cluster yet; run init, or start it with --seeds"
+                    .formatted(context.settings().name()));
+        }
+    }
+
+    private Member getLocalMember() throws AdminException {
+        checkStarted();
+        return getMember(context.localProcess().getNodeId());
+    }
+
+    private Member getMember(NodeId id) {
+        return Objects.requireNonNull(membership.getMember(id));
+    }
+
+    private String getRackName(Member member) {
+        return lifecycle.getCluster().rackNames().get(member.rack());
+    }
+}

@@ -1,0 +1,21 @@
+package dev.tessaline.core.node;
+
+/** Follows the lifecycle of a node. Each method runs on the control loop, at most once. */
+@FunctionalInterface
+public interface NodeListener {
+    /** The process has started as a member, and can coordinate requests. */
+    default void onStart() {}
+
+    /** The process must stop. */
+    void onStop(StopReason reason, String message);
+
+    /** Why a node stops. */
+    enum StopReason {
+        /** The node has handed off all its ranges. */
+        LEFT,
+        /** An operator removed the node. */
+        REMOVED,
+        /** The node's settings conflict with its cluster or its data directory. */
+        REJECTED
+    }
+}

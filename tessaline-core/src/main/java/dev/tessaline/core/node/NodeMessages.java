@@ -1,0 +1,95 @@
+package dev.tessaline.core.node;
+
+import dev.tessaline.core.messaging.Lane;
+import dev.tessaline.core.messaging.RpcMethod;
+import dev.tessaline.core.ownership.OwnershipStatus;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeAddress;
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.wire.Empty;
+import dev.tessaline.core.wire.Encodable;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.core.wire.WireWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The calls of this package. Types 1 to 3 also work between processes that share no cluster. */
+final class NodeMessages {
+    /** Exchanges candidates. The reply's stamp tells which process, of which cluster, listens at an address. */
+    static final RpcMethod<Hello, Hello> HELLO = new RpcMethod<>(1, Lane.DATAGRAM, Hello::decode, Hello::decode);
+
+    static final RpcMethod<Empty, Description> DESCRIBE =
+            new RpcMethod<>(2, Lane.CONTROL, Empty::decode, Description::decode);
+
+    /** Tells a founder the address from which it can fetch the genesis record. */
+    static final RpcMethod<NodeAddress, Empty> INVITE =
+            new RpcMethod<>(3, Lane.DATAGRAM, NodeAddress::decode, Empty::decode);
+
+    /** Asks what the receiver has seen of the sender's earlier processes. */
+    static final RpcMethod<Empty, ProgressReport> GET_PROGRESS =
+            new RpcMethod<>(4, Lane.DATAGRAM, Empty::decode, ProgressReport::decode);
+
+    static final RpcMethod<Empty, StatusSummary> GET_SUMMARY =
+            new RpcMethod<>(5, Lane.DATAGRAM, Empty::decode, StatusSummary::decode);
+
+    static final RpcMethod<Empty, OwnershipStatus> GET_OWNERSHIP =
+            new RpcMethod<>(6, Lane.CONTROL, Empty::decode, OwnershipStatus::decode);
+
+    /** Starts a recovery of ranges; the reply is the part that the receiver rebuilds. */
+    static final RpcMethod<RangeSet, RangeSet> RECOVER =
+            new RpcMethod<>(7, Lane.CONTROL, RangeSet::decode, RangeSet::decode);
+
+    private NodeMessages() {}
+
+    /** Describes the sender if it is blank. */
+    record Hello(@Nullable Candidate candidate) implements Encodable {
+        static Hello decode(WireReader reader) {
+            return new Hello(reader.readNullable(Candidate::decode));
+        }
+
+        @Override
+        public void encode(WireWriter writer) {
+            writer.writeNullable(candidate);
+        }
+    }
+
+    /** A member's roster, or the candidates that a blank process knows. */
+    record Description(@Nullable ClusterRoster roster, List<Candidate> candidates) implements Encodable {
+        static Description decode(WireReader reader) {
+            return new Description(reader.readNullable(ClusterRoster::decode), reader.readList(Candidate::decode));
+        }
+
+        @Override
+        public void encode(WireWriter writer) {
+            writer.writeNullable(roster);
+            writer.writeList(candidates);
+        }
+    }
+
+    /** The highest progress, and the gossip state, that a peer holds for a node. */
+    record ProgressReport(Progress progress, @Nullable Member member) implements Encodable {
+        static ProgressReport decode(WireReader reader) {
+            return new ProgressReport(Progress.decode(reader), reader.readNullable(Member::decode));
+        }
+
+        @Override
+        public void encode(WireWriter writer) {
+            progress.encode(writer);
+            writer.writeNullable(member);
+        }
+    }
+
+    /** A node is {@code settled} if it votes on exactly its target ranges and takes part in no move. */
+    record StatusSummary(long tokenMapDigest, boolean ready, boolean settled) implements Encodable {
+        static StatusSummary decode(WireReader reader) {
+            return new StatusSummary(reader.readLong(), reader.readBoolean(), reader.readBoolean());
+        }
+
+        @Override
+        public void encode(WireWriter writer) {
+            writer.writeLong(tokenMapDigest);
+            writer.writeBoolean(ready);
+            writer.writeBoolean(settled);
+        }
+    }
+}

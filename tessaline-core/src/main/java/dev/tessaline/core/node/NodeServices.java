@@ -1,0 +1,94 @@
+package dev.tessaline.core.node;
+
+import dev.tessaline.core.liveness.MembershipService;
+import dev.tessaline.core.ownership.OwnershipService;
+import dev.tessaline.core.ownership.PublishedRanges;
+import dev.tessaline.core.ownership.StartMode;
+import dev.tessaline.core.repair.RepairService;
+import dev.tessaline.core.replication.Coordinator;
+import dev.tessaline.core.replication.Replica;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.runtime.Environment;
+import dev.tessaline.core.store.DataPlaneBarrier;
+import dev.tessaline.core.store.DiskCondition;
+import java.util.List;
+
+/** Constructs and connects the protocol components of a node. They stay passive until {@link #start}. */
+final class NodeServices {
+    private final PublishedRanges publishedRanges = new PublishedRanges();
+    private final MembershipService membership;
+    private final RepairService repair;
+    private final OwnershipService ownership;
+    private final List<Coordinator> coordinators;
+
+    NodeServices(
+            ControlContext context, LoopContext control, List<LoopContext> dataLoops, DiskCondition diskCondition) {
+        ProtocolSettings settings = context.settings().protocol();
+        Environment environment = control.environment();
+        DataPlaneBarrier barrier = new LoopBarrier(environment.loop(), dataLoops);
+        membership = new MembershipService(
+                settings.membership(), environment, control.transport(), control.dispatcher(), context.metadata());
+        repair = new RepairService(
+                settings.repair(),
+                environment,
+                context.localProcess(),
+                context.rpc(),
+                membership,
+                publishedRanges,
+                new RepairService.Storage(control.store(), context.metadata(), barrier, diskCondition));
+        ownership = new OwnershipService(
+                settings.ownership(),
+                environment,
+                context.rpc(),
+                membership,
+                membership,
+                context.metadata(),
+                barrier,
+                repair.getRangeTransfer(),
+                publishedRanges);
+        coordinators =
+                dataLoops.stream().map(loop -> createCoordinator(context, loop)).toList();
+    }
+
+    private Coordinator createCoordinator(ControlContext context, LoopContext loop) {
+        Replica replica = new Replica(
+                loop.environment(),
+                loop.dispatcher(),
+                loop.store(),
+                membership,
+                publishedRanges,
+                repair.getPurgeFence());
+        return new Coordinator(
+                context.settings().protocol().replication(),
+                loop.environment(),
+                loop.transport(),
+                loop.dispatcher(),
+                context.localProcess(),
+                membership,
+                publishedRanges,
+                replica);
+    }
+
+    /** Starts the components, and runs {@code onDurable} once the consequences of {@code mode} are on disk. */
+    void start(Member local, StartMode mode, Runnable onDurable) {
+        membership.start(local);
+        repair.start();
+        ownership.start(local, mode, onDurable);
+    }
+
+    MembershipService getMembership() {
+        return membership;
+    }
+
+    OwnershipService getOwnership() {
+        return ownership;
+    }
+
+    PublishedRanges getPublishedRanges() {
+        return publishedRanges;
+    }
+
+    Coordinator getCoordinator(int loopIndex) {
+        return coordinators.get(loopIndex);
+    }
+}

@@ -1,0 +1,86 @@
+package dev.tessaline.core.node;
+
+import dev.tessaline.core.node.NodeMessages.Hello;
+import dev.tessaline.core.node.NodeMessages.ProgressReport;
+import dev.tessaline.core.ring.ClusterView;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.wire.Empty;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks all members what they have seen of this node's other processes, and answers that question for them, even while
+ * this process is still starting. Confined to the control loop.
+ */
+final class PredecessorCheck {
+    private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration HELLO_TIMEOUT = Duration.ofMillis(500);
+    private static final int HELLO_ATTEMPT_COUNT = 8;
+    private static final Comparator<Member> RECENCY = Comparator.comparing(
+                    (Member member) -> member.state().isDeparted())
+            .thenComparingLong(Member::generation)
+            .thenComparingLong(Member::version);
+
+    private final ControlContext context;
+
+    /**
+     * What the reachable members know.
+     *
+     * @param member the latest state of the node
+     * @param progress the highest progress of any of its processes
+     * @param running whether another process answers as the node at that state's address
+     */
+    record Findings(Member member, Progress progress, boolean running) {}
+
+    PredecessorCheck(ControlContext context, PeerProgressTable peerProgress, ClusterView view) {
+        this.context = context;
+        context.rpc()
+                .register(
+                        NodeMessages.GET_PROGRESS,
+                        (sender, _, reply) -> reply.accept(new ProgressReport(
+                                peerProgress.getProgress(sender.getNodeId()), view.getMember(sender.getNodeId()))));
+    }
+
+    static Member selectLatest(Member member, @Nullable Member other) {
+        return other != null && RECENCY.compare(other, member) > 0 ? other : member;
+    }
+
+    /** Asks {@code members} about this node, whose latest known state is {@code known}. */
+    void run(List<Member> members, Member known, Consumer<Findings> onComplete) {
+        List<Member> peers = members.stream()
+                .filter(member -> !member.state().isDeparted() && !member.id().equals(known.id()))
+                .toList();
+        context.createPoll(NodeMessages.GET_PROGRESS, POLL_TIMEOUT).collectReplies(peers, Empty.INSTANCE, reports -> {
+            Member latest = known;
+            Progress highest = Progress.NONE;
+            for (ProgressReport report : reports.values()) {
+                latest = selectLatest(latest, report.member());
+                highest = highest.max(report.progress());
+            }
+            probeAddress(latest, highest.max(new Progress(latest.generation(), 0)), HELLO_ATTEMPT_COUNT, onComplete);
+        });
+    }
+
+    private void probeAddress(Member member, Progress progress, int attemptCount, Consumer<Findings> onComplete) {
+        if (attemptCount == 0 || member.address().equals(context.settings().address())) {
+            onComplete.accept(new Findings(member, progress, false));
+            return;
+        }
+        context.rpc()
+                .call(
+                        NodeMessages.HELLO,
+                        member.address(),
+                        new Hello(null),
+                        HELLO_TIMEOUT,
+                        (stamp, _) -> onComplete.accept(new Findings(
+                                member,
+                                progress,
+                                stamp.nodeId().equals(member.id())
+                                        && stamp.processId()
+                                                != context.localProcess().getProcessId())),
+                        () -> probeAddress(member, progress, attemptCount - 1, onComplete));
+    }
+}

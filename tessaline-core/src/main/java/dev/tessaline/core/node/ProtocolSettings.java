@@ -1,0 +1,16 @@
+package dev.tessaline.core.node;
+
+import dev.tessaline.core.liveness.MembershipSettings;
+import dev.tessaline.core.ownership.OwnershipSettings;
+import dev.tessaline.core.repair.RepairSettings;
+import dev.tessaline.core.replication.ReplicationSettings;
+
+/** The settings of all protocol components. */
+public record ProtocolSettings(
+        MembershipSettings membership,
+        OwnershipSettings ownership,
+        ReplicationSettings replication,
+        RepairSettings repair) {
+    public static final ProtocolSettings DEFAULT = new ProtocolSettings(
+            MembershipSettings.DEFAULT, OwnershipSettings.DEFAULT, ReplicationSettings.DEFAULT, RepairSettings.DEFAULT);
+}

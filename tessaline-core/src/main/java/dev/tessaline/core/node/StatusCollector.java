@@ -1,0 +1,161 @@
+package dev.tessaline.core.node;
+
+import dev.tessaline.core.node.ClusterStatus.MemberReport;
+import dev.tessaline.core.node.ClusterStatus.MemberStatus;
+import dev.tessaline.core.node.NodeMessages.StatusSummary;
+import dev.tessaline.core.ownership.OwnershipStatus;
+import dev.tessaline.core.ring.ClusterIdentity;
+import dev.tessaline.core.ring.ClusterView;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenMap;
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.wire.Empty;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes a {@link ClusterStatus} by asking the members. Each answers with one small datagram, and only those that
+ * are not settled are asked for their ranges, so the cost follows the size of the disturbance. Confined to the control
+ * loop.
+ */
+final class StatusCollector {
+    private static final Duration POLL_TIMEOUT = Duration.ofMillis(750);
+
+    private final String localName;
+    private final NodeServices services;
+    private final ClusterView view;
+    private final MemberPoll<Empty, StatusSummary> summaryPoll;
+    private final MemberPoll<Empty, OwnershipStatus> ownershipPoll;
+    private final List<Consumer<ClusterStatus>> waitingCallers = new ArrayList<>();
+
+    StatusCollector(ControlContext context, NodeServices services, BooleanSupplier started) {
+        this.localName = context.settings().name();
+        this.services = services;
+        this.view = services.getMembership();
+        this.summaryPoll = context.createPoll(NodeMessages.GET_SUMMARY, POLL_TIMEOUT);
+        this.ownershipPoll = context.createPoll(NodeMessages.GET_OWNERSHIP, POLL_TIMEOUT);
+        context.rpc().register(NodeMessages.GET_SUMMARY, (_, _, reply) -> {
+            if (started.getAsBoolean()) {
+                reply.accept(createSummary(context.localProcess().getNodeId()));
+            }
+        });
+        context.rpc().register(NodeMessages.GET_OWNERSHIP, (_, _, reply) -> {
+            if (started.getAsBoolean()) {
+                reply.accept(services.getOwnership().getStatus());
+            }
+        });
+    }
+
+    /** Passes the status to {@code callback}. Calls that overlap share one poll. */
+    void collectStatus(ClusterIdentity cluster, Consumer<ClusterStatus> callback) {
+        waitingCallers.add(callback);
+        if (waitingCallers.size() > 1) {
+            return;
+        }
+        TokenMap tokenMap = view.getTokenMap();
+        List<Member> members = view.getMembers().stream()
+                .filter(member -> !member.state().isDeparted())
+                .sorted(Comparator.comparingInt(Member::rack).thenComparing(Member::name))
+                .toList();
+        List<Member> upMembers =
+                members.stream().filter(member -> view.isUp(member.id())).toList();
+        summaryPoll.collectReplies(upMembers, Empty.INSTANCE, summaries -> {
+            List<Member> unsettled = members.stream()
+                    .filter(member -> !isSettled(summaries.get(member.id()), tokenMap))
+                    .toList();
+            ownershipPoll.collectReplies(
+                    unsettled.stream()
+                            .filter(member -> summaries.containsKey(member.id()))
+                            .toList(),
+                    Empty.INSTANCE,
+                    details -> completeCallers(
+                            createStatus(cluster, new Replies(tokenMap, members, unsettled, summaries, details))));
+        });
+    }
+
+    private record Replies(
+            TokenMap tokenMap,
+            List<Member> members,
+            List<Member> unsettled,
+            Map<NodeId, StatusSummary> summaries,
+            Map<NodeId, OwnershipStatus> details) {}
+
+    private StatusSummary createSummary(NodeId localId) {
+        OwnershipStatus status = services.getOwnership().getStatus();
+        TokenMap tokenMap = view.getTokenMap();
+        boolean settled = status.moves().isEmpty() && status.votingRanges().equals(tokenMap.getTargetRanges(localId));
+        return new StatusSummary(tokenMap.getDigest(), status.ready(), settled);
+    }
+
+    private static boolean isSettled(@Nullable StatusSummary summary, TokenMap tokenMap) {
+        return summary != null && summary.settled() && summary.tokenMapDigest() == tokenMap.getDigest();
+    }
+
+    private void completeCallers(ClusterStatus status) {
+        List<Consumer<ClusterStatus>> callers = List.copyOf(waitingCallers);
+        waitingCallers.clear();
+        callers.forEach(caller -> caller.accept(status));
+    }
+
+    private ClusterStatus createStatus(ClusterIdentity cluster, Replies replies) {
+        RangeSet underReplicated = RangeSet.EMPTY;
+        RangeSet unavailable = RangeSet.EMPTY;
+        for (int rack = 0; rack < Member.RACK_COUNT; rack++) {
+            RangeSet withoutVoter = findRangesWithoutVoter(replies, rack);
+            unavailable = unavailable.union(underReplicated.intersect(withoutVoter));
+            underReplicated = underReplicated.union(withoutVoter);
+        }
+        List<MemberStatus> nodes = replies.members.stream()
+                .map(member -> createMemberStatus(cluster, replies, member))
+                .toList();
+        return new ClusterStatus(
+                localName,
+                cluster,
+                List.of(),
+                replies.tokenMap.getDigest(),
+                replies.tokenMap.getPendingRangesDigest(),
+                unavailable,
+                underReplicated,
+                nodes);
+    }
+
+    private static RangeSet findRangesWithoutVoter(Replies replies, int rack) {
+        List<TokenRange> targetRanges = new ArrayList<>();
+        List<TokenRange> votingRanges = new ArrayList<>();
+        for (Member member : replies.unsettled) {
+            if (member.rack() == rack) {
+                OwnershipStatus detail = replies.details.get(member.id());
+                targetRanges.addAll(
+                        replies.tokenMap.getTargetRanges(member.id()).getRanges());
+                votingRanges.addAll(
+                        detail == null ? List.of() : detail.votingRanges().getRanges());
+            }
+        }
+        return replies.tokenMap.getNodeCount(rack) == 0
+                ? RangeSet.ALL
+                : RangeSet.of(targetRanges).subtract(RangeSet.of(votingRanges));
+    }
+
+    private MemberStatus createMemberStatus(ClusterIdentity cluster, Replies replies, Member member) {
+        StatusSummary summary = replies.summaries.get(member.id());
+        OwnershipStatus detail = replies.details.get(member.id());
+        MemberReport report = summary == null
+                ? null
+                : new MemberReport(
+                        summary.tokenMapDigest(), summary.ready(), detail == null ? List.of() : detail.moves());
+        return new MemberStatus(
+                member,
+                cluster.rackNames().get(member.rack()),
+                view.isUp(member.id()),
+                replies.tokenMap.getOwnership(member.id()),
+                report);
+    }
+}

@@ -1,0 +1,54 @@
+package dev.tessaline.server.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tessaline.core.messaging.LocalProcess;
+import dev.tessaline.core.messaging.MessageDispatcher;
+import dev.tessaline.core.messaging.ProcessStamp;
+import dev.tessaline.core.messaging.Transport;
+import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.wire.WireFormatException;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+
+class PeerCodecTest {
+    private static final ProcessStamp LARGEST_STAMP = new ProcessStamp(1, new NodeId(2), 3, -1, -1);
+
+    private final DatagramCodec codec = new DatagramCodec(new ClusterSecret("secret"));
+
+    @Test
+    void largestPayloadFitsInOneDatagram() {
+        byte[] datagram =
+                codec.encode(LARGEST_STAMP, new TextMessage("x".repeat(Transport.MAX_DATAGRAM_PAYLOAD_BYTES - 2)));
+
+        assertThat(datagram).hasSizeLessThanOrEqualTo(1400);
+        assertThat(codec.decode(datagram).stamp()).isEqualTo(LARGEST_STAMP);
+    }
+
+    @Property(seed = "1", tries = 300)
+    void rejectsAlteredDatagram(@ForAll @IntRange(max = 1000) int bitIndex) {
+        byte[] datagram = codec.encode(LARGEST_STAMP, new TextMessage("text"));
+        datagram[bitIndex / 8 % datagram.length] ^= (byte) (1 << (bitIndex % 8));
+
+        assertThatThrownBy(() -> codec.decode(datagram)).isInstanceOf(WireFormatException.class);
+    }
+
+    @Property(seed = "2", tries = 300)
+    void rejectsRandomBytes(@ForAll byte[] bytes) {
+        MessageDispatcher dispatcher = new MessageDispatcher(new LocalProcess(1, () -> 0));
+
+        assertThatThrownBy(() -> codec.decode(bytes)).isInstanceOf(WireFormatException.class);
+        assertThatThrownBy(() -> FrameCodec.dispatchFrame(bytes, bytes.length, dispatcher, _ -> {}))
+                .isInstanceOf(WireFormatException.class);
+    }
+
+    @Test
+    void negotiatesHighestCommonWireVersion() {
+        assertThat(WireVersion.negotiate(WireVersion.MIN, WireVersion.MAX + 3)).isEqualTo(WireVersion.MAX);
+        assertThatThrownBy(() -> WireVersion.negotiate(200, 201))
+                .hasMessageContaining("peer speaks wire versions [200, 201]");
+    }
+}
