@@ -88,16 +88,17 @@ final class ChangeFeed {
         lastErasurePosition = store.getChangeCursor().position();
     }
 
-    /** Buffers the writes since the previous call. After a failure, the next call resumes. */
-    void readNewChanges() {
-        if (!reading && !readCursor.equals(store.getChangeCursor())) {
-            reading = true;
-            store.readChanges(
-                    readCursor,
-                    RangeSet.ALL,
-                    pageHeaderCount,
-                    Callback.<@Nullable ChangePage>of(this::addPage, _ -> reading = false));
+    /** Buffers the writes since the previous call, unless that is still at work. After a failure, the next call resumes. */
+    void readNewChanges(Runnable onFinished) {
+        if (reading || readCursor.equals(store.getChangeCursor())) {
+            onFinished.run();
+            return;
         }
+        reading = true;
+        readPages(() -> {
+            reading = false;
+            onFinished.run();
+        });
     }
 
     void readChanges(ChangesRequest request, Callback<ChangesReply> callback) {
@@ -160,8 +161,23 @@ final class ChangeFeed {
         return new ChangesReply(next, lists.size() == newBatches.size(), ChangeList.select(lists, ranges));
     }
 
+    private void readPages(Runnable onFinished) {
+        Consumer<@Nullable ChangePage> onPage = page -> {
+            addPage(page);
+            if (page == null || page.complete()) {
+                onFinished.run();
+            } else {
+                readPages(onFinished);
+            }
+        };
+        store.readChanges(
+                readCursor,
+                RangeSet.ALL,
+                pageHeaderCount,
+                Callback.<@Nullable ChangePage>of(onPage, _ -> onFinished.run()));
+    }
+
     private void addPage(@Nullable ChangePage page) {
-        reading = false;
         if (page == null) {
             batches.clear();
             bufferedBytes = 0;
@@ -175,9 +191,6 @@ final class ChangeFeed {
             addBatch(new Batch(ChangeList.of(page.changes()), page.next()));
         }
         readCursor = page.next();
-        if (!page.complete()) {
-            readNewChanges();
-        }
     }
 
     private void addBatch(Batch batch) {

@@ -52,10 +52,13 @@ final class ContinuousRepair {
     }
 
     private void runTick() {
-        context.feed().readNewChanges();
         if (++tickCount % TICKS_PER_CURSOR_SAVE == 0) {
             saveCursors();
         }
+        context.feed().readNewChanges(this::pollNextPeers);
+    }
+
+    private void pollNextPeers() {
         runningPolls.removeIf(follower -> !follower.isPolling());
         NavigableMap<NodeId, RangeSet> rangesByPeer = sharedRanges.getRangesByPeer();
         double visitsPerPeer = (context.feed().getTurnoverCount() - lastTurnoverCount) * VISITS_PER_TURNOVER;

@@ -152,7 +152,8 @@ final class SnapshotAttempt implements RangePull.Listener {
     private List<Interval<CopyState>> findIntervals(BiPredicate<PurgeBounds, CopyState> predicate) {
         List<Interval<CopyState>> matches = new ArrayList<>();
         for (Interval<CopyState> source : description.states()) {
-            for (Interval<PurgeBounds> local : context.bounds().getSnapshot().getIntervals(source.range())) {
+            RangeSet ranges = session.getRanges().intersect(RangeSet.of(source.range()));
+            for (Interval<PurgeBounds> local : Intervals.select(context.bounds().getSnapshot(), ranges)) {
                 if (predicate.test(local.value(), source.value())) {
                     matches.add(new Interval<>(local.range(), source.value()));
                 }

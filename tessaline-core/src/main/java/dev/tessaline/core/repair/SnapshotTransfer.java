@@ -92,8 +92,9 @@ final class SnapshotTransfer implements RangeTransfer.Transfer, RangeTransfer.Li
             context.environment().loop().schedule(getRetryDelay(), this::finishAttempt);
             return;
         }
+        // Merged parts are validated again, so that a rejection leaves no fragments of a range to report.
         attemptSession.requestDescription(
-                ranges,
+                ranges.union(unreportedRanges.subtract(unmergedRanges)),
                 description ->
                         new SnapshotAttempt(context, attemptSession, description, this, this::handleOutcome).start());
     }

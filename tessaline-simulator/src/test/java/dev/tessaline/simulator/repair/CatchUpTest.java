@@ -1,0 +1,147 @@
+package dev.tessaline.simulator.repair;
+
+import static dev.tessaline.simulator.repair.RepairOnlyCluster.createState;
+import static dev.tessaline.simulator.repair.RepairOnlyCluster.setVotingOwners;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.core.ownership.ReplicaState;
+import dev.tessaline.core.ownership.Role;
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.simulator.disk.DiskImage;
+import dev.tessaline.simulator.repair.RepairOnlyCluster.Replica;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A cursor must make a merge cheap, and must never make it weaker than a full one. */
+class CatchUpTest {
+    private static final int KEY_COUNT = 5000;
+
+    private final RepairOnlyCluster cluster = new RepairOnlyCluster(1, RepairOnlyCluster.SETTINGS);
+    private final Replica source = cluster.addReplica();
+    private final Replica witness = cluster.addReplica();
+    private final Replica receiver = cluster.addReplica();
+
+    @BeforeEach
+    void fillReplicas() {
+        setVotingOwners(TokenRange.ALL, source, witness, receiver);
+        cluster.writeValues(IntStream.range(0, KEY_COUNT), source, witness, receiver);
+        cluster.simulation.runFor(Duration.ofSeconds(30));
+    }
+
+    @Test
+    void replicasConvergeOnKeysThatNobodyReads() {
+        cluster.writeValues(IntStream.range(0, 10), source);
+        cluster.writeValues(IntStream.range(10, 1000), witness);
+
+        cluster.simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(receiver.getRecords()).isEqualTo(source.getRecords()).isEqualTo(witness.getRecords());
+        assertThat(receiver.host.getMetrics().getGauge("repair_lag_seconds")).isLessThan(1);
+    }
+
+    @Test
+    void writesThatReachedEveryReplicaCostOneReadOfTheLocalLog() {
+        long readCount = receiver.host.getDisk().getReadRecordCount();
+        for (int step = 0; step < 100; step++) {
+            cluster.writeValues(IntStream.range(10 * step, 10 * step + 10), source, witness, receiver);
+            cluster.simulation.runFor(Duration.ofMillis(70));
+        }
+
+        assertThat(receiver.host.getDisk().getReadRecordCount() - readCount).isLessThan(1100);
+        assertThat(receiver.getCount("streaming_received_records")).isZero();
+    }
+
+    @Test
+    void theLagGrowsWhileAPeerIsUnreachable() {
+        source.host.crash();
+
+        cluster.simulation.runFor(Duration.ofMinutes(1));
+
+        assertThat(receiver.host.getMetrics().getGauge("repair_lag_seconds")).isBetween(60.0, 62.0);
+    }
+
+    @Test
+    void aRestartReadsAndTransfersInProportionToTheMissedWrites() {
+        stopVotingAndCrash(receiver);
+        cluster.writeValues(IntStream.range(0, 25).map(index -> index * 200), source, witness);
+        stopVotingAndCrash(witness);
+        stopVotingAndCrash(source);
+        source.restart();
+        receiver.restart();
+        long readCount = countReads();
+
+        receiver.mergeSnapshot(source);
+
+        assertThat(receiver.getRecords()).isEqualTo(source.getRecords());
+        assertThat(receiver.getCount("streaming_received_records")).isEqualTo(25);
+        assertThat(countReads() - readCount).isLessThan(5 * 25);
+    }
+
+    @Test
+    void anOutageLongerThanTheChangeLogFallsBackToHashes() {
+        stopVotingAndCrash(receiver);
+        source.host.getDisk().setChangeLogCapacity(10);
+        cluster.writeValues(IntStream.range(0, 25), source);
+        receiver.restart();
+
+        receiver.mergeSnapshot(source);
+
+        assertThat(receiver.getRecords()).isEqualTo(source.getRecords());
+        assertThat(receiver.getCount("repair_refused_cursors")).isOne();
+        assertThat(receiver.getCount("streaming_received_records")).isLessThan(KEY_COUNT / 10);
+    }
+
+    @Test
+    void aSourceThatReusesLogPositionsAfterARollbackIsComparedInFull() {
+        DiskImage snapshot = source.host.getDisk().getImage().copy();
+        cluster.writeValues(IntStream.range(0, 100), source);
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+        List.of(source, witness, receiver).forEach(CatchUpTest::stopVotingAndCrash);
+        source.host.getDisk().rollBack(snapshot);
+        source.restart();
+        cluster.writeValues(IntStream.range(0, 500), source);
+        receiver.restart();
+
+        receiver.mergeSnapshot(source);
+
+        assertThat(receiver.getRecords()).isEqualTo(source.getRecords());
+    }
+
+    @Test
+    void cursorsDoNotOutliveADiscardedCopy() {
+        receiver.setState(TokenRange.ALL, ReplicaState.NONE);
+        receiver.service.getRangeTransfer().discardCopy(RangeSet.ALL, _ -> {});
+        cluster.waitUntil("the copy is erased", () -> receiver.getRecords().isEmpty());
+        stopVotingAndCrash(receiver);
+        receiver.restart();
+
+        receiver.mergeSnapshot(source);
+
+        assertThat(receiver.getRecords()).isEqualTo(source.getRecords());
+    }
+
+    @Test
+    void cursorsDoNotOutliveCorruption() {
+        stopVotingAndCrash(receiver);
+        receiver.host.getDisk().corrupt();
+        receiver.restart();
+
+        receiver.mergeSnapshot(source);
+
+        assertThat(receiver.getRecords()).isEqualTo(source.getRecords());
+    }
+
+    private static void stopVotingAndCrash(Replica replica) {
+        replica.setState(TokenRange.ALL, createState(Role.OWNER, false));
+        replica.host.crash();
+    }
+
+    private long countReads() {
+        return source.host.getDisk().getReadRecordCount()
+                + receiver.host.getDisk().getReadRecordCount();
+    }
+}

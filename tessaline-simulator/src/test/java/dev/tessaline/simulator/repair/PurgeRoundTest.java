@@ -1,0 +1,152 @@
+package dev.tessaline.simulator.repair;
+
+import static dev.tessaline.simulator.repair.RepairOnlyCluster.createKey;
+import static dev.tessaline.simulator.repair.RepairOnlyCluster.createState;
+import static dev.tessaline.simulator.repair.RepairOnlyCluster.setVotingOwners;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.core.ownership.Entry;
+import dev.tessaline.core.ownership.Epoch;
+import dev.tessaline.core.ownership.ProcessRef;
+import dev.tessaline.core.ownership.ReplicaState;
+import dev.tessaline.core.ownership.Role;
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.store.Version;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.simulator.repair.RepairOnlyCluster.Replica;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class PurgeRoundTest {
+    private static final int LIVE_KEY_COUNT = 100;
+
+    private final RepairOnlyCluster cluster = new RepairOnlyCluster(1, RepairOnlyCluster.SETTINGS);
+    private final Replica first = cluster.addReplica();
+    private final Replica second = cluster.addReplica();
+    private final Replica third = cluster.addReplica();
+    private final Replica spare = cluster.addReplica();
+
+    @BeforeEach
+    void fillReplicas() {
+        setVotingOwners(TokenRange.ALL, first, second, third);
+        cluster.writeValues(IntStream.range(0, 300), first, second, third, spare);
+    }
+
+    @Test
+    void tombstonesStayForAsLongAsAReplicaIsAway() {
+        third.host.crash();
+        deleteKeys();
+
+        cluster.simulation.runFor(Duration.ofMinutes(10));
+        assertThat(first.getRecords()).hasSize(300);
+
+        third.restart();
+        waitForPurge();
+    }
+
+    @Test
+    void tombstonesStayWhileOneOwnerKnowsOfAPendingNode() {
+        ReplicaState state = createState(Role.OWNER, true, first, second, third);
+        Entry handoff = new Entry(Epoch.GENESIS, third.id, new ProcessRef(spare.id, 1), ProcessRef.NONE);
+        third.setState(
+                TokenRange.ALL,
+                new ReplicaState(Role.OWNER, true, state.descriptor().withEntry(2, handoff)));
+        deleteKeys();
+
+        cluster.simulation.runFor(Duration.ofMinutes(1));
+
+        assertThat(first.getRecords()).hasSize(300);
+    }
+
+    @Test
+    void valuesExpireByTheSlowestClock() {
+        Version version = cluster.createVersion();
+        VersionedValue value = new VersionedValue(version, new byte[1], version.timestampMicros() / 1000 + 60_000);
+        RepairOnlyCluster.writeRecord(createKey(0), value, first, second, third);
+        first.host.setClockSkew(Duration.ofDays(700));
+        second.host.setClockSkew(Duration.ofDays(1));
+
+        cluster.simulation.runFor(Duration.ofSeconds(59));
+        assertThat(first.getRecords()).containsEntry(createKey(0), value);
+
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+        assertThat(List.of(first, second, third))
+                .noneMatch(replica -> replica.getRecords().containsKey(createKey(0)));
+    }
+
+    @Test
+    void aCopyFromBeforeThePurgeCannotSupplyDeletedKeys() {
+        deleteKeys();
+        waitForPurge();
+        spare.setState(TokenRange.ALL, createState(Role.OWNER, false));
+        cluster.writeValues(IntStream.of(1000), spare);
+
+        first.mergeSnapshot(spare);
+
+        assertThat(first.getRecords()).hasSize(LIVE_KEY_COUNT + 1).containsKey(createKey(1000));
+    }
+
+    @Test
+    void aCopyFromBeforeThePurgeLosesItsDeletedKeysInATransfer() {
+        deleteKeys();
+        waitForPurge();
+
+        spare.mergeSnapshot(first);
+        spare.restart();
+
+        assertThat(spare.getRecords()).isEqualTo(first.getRecords());
+        assertThat(spare.service.getPurgeFence().getFloor(0))
+                .isPositive()
+                .isEqualTo(first.service.getPurgeFence().getFloor(0));
+    }
+
+    @Test
+    void aPreparedCopyHasTheFloorBeforeAnyChunk() {
+        deleteKeys();
+        waitForPurge();
+
+        spare.service
+                .getRangeTransfer()
+                .prepareCopy(
+                        first.id, RangeSet.ALL, failure -> assertThat(failure).isNull());
+        cluster.simulation.runFor(Duration.ofMillis(100));
+
+        assertThat(spare.getRecords()).isEmpty();
+        assertThat(spare.service.getPurgeFence().getFloor(0)).isPositive();
+    }
+
+    @Test
+    void anUnfinishedCopyNeitherErasesNorRefusesTheOnlyRemainingBackup() {
+        deleteKeys();
+        waitForPurge();
+        Replica unfinished = cluster.addReplica();
+        unfinished.service.getRangeTransfer().prepareCopy(first.id, RangeSet.ALL, _ -> {});
+        cluster.simulation.runFor(Duration.ofMillis(100));
+
+        unfinished.setState(TokenRange.ALL, createState(Role.OWNER, false));
+        spare.mergeSnapshot(unfinished);
+        unfinished.setState(TokenRange.ALL, ReplicaState.NONE);
+        spare.setState(TokenRange.ALL, createState(Role.OWNER, false));
+        unfinished.mergeSnapshot(spare);
+
+        assertThat(unfinished.getRecords()).hasSize(300);
+    }
+
+    private void deleteKeys() {
+        cluster.writeTombstones(IntStream.range(LIVE_KEY_COUNT, 300), first, second);
+    }
+
+    private void waitForPurge() {
+        cluster.waitUntil(
+                "only live keys remain",
+                () -> Stream.of(first, second, third)
+                        .allMatch(replica -> replica.getRecords().size() == LIVE_KEY_COUNT));
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+        assertThat(third.getRecords()).hasSize(LIVE_KEY_COUNT).isEqualTo(first.getRecords());
+    }
+}

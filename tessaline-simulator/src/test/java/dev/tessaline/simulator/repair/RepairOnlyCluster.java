@@ -1,0 +1,236 @@
+package dev.tessaline.simulator.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.core.messaging.Rpc;
+import dev.tessaline.core.ownership.Entry;
+import dev.tessaline.core.ownership.PublishedRanges;
+import dev.tessaline.core.ownership.RangeDescriptor;
+import dev.tessaline.core.ownership.RangeTransfer;
+import dev.tessaline.core.ownership.ReplicaState;
+import dev.tessaline.core.ownership.Role;
+import dev.tessaline.core.repair.RepairService;
+import dev.tessaline.core.repair.RepairSettings;
+import dev.tessaline.core.ring.ClusterView;
+import dev.tessaline.core.ring.IntervalMap;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.NodeState;
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenAllocator;
+import dev.tessaline.core.ring.TokenChoices;
+import dev.tessaline.core.ring.TokenMap;
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.runtime.Cancellable;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.Version;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.simulator.environment.SimulatedHost;
+import dev.tessaline.simulator.environment.SimulatedLoop;
+import dev.tessaline.simulator.environment.SimulatedProcess;
+import dev.tessaline.simulator.environment.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Hosts that run nothing but a {@link RepairService}. The test plays the ownership protocol and the clients. */
+final class RepairOnlyCluster implements ClusterView {
+    static final int VALUE_BYTES = 200;
+    static final RepairSettings SETTINGS = new RepairSettings(
+            new RepairSettings.Streaming(8192, 128, 4, 1_000_000, Duration.ofSeconds(1)),
+            new RepairSettings.Polling(Duration.ofMillis(200), 16_384),
+            new RepairSettings.Purging(Duration.ofSeconds(2), Duration.ofSeconds(5), Duration.ofSeconds(1), 64));
+
+    final Simulation simulation;
+    private final RepairSettings settings;
+    private final Map<NodeId, Member> members = new TreeMap<>();
+    private long writeCount;
+
+    RepairOnlyCluster(long seed, RepairSettings settings) {
+        this.simulation = new Simulation(seed);
+        this.settings = settings;
+    }
+
+    /** One host, with range states that survive its restarts. */
+    final class Replica {
+        final NodeId id = new NodeId(members.size() + 1L);
+        final SimulatedHost host = simulation.addHost("replica" + id.value());
+        private final IntervalMap<ReplicaState> states = new IntervalMap<>(ReplicaState.NONE);
+        private PublishedRanges publishedRanges = new PublishedRanges();
+        RepairService service = startProcess();
+
+        void setState(TokenRange range, ReplicaState state) {
+            states.put(range, state);
+            publishedRanges.publish(states.createSnapshot(Function.identity()));
+        }
+
+        void restart() {
+            host.crash();
+            service = startProcess();
+        }
+
+        NavigableMap<Key, VersionedValue> getRecords() {
+            return host.getDisk().getImage().getRecords();
+        }
+
+        long getCount(String counterName) {
+            return host.getMetrics().getCount(counterName);
+        }
+
+        TransferResult startTransfer(Replica source, RangeSet ranges) {
+            TransferResult result = new TransferResult(ranges);
+            result.transfer = service.getRangeTransfer().mergeSnapshot(source.id, ranges, result);
+            return result;
+        }
+
+        void mergeSnapshot(Replica source) {
+            assertThat(startTransfer(source, RangeSet.ALL).waitForMergedRanges())
+                    .isEqualTo(RangeSet.ALL);
+        }
+
+        private RepairService startProcess() {
+            SimulatedProcess process = host.startProcess(0);
+            process.getLocalProcess().setIdentity(1, id, 1);
+            SimulatedLoop loop = process.getControlLoop();
+            publishedRanges = new PublishedRanges();
+            publishedRanges.publish(states.createSnapshot(Function.identity()));
+            RepairService started = new RepairService(
+                    settings,
+                    loop.environment(),
+                    process.getLocalProcess(),
+                    new Rpc(loop.environment(), loop.transport(), loop.dispatcher()),
+                    RepairOnlyCluster.this,
+                    publishedRanges,
+                    new RepairService.Storage(
+                            loop.store(),
+                            process.getMetadataStore(),
+                            loop.eventLoop()::execute,
+                            host.getDisk().inspect().condition()));
+            started.start();
+            return started;
+        }
+    }
+
+    /** Accepts any source that is an owner. */
+    final class TransferResult implements RangeTransfer.Listener {
+        private final RangeSet ranges;
+        Cancellable transfer = () -> {};
+        RangeSet merged = RangeSet.EMPTY;
+        RangeSet rejected = RangeSet.EMPTY;
+
+        private TransferResult(RangeSet ranges) {
+            this.ranges = ranges;
+        }
+
+        RangeSet waitForMergedRanges() {
+            waitUntil(
+                    "the transfer has an outcome", () -> merged.union(rejected).equals(ranges));
+            return merged;
+        }
+
+        @Override
+        public boolean isValidSource(TokenRange range, ReplicaState state) {
+            return state.role() == Role.OWNER;
+        }
+
+        @Override
+        public void onMerged(RangeSet reported) {
+            assertThat(merged.union(rejected).intersect(reported)).isEqualTo(RangeSet.EMPTY);
+            merged = merged.union(reported);
+        }
+
+        @Override
+        public void onRejected(RangeSet reported) {
+            assertThat(merged.union(rejected).intersect(reported)).isEqualTo(RangeSet.EMPTY);
+            rejected = rejected.union(reported);
+        }
+    }
+
+    Replica addReplica() {
+        Replica replica = new Replica();
+        TokenChoices tokens = TokenAllocator.chooseTokens(TokenMap.EMPTY, replica.id, 0, 1);
+        members.put(
+                replica.id,
+                new Member(
+                        replica.id,
+                        replica.host.getName(),
+                        0,
+                        replica.host.getAddress(),
+                        NodeState.NORMAL,
+                        tokens,
+                        1,
+                        1,
+                        1));
+        return replica;
+    }
+
+    static ReplicaState createState(Role role, boolean voting, Replica... owners) {
+        List<Entry> entries =
+                Stream.of(owners).map(owner -> Entry.createGenesis(owner.id)).toList();
+        return new ReplicaState(
+                role, voting, entries.isEmpty() ? RangeDescriptor.UNKNOWN : new RangeDescriptor(entries, List.of()));
+    }
+
+    static void setVotingOwners(TokenRange range, Replica... owners) {
+        Stream.of(owners).forEach(owner -> owner.setState(range, createState(Role.OWNER, true, owners)));
+    }
+
+    static Key createKey(int index) {
+        return Key.of("key:" + index);
+    }
+
+    Version createVersion() {
+        long timestampMicros =
+                SimulatedHost.START_WALL_TIME_MICROS + simulation.getScheduler().getTimeNanos() / 1000;
+        return new Version(timestampMicros, ++writeCount);
+    }
+
+    void writeValues(IntStream keyIndexes, Replica... replicas) {
+        keyIndexes.forEach(index ->
+                writeRecord(createKey(index), new VersionedValue(createVersion(), new byte[VALUE_BYTES], 0), replicas));
+    }
+
+    void writeTombstones(IntStream keyIndexes, Replica... replicas) {
+        keyIndexes.forEach(
+                index -> writeRecord(createKey(index), VersionedValue.createTombstone(createVersion()), replicas));
+    }
+
+    static void writeRecord(Key key, VersionedValue value, Replica... replicas) {
+        Stream.of(replicas).forEach(replica -> replica.host.getDisk().mergeRecord(new KeyedValue(key, value)));
+    }
+
+    Duration waitUntil(String description, BooleanSupplier condition) {
+        return simulation.runUntil(description, Duration.ofMinutes(10), condition);
+    }
+
+    @Override
+    public TokenMap getTokenMap() {
+        return TokenMap.EMPTY;
+    }
+
+    @Override
+    public @Nullable Member getMember(NodeId id) {
+        return members.get(id);
+    }
+
+    @Override
+    public List<Member> getMembers() {
+        return List.copyOf(members.values());
+    }
+
+    @Override
+    public boolean isUp(NodeId id) {
+        return true;
+    }
+
+    @Override
+    public void addListener(Runnable listener) {}
+}
