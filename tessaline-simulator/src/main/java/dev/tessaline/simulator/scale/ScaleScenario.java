@@ -1,0 +1,55 @@
+package dev.tessaline.simulator.scale;
+
+import dev.tessaline.simulator.scale.HostFaults.LinkFault;
+import dev.tessaline.simulator.scale.PartitionScenarios.Shape;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** The scenarios that {@link ScaleCommand} can run. */
+enum ScaleScenario {
+    QUIET,
+    STATE_CHANGE,
+    JOIN_5_LEAVE_2,
+    JOIN_50_LEAVE_20,
+    RACK_RESTART,
+    CRASH_LOOP,
+    CRASH,
+    PAUSES,
+    LOSS,
+    INBOUND_CUT,
+    OUTBOUND_CUT,
+    RACK_PARTITION,
+    HALVES_PARTITION,
+    ONE_WAY_PARTITION,
+    LONG_RACK_PARTITION,
+    LONG_HALVES_PARTITION,
+    LONG_ONE_WAY_PARTITION;
+
+    private static final Duration SHORT_PARTITION = Duration.ofSeconds(30);
+    private static final Duration LONG_PARTITION = Duration.ofMinutes(5);
+
+    List<Measurement> run(long seed, int nodeCount) {
+        Supplier<MembershipCluster> cluster = () -> new MembershipCluster(seed, nodeCount);
+        return switch (this) {
+            case QUIET -> GossipScenarios.runQuiet(cluster.get());
+            case STATE_CHANGE -> GossipScenarios.runStateChange(cluster.get());
+            case JOIN_5_LEAVE_2 -> GossipScenarios.runJoinsAndLeaves(cluster.get(), 5, 2);
+            case JOIN_50_LEAVE_20 -> GossipScenarios.runJoinsAndLeaves(cluster.get(), 50, 20);
+            case RACK_RESTART -> GossipScenarios.runRackRestart(cluster.get());
+            case CRASH_LOOP -> GossipScenarios.runCrashLoop(cluster.get());
+            case CRASH -> LivenessScenarios.runCrash(cluster.get());
+            case PAUSES -> LivenessScenarios.runPauses(cluster.get());
+            case LOSS -> LivenessScenarios.runLinkFault(cluster.get(), LinkFault.LOSS);
+            case INBOUND_CUT -> LivenessScenarios.runLinkFault(cluster.get(), LinkFault.INBOUND_CUT);
+            case OUTBOUND_CUT -> LivenessScenarios.runLinkFault(cluster.get(), LinkFault.OUTBOUND_CUT);
+            case RACK_PARTITION -> PartitionScenarios.runPartition(cluster.get(), Shape.RACK, SHORT_PARTITION);
+            case HALVES_PARTITION -> PartitionScenarios.runPartition(cluster.get(), Shape.HALVES, SHORT_PARTITION);
+            case ONE_WAY_PARTITION -> PartitionScenarios.runPartition(cluster.get(), Shape.ONE_WAY, SHORT_PARTITION);
+            case LONG_RACK_PARTITION -> PartitionScenarios.runPartition(cluster.get(), Shape.RACK, LONG_PARTITION);
+            case LONG_HALVES_PARTITION -> PartitionScenarios.runPartition(cluster.get(), Shape.HALVES, LONG_PARTITION);
+            case LONG_ONE_WAY_PARTITION ->
+                PartitionScenarios.runPartition(cluster.get(), Shape.ONE_WAY, LONG_PARTITION);
+        };
+    }
+}
