@@ -1,5 +1,6 @@
 package dev.tessaline.bench.cli;
 
+import dev.tessaline.bench.compare.CompareCommand;
 import dev.tessaline.bench.load.Workload;
 import dev.tessaline.bench.load.WorkloadOptions;
 import dev.tessaline.bench.report.RunOptions;
@@ -28,6 +29,7 @@ import picocli.CommandLine.Option;
         scope = CommandLine.ScopeType.INHERIT,
         subcommands = {
             FleetCommand.class,
+            CompareCommand.class,
             CheckHistoryCommand.class,
         })
 final class BenchCommand implements Callable<Integer> {
