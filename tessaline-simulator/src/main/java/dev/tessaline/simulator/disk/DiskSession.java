@@ -56,7 +56,7 @@ public final class DiskSession implements RecordStore, MetadataStore {
 
     @Override
     public void write(MetadataBatch batch, Completion onDurable) {
-        mutations.submitMutation(() -> disk.getImage().writeMetadata(batch), onDurable);
+        mutations.submitMutation(() -> disk.writeMetadata(batch), onDurable);
     }
 
     @Override

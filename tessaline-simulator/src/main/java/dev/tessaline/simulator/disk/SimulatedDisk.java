@@ -3,6 +3,7 @@ package dev.tessaline.simulator.disk;
 import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.DiskInspection;
 import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.simulator.time.Scheduler;
 import dev.tessaline.simulator.time.VirtualEventLoop;
 import java.time.Duration;
@@ -26,6 +27,7 @@ public final class SimulatedDisk {
     private DiskCondition condition = DiskCondition.INTACT;
     private Consumer<KeyedValue> writeListener = _ -> {};
     private Runnable erasureListener = () -> {};
+    private Consumer<MetadataBatch> metadataListener = _ -> {};
     private long meanLatencyNanos = DEFAULT_LATENCY.toNanos();
     private int changeLogCapacity = DEFAULT_CHANGE_LOG_CAPACITY;
     private boolean full;
@@ -91,6 +93,11 @@ public final class SimulatedDisk {
         this.full = full;
     }
 
+    /** Returns whether the disk is neither full nor slowed. */
+    public boolean isHealthy() {
+        return !full && meanLatencyNanos <= DEFAULT_LATENCY.toNanos();
+    }
+
     public boolean isFull() {
         return full;
     }
@@ -118,9 +125,19 @@ public final class SimulatedDisk {
         erasureListener = listener;
     }
 
+    /** Sets the listener for each metadata batch that becomes durable. */
+    public void setMetadataListener(Consumer<MetadataBatch> listener) {
+        metadataListener = listener;
+    }
+
     /** Returns how many records, headers and change log entries all sessions have read. */
     public long getReadRecordCount() {
         return readRecordCount;
+    }
+
+    void writeMetadata(MetadataBatch batch) {
+        image.writeMetadata(batch);
+        metadataListener.accept(batch);
     }
 
     void eraseRecords(Consumer<DiskImage> erasure) {

@@ -54,6 +54,13 @@ public final class VirtualEventLoop implements EventLoop {
         resumeTimeNanos = Math.max(resumeTimeNanos, scheduler.getTimeNanos() + duration.toNanos());
     }
 
+    /** Ends a pause early. */
+    public void resume() {
+        resumeTimeNanos = scheduler.getTimeNanos();
+        wakeupScheduled = false;
+        scheduleWakeup();
+    }
+
     public boolean isPaused() {
         return scheduler.getTimeNanos() < resumeTimeNanos;
     }

@@ -1,0 +1,39 @@
+package dev.tessaline.simulator.check;
+
+/** The properties that a simulation checks. */
+public enum Check {
+    /** An acknowledged write is on disk on a majority of its replicas, pending ones included, and is never lost. */
+    P1_DURABLE_WRITE,
+    /** A read returns the newest acknowledged value or a later one. */
+    P2_FRESH_READ,
+    /** A request is answered by its deadline, succeeds only with a quorum, and is not applied if it is refused. */
+    P3_HONEST_REPLY,
+    /** Each start has a new generation, and peers come to know the present process. */
+    P4_PROCESS_IDENTITY,
+    /** Within 30 s of the end of faults, all live nodes have one token map. */
+    P5_TOKEN_MAP_AGREEMENT,
+    /** The history of each key is linearizable. */
+    P6_LINEARIZABILITY,
+    /** A deleted or expired value does not return. */
+    REVIVED_KEY,
+    /** No read that starts now could return less than a completed operation. */
+    STALE_QUORUM,
+    /** No timing of a store satisfies the store rule and is absent from a present query quorum. */
+    LOST_STORE,
+    /** A scan lists every key that has a value throughout it, and no key that has none. */
+    SCAN_COMPLETENESS,
+    /** Once faults stop, every join, leave and removal completes and every member is UP. */
+    MEMBERSHIP_SETTLED,
+    /** Once faults stop, exactly the targets of each range vote on it. */
+    MOVES_FINISHED,
+    /** A settled cluster serves every request. */
+    AVAILABILITY,
+    /** Once faults stop, the three replicas of each key become equal without a read. */
+    REPLICA_CONVERGENCE,
+    /** Once moves finish, no node keeps records of a range that it does not own. */
+    CLEANUP,
+    /** Once replicas converge, tombstones and expired values leave every disk. */
+    TOMBSTONES_PURGED,
+    /** No node throws an exception. */
+    NO_EXCEPTION
+}

@@ -1,0 +1,44 @@
+package dev.tessaline.simulator.check;
+
+import dev.tessaline.core.ownership.Role;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.store.Version;
+import dev.tessaline.simulator.node.NodeRegistry;
+import dev.tessaline.simulator.node.SimulatedNode;
+import java.util.List;
+
+/** Checks {@link Check#P1_DURABLE_WRITE} on the disks, at the instant of each acknowledgement. */
+final class DurableWriteChecker {
+    private DurableWriteChecker() {}
+
+    /** Checks one acknowledgement. Pending nodes count only if no replica changed state during the write. */
+    static void checkWrite(NodeRegistry nodes, KeyLedger ledger, Version version, boolean votesUnchanged) {
+        List<SimulatedNode> holders = ledger.findHolders(version);
+        List<Vote> votes = ledger.getVotes();
+        long pendingCount = votesUnchanged
+                ? votes.stream()
+                        .filter(vote -> isUndisputedPending(nodes, votes, vote))
+                        .count()
+                : 0;
+        long replicaCount = Member.RACK_COUNT + pendingCount;
+        if (holders.size() * 2L <= replicaCount
+                || holders.stream().map(SimulatedNode::getRack).distinct().count() < 2) {
+            throw new CheckFailure(
+                    Check.P1_DURABLE_WRITE,
+                    "key %s has %d replicas, but %s was acknowledged when only %s had stored it"
+                            .formatted(ledger.getKey(), replicaCount, version, holders));
+        }
+    }
+
+    private static boolean isUndisputedPending(NodeRegistry nodes, List<Vote> votes, Vote candidate) {
+        int rack = candidate.node().getRack();
+        return candidate.state().role() == Role.PENDING
+                && votes.stream()
+                        .allMatch(
+                                vote -> vote.state().descriptor().getEntry(rack).equals(candidate.getEntry()))
+                && votes.stream()
+                        .anyMatch(vote ->
+                                vote.nodeId().equals(candidate.getEntry().owner()))
+                && nodes.getRunningMembers().stream().noneMatch(node -> node.isKnownDeparted(candidate.nodeId()));
+    }
+}

@@ -1,0 +1,83 @@
+package dev.tessaline.simulator.check;
+
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.Version;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.simulator.node.NodeRegistry;
+import dev.tessaline.simulator.node.SimulatedNode;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What clients have been told about one key, and which versions of it have reached which disks. */
+final class KeyLedger {
+    private static final Version NO_VERSION = new Version(Long.MIN_VALUE, 0);
+
+    private final Key key;
+    private final Map<SimulatedNode, Version> highestStoredVersions = new HashMap<>();
+    private Version completedVersion = NO_VERSION;
+    private Version highestPurgeableVersion = NO_VERSION;
+    private List<Vote> votes;
+    private long voteChangeCount;
+
+    KeyLedger(Key key, NodeRegistry nodes) {
+        this.key = key;
+        this.votes = Vote.collectVotes(nodes, key.getToken());
+    }
+
+    /** Reads the votes again if that of {@code changedNode} differs, and returns whether it does. */
+    boolean refreshVotes(NodeRegistry nodes, SimulatedNode changedNode) {
+        if (Vote.isCurrent(votes, changedNode, key.getToken())) {
+            return false;
+        }
+        votes = Vote.collectVotes(nodes, key.getToken());
+        voteChangeCount++;
+        return true;
+    }
+
+    void recordStore(SimulatedNode node, VersionedValue value) {
+        highestStoredVersions.merge(node, value.version(), KeyLedger::selectHigher);
+        if (value.isTombstone() || value.expiresAtMillis() != VersionedValue.NO_EXPIRY) {
+            highestPurgeableVersion = selectHigher(highestPurgeableVersion, value.version());
+        }
+    }
+
+    void recordCompletion(Version version) {
+        completedVersion = selectHigher(completedVersion, version);
+    }
+
+    /** Returns the nodes that have ever had {@code version} or a later one on disk. */
+    List<SimulatedNode> findHolders(Version version) {
+        return highestStoredVersions.entrySet().stream()
+                .filter(entry -> entry.getValue().compareTo(version) >= 0)
+                .map(Map.Entry::getKey)
+                .sorted(Comparator.comparing(SimulatedNode::getName))
+                .toList();
+    }
+
+    /** Returns whether a read may find no value: a delete or an expiry can have followed every completed operation. */
+    boolean mayBeAbsent() {
+        return highestPurgeableVersion.compareTo(completedVersion) >= 0;
+    }
+
+    Key getKey() {
+        return key;
+    }
+
+    Version getCompletedVersion() {
+        return completedVersion;
+    }
+
+    List<Vote> getVotes() {
+        return votes;
+    }
+
+    long getVoteChangeCount() {
+        return voteChangeCount;
+    }
+
+    private static Version selectHigher(Version first, Version second) {
+        return first.compareTo(second) >= 0 ? first : second;
+    }
+}

@@ -1,0 +1,60 @@
+package dev.tessaline.simulator.check;
+
+import dev.tessaline.checker.History;
+import dev.tessaline.checker.HistoryChecker;
+import dev.tessaline.checker.InitialState;
+import dev.tessaline.checker.Violation;
+import dev.tessaline.core.store.Key;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+
+/** Records the history of clients, and reports each kind of violation under the promise that it breaks. */
+public final class LinearizabilityChecker {
+    private final LongSupplier clockNanos;
+    private final Map<Key, KeyHistory> histories = new LinkedHashMap<>();
+
+    private record KeyHistory(HistoryChecker checker, History events) {}
+
+    public LinearizabilityChecker(LongSupplier clockNanos) {
+        this.clockNanos = clockNanos;
+    }
+
+    /** Returns the checker in which {@code key} has index 0. */
+    public HistoryChecker getChecker(Key key) {
+        return histories.computeIfAbsent(key, _ -> {
+                    History events = new History();
+                    return new KeyHistory(new HistoryChecker(1, InitialState.ABSENT, clockNanos, events), events);
+                })
+                .checker;
+    }
+
+    /** Throws if the history of {@code key} so far has a violation. */
+    public void checkKey(Key key) {
+        KeyHistory history = histories.get(key);
+        if (history != null && history.checker.getViolationCount() > 0) {
+            Violation violation = history.checker.getViolations().getFirst();
+            throw new CheckFailure(
+                    getBrokenPromise(violation.kind()),
+                    "key %s: %s%n%s".formatted(key, violation, history.events.describeKey(0)));
+        }
+    }
+
+    /** Ends every history and checks it. */
+    public void finishHistories() {
+        histories.forEach((key, history) -> {
+            history.checker.finish();
+            checkKey(key);
+        });
+    }
+
+    private static Check getBrokenPromise(Violation.Kind kind) {
+        return switch (kind) {
+            case LOST_WRITE -> Check.P1_DURABLE_WRITE;
+            case STALE_READ -> Check.P2_FRESH_READ;
+            case REFUSED_WRITE_APPLIED -> Check.P3_HONEST_REPLY;
+            case REVIVED_KEY -> Check.REVIVED_KEY;
+            case UNKNOWN_VALUE, NOT_LINEARIZABLE -> Check.P6_LINEARIZABILITY;
+        };
+    }
+}

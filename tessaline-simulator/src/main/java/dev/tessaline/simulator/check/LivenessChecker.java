@@ -1,0 +1,69 @@
+package dev.tessaline.simulator.check;
+
+import dev.tessaline.simulator.node.NodeRegistry;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a simulation until the cluster reaches a required state, and throws {@link CheckFailure} if it does not. */
+public final class LivenessChecker {
+    private static final Duration TOKEN_MAP_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration SETTLE_TIMEOUT = Duration.ofMinutes(3);
+    private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(30);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+    private static final Condition TOKEN_MAP =
+            new Condition(Check.P5_TOKEN_MAP_AGREEMENT, MembershipConditions::findTokenMapDisagreement);
+    private static final List<Condition> SETTLED = List.of(
+            TOKEN_MAP,
+            new Condition(Check.P4_PROCESS_IDENTITY, ProcessIdentityChecker::findOutdatedView),
+            new Condition(Check.MOVES_FINISHED, ReplicaConditions::findUnfinishedMove),
+            new Condition(Check.MEMBERSHIP_SETTLED, MembershipConditions::findUnsettledMember));
+    private static final List<Condition> CONVERGED = List.of(
+            new Condition(Check.REPLICA_CONVERGENCE, ReplicaConditions::findDivergentRecord),
+            new Condition(Check.CLEANUP, ReplicaConditions::findLeftoverRecord));
+    private static final Condition PURGED =
+            new Condition(Check.TOMBSTONES_PURGED, ReplicaConditions::findUnpurgedRecord);
+
+    private final NodeRegistry nodes;
+
+    private record Condition(Check check, Function<NodeRegistry, @Nullable String> defectFinder) {}
+
+    public LivenessChecker(NodeRegistry nodes) {
+        this.nodes = nodes;
+    }
+
+    public void awaitTokenMapAgreement() {
+        awaitConditions(List.of(TOKEN_MAP), TOKEN_MAP_TIMEOUT);
+    }
+
+    /** Waits until every active node is NORMAL and UP everywhere, and exactly the targets of each range vote on it. */
+    public void awaitSettled() {
+        awaitConditions(SETTLED, SETTLE_TIMEOUT);
+    }
+
+    /** Waits until each record is on its three replicas and nowhere else. */
+    public void awaitReplicasConverged() {
+        awaitConditions(CONVERGED, REPAIR_TIMEOUT);
+    }
+
+    public void awaitTombstonesPurged() {
+        awaitConditions(List.of(PURGED), REPAIR_TIMEOUT);
+    }
+
+    private void awaitConditions(List<Condition> conditions, Duration timeout) {
+        BooleanSupplier areMet =
+                () -> conditions.stream().allMatch(condition -> condition.defectFinder.apply(nodes) == null);
+        if (nodes.getSimulation().getScheduler().runUntil(areMet, timeout, POLL_INTERVAL)) {
+            return;
+        }
+        for (Condition condition : conditions) {
+            String defect = condition.defectFinder.apply(nodes);
+            if (defect != null) {
+                throw new CheckFailure(condition.check, "after %s, %s".formatted(timeout, defect));
+            }
+        }
+    }
+}

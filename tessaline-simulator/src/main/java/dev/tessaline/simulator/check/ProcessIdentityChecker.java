@@ -1,0 +1,55 @@
+package dev.tessaline.simulator.check;
+
+import dev.tessaline.core.messaging.ProcessStamp;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.simulator.disk.DiskImage;
+import dev.tessaline.simulator.environment.Packet;
+import dev.tessaline.simulator.environment.SimulatedHost;
+import dev.tessaline.simulator.node.NodeRegistry;
+import dev.tessaline.simulator.node.SimulatedNode;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks {@link Check#P4_PROCESS_IDENTITY} on the stamp of every message. A process whose disk was replaced and whose
+ * peers are unreachable cannot know its earlier generations, so it is required only to displace them in the end.
+ */
+public final class ProcessIdentityChecker {
+    private final Map<SimulatedHost, Sighting> lastSightings = new HashMap<>();
+
+    private record Sighting(ProcessStamp stamp, DiskImage image) {}
+
+    public void checkPacket(Packet packet) {
+        ProcessStamp stamp = packet.stamp();
+        if (stamp.generation() == 0) {
+            return;
+        }
+        DiskImage image = packet.source().getDisk().getImage();
+        Sighting last = lastSightings.put(packet.source(), new Sighting(stamp, image));
+        if (last == null || !last.image.equals(image)) {
+            return;
+        }
+        long minimumGeneration = last.stamp.generation() + (last.stamp.processId() == stamp.processId() ? 0 : 1);
+        if (stamp.generation() < minimumGeneration) {
+            throw new CheckFailure(
+                    Check.P4_PROCESS_IDENTITY, "%s sent %s after %s".formatted(packet.source(), stamp, last.stamp));
+        }
+    }
+
+    /** Describes a node that takes a running member for an earlier process, or returns null. */
+    static @Nullable String findOutdatedView(NodeRegistry nodes) {
+        List<SimulatedNode> members = nodes.getRunningMembers();
+        for (SimulatedNode subject : members) {
+            long processId = subject.getProcessId();
+            for (SimulatedNode observer : members) {
+                Member known = observer.getView().getMember(subject.getId());
+                if (known != null && known.processId() != processId) {
+                    return "%s runs process %d, but %s knows %s".formatted(subject, processId, observer, known);
+                }
+            }
+        }
+        return null;
+    }
+}

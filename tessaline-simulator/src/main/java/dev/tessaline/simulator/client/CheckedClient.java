@@ -1,0 +1,160 @@
+package dev.tessaline.simulator.client;
+
+import dev.tessaline.checker.HistoryChecker;
+import dev.tessaline.checker.Operation;
+import dev.tessaline.checker.OperationType;
+import dev.tessaline.checker.Outcome;
+import dev.tessaline.core.replication.KeyValueService;
+import dev.tessaline.core.replication.Versions;
+import dev.tessaline.core.replication.WriteResult;
+import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.Version;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.simulator.check.Check;
+import dev.tessaline.simulator.check.CheckFailure;
+import dev.tessaline.simulator.check.LinearizabilityChecker;
+import dev.tessaline.simulator.check.ReplicaMonitor;
+import dev.tessaline.simulator.node.NodeRegistry;
+import dev.tessaline.simulator.node.SimulatedNode;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts requests and checks every reply. A written value is its id in the history of its key, so a read identifies the
+ * write that it saw. SETNEWER is not a register write: its keys start with {@link #EVENT_KEY_PREFIX}, and they are
+ * checked by version order instead of by history.
+ */
+public final class CheckedClient {
+    public static final String EVENT_KEY_PREFIX = "event";
+    private static final int VALUE_BYTES = 16;
+
+    private final Connections connections;
+    private final ReplicaMonitor monitor;
+    private final LinearizabilityChecker histories;
+    private final ScanChecker scanChecker = new ScanChecker();
+
+    public CheckedClient(NodeRegistry nodes) {
+        connections = new Connections(nodes);
+        monitor = new ReplicaMonitor(nodes);
+        histories = new LinearizabilityChecker(nodes.getSimulation().getScheduler()::getTimeNanos);
+        nodes.addObserver(monitor);
+        nodes.addObserver(connections);
+    }
+
+    public Call startSet(SimulatedNode coordinator, Key key) {
+        return startSet(coordinator, key, VersionedValue.NO_EXPIRY);
+    }
+
+    public Call startSet(SimulatedNode coordinator, Key key, long expiresAtMillis) {
+        boolean expires = expiresAtMillis != VersionedValue.NO_EXPIRY;
+        if (expires) {
+            // In the history, an expiry is a delete that may take effect at any later time.
+            beginCall(OperationType.DELETE, coordinator, key).complete(Outcome.UNCERTAIN);
+        }
+        Call call = beginCall(OperationType.WRITE, coordinator, key);
+        scanChecker.recordMutation(key, call, expires ? ScanChecker.Presence.UNKNOWN : ScanChecker.Presence.PRESENT);
+        byte[] value = encodeValue(key, call.getValueId());
+        return sendWrite(
+                coordinator, key, call, (service, callback) -> service.set(key, value, expiresAtMillis, callback));
+    }
+
+    public Call startDelete(SimulatedNode coordinator, Key key) {
+        Call call = beginCall(OperationType.DELETE, coordinator, key);
+        scanChecker.recordMutation(key, call, ScanChecker.Presence.ABSENT);
+        return sendWrite(coordinator, key, call, (service, callback) -> service.delete(key, callback));
+    }
+
+    /** Sends a SETNEWER whose value follows from {@code eventTimeMillis}. */
+    public Call startSetNewer(SimulatedNode coordinator, Key key, long eventTimeMillis) {
+        Call call = new Call((int) (eventTimeMillis & Integer.MAX_VALUE));
+        scanChecker.recordMutation(key, call, ScanChecker.Presence.PRESENT);
+        byte[] value = encodeValue(key, call.getValueId());
+        Version version = Versions.createEventVersion(eventTimeMillis, value, VersionedValue.NO_EXPIRY);
+        ReplicaMonitor.Request request = monitor.beginRequest(key);
+        connections.<WriteResult>sendRequest(
+                coordinator,
+                call,
+                (service, callback) ->
+                        service.setNewer(key, eventTimeMillis, value, VersionedValue.NO_EXPIRY, callback),
+                _ -> request.completeWrite(version));
+        return call;
+    }
+
+    public Call startGet(SimulatedNode coordinator, Key key) {
+        Call call = key.toString().startsWith(EVENT_KEY_PREFIX)
+                ? new Call(HistoryChecker.ABSENT)
+                : beginCall(OperationType.READ, coordinator, key);
+        ReplicaMonitor.Request request = monitor.beginRequest(key);
+        connections.<@Nullable VersionedValue>sendRequest(
+                coordinator, call, (service, callback) -> service.get(key, callback), value -> {
+                    request.completeRead(value);
+                    call.setValueId(value == null ? HistoryChecker.ABSENT : decodeValueId(key, value));
+                });
+        return call;
+    }
+
+    public Call startScan(SimulatedNode coordinator, long firstToken, int recordCount) {
+        Call call = new Call(HistoryChecker.ABSENT);
+        connections.sendRequest(
+                coordinator,
+                call,
+                (service, callback) -> service.scan(firstToken, recordCount, callback),
+                scanChecker.beginScan(firstToken));
+        return call;
+    }
+
+    /** Stops requiring that earlier writes survive. Their keys must not be used again through this client. */
+    public void acceptDataLoss() {
+        monitor.forgetCompletions();
+    }
+
+    /** Ends and checks the histories. No request may follow. */
+    public void finishHistories() {
+        histories.finishHistories();
+    }
+
+    private Call sendWrite(
+            SimulatedNode coordinator, Key key, Call call, BiConsumer<KeyValueService, Callback<WriteResult>> write) {
+        ReplicaMonitor.Request request = monitor.beginRequest(key);
+        connections.sendRequest(coordinator, call, write, result -> request.completeWrite(result.version()));
+        return call;
+    }
+
+    private Call beginCall(OperationType type, SimulatedNode coordinator, Key key) {
+        HistoryChecker checker = histories.getChecker(key);
+        Operation operation = checker.begin(type, 0, coordinator.getName());
+        Call call = new Call(operation.getValueId());
+        call.addListener(() -> {
+            if (type.isRead() && call.isSuccessful()) {
+                checker.completeRead(operation, call.getValueId());
+            } else {
+                checker.complete(operation, Objects.requireNonNull(call.getOutcome()));
+            }
+            histories.checkKey(key);
+        });
+        return call;
+    }
+
+    private static byte[] encodeValue(Key key, int valueId) {
+        return ByteBuffer.allocate(VALUE_BYTES)
+                .putInt(valueId)
+                .putLong(key.getToken())
+                .array();
+    }
+
+    private static int decodeValueId(Key key, VersionedValue value) {
+        byte[] bytes = value.value();
+        if (bytes == null
+                || bytes.length != VALUE_BYTES
+                || !Arrays.equals(bytes, encodeValue(key, ByteBuffer.wrap(bytes).getInt()))) {
+            throw new CheckFailure(
+                    Check.P6_LINEARIZABILITY,
+                    "a read of key %s returned %s, which no client wrote".formatted(key, value));
+        }
+        return ByteBuffer.wrap(bytes).getInt();
+    }
+}

@@ -1,0 +1,70 @@
+package dev.tessaline.simulator.client;
+
+import dev.tessaline.checker.Outcome;
+import dev.tessaline.core.replication.KeyValueService;
+import dev.tessaline.core.replication.RequestException;
+import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.runtime.EventLoop;
+import dev.tessaline.simulator.check.HonestReplyChecker;
+import dev.tessaline.simulator.environment.SimulatedLoop;
+import dev.tessaline.simulator.node.NodeObserver;
+import dev.tessaline.simulator.node.NodeRegistry;
+import dev.tessaline.simulator.node.SimulatedNode;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Carries requests to coordinators, and fails those of a process that crashes as a closed connection would. */
+final class Connections implements NodeObserver {
+    private final RandomGenerator random;
+    private final Duration requestTimeout;
+    private final Map<Call, SimulatedNode> openCalls = new LinkedHashMap<>();
+
+    Connections(NodeRegistry nodes) {
+        this.random = nodes.getSimulation().createRandom();
+        this.requestTimeout = nodes.getSettings().protocol().replication().requestTimeout();
+    }
+
+    /** Runs {@code request} on a random data loop of {@code node}, and completes {@code call} after {@code onSuccess}. */
+    <T extends @Nullable Object> void sendRequest(
+            SimulatedNode node, Call call, BiConsumer<KeyValueService, Callback<T>> request, Consumer<T> onSuccess) {
+        if (!node.isMember()) {
+            call.complete(Outcome.REFUSED);
+            return;
+        }
+        openCalls.put(call, node);
+        call.addListener(() -> openCalls.remove(call));
+        List<SimulatedLoop> dataLoops = node.getHost().getProcess().getDataLoops();
+        int loopIndex = random.nextInt(dataLoops.size());
+        EventLoop loop = dataLoops.get(loopIndex).eventLoop();
+        Callback<T> callback = Callback.<T>of(
+                result -> {
+                    onSuccess.accept(result);
+                    call.complete(Outcome.OK);
+                },
+                failure -> call.complete(getOutcome((RequestException) failure)));
+        loop.execute(() -> {
+            request.accept(node.getNode().getCoordinator(loopIndex), callback);
+            HonestReplyChecker.watchDeadline(loop, requestTimeout, call::isDone);
+        });
+    }
+
+    @Override
+    public void onRangesChanged(SimulatedNode node) {
+        if (!node.isRunning()) {
+            openCalls.keySet().stream()
+                    .filter(call -> node.equals(openCalls.get(call)))
+                    .toList()
+                    .forEach(call -> call.complete(Outcome.UNCERTAIN));
+        }
+    }
+
+    private static Outcome getOutcome(RequestException failure) {
+        return failure.getKind() == RequestException.Kind.UNCERTAIN ? Outcome.UNCERTAIN : Outcome.REFUSED;
+    }
+}

@@ -1,0 +1,124 @@
+package dev.tessaline.simulator.client;
+
+import dev.tessaline.core.store.Key;
+import dev.tessaline.simulator.node.NodeRegistry;
+import dev.tessaline.simulator.node.SimulatedNode;
+import dev.tessaline.simulator.time.Scheduler;
+import java.time.Duration;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * Open-loop load through random running members. Requests come in short bursts for one key, so that they overlap, and
+ * keys are skewed, so that some are contended while others stay unread through a whole move.
+ */
+public final class Workload {
+    private static final int MAX_BURST_SIZE = 4;
+    private static final long MAX_BURST_NANOS = Duration.ofMillis(8).toNanos();
+    private static final int MAX_TIME_TO_LIVE_MILLIS = 3000;
+    private static final int MAX_EVENT_AGE_MILLIS = 20_000;
+    private static final int MAX_SCAN_RECORD_COUNT = 20;
+
+    private final NodeRegistry nodes;
+    private final CheckedClient client;
+    private final WorkloadSettings settings;
+    private final Scheduler scheduler;
+    private final RandomGenerator random;
+    private final List<Key> registerKeys;
+    private final List<Key> eventKeys;
+    private boolean stopped;
+    private int openCount;
+    private long successCount;
+    private long failureCount;
+
+    public Workload(NodeRegistry nodes, CheckedClient client, WorkloadSettings settings) {
+        this.nodes = nodes;
+        this.client = client;
+        this.settings = settings;
+        this.scheduler = nodes.getSimulation().getScheduler();
+        this.random = nodes.getSimulation().createRandom();
+        this.registerKeys = createKeys("key");
+        this.eventKeys = createKeys(CheckedClient.EVENT_KEY_PREFIX);
+    }
+
+    public void start() {
+        sendBurst();
+    }
+
+    public void stopSending() {
+        stopped = true;
+    }
+
+    /** Sends no further request, and runs the simulation until the open ones are done. */
+    public void stop() {
+        stopSending();
+        nodes.getSimulation().runUntil("replies to open requests", Duration.ofMinutes(2), () -> openCount == 0);
+    }
+
+    /** Returns the keys of GET, SET and DELETE. */
+    public List<Key> getRegisterKeys() {
+        return registerKeys;
+    }
+
+    public long getSuccessCount() {
+        return successCount;
+    }
+
+    /** Returns the number of error replies. Requests whose coordinator stopped first do not count. */
+    public long getFailureCount() {
+        return failureCount;
+    }
+
+    private List<Key> createKeys(String prefix) {
+        return IntStream.range(0, settings.keyCount())
+                .mapToObj(index -> Key.of(prefix + "-" + index))
+                .toList();
+    }
+
+    private void sendBurst() {
+        if (stopped) {
+            return;
+        }
+        int keyIndex = random.nextInt(1 + random.nextInt(settings.keyCount()));
+        for (int count = 1 + random.nextInt(MAX_BURST_SIZE); count > 0; count--) {
+            scheduler.schedule(Duration.ofNanos(random.nextLong(MAX_BURST_NANOS)), () -> sendRequest(keyIndex));
+        }
+        scheduler.schedule(
+                Duration.ofNanos((long) (settings.meanInterval().toNanos() * random.nextExponential())),
+                this::sendBurst);
+    }
+
+    private void sendRequest(int keyIndex) {
+        List<SimulatedNode> members = nodes.getRunningMembers();
+        if (stopped || members.isEmpty()) {
+            return;
+        }
+        SimulatedNode coordinator = members.get(random.nextInt(members.size()));
+        Call call = startRequest(coordinator, keyIndex);
+        openCount++;
+        call.addListener(() -> {
+            openCount--;
+            successCount += call.isSuccessful() ? 1 : 0;
+            failureCount += !call.isSuccessful() && coordinator.isRunning() ? 1 : 0;
+        });
+    }
+
+    private Call startRequest(SimulatedNode coordinator, int keyIndex) {
+        Key key = registerKeys.get(keyIndex);
+        long nowMillis = coordinator.getHost().getWallTimeMicros() / 1000;
+        return switch (settings.requestKinds()
+                .get(random.nextInt(settings.requestKinds().size()))) {
+            case GET -> client.startGet(coordinator, key);
+            case SET -> client.startSet(coordinator, key);
+            case DELETE -> client.startDelete(coordinator, key);
+            case SET_WITH_EXPIRY ->
+                client.startSet(coordinator, key, nowMillis + random.nextInt(MAX_TIME_TO_LIVE_MILLIS));
+            case SET_NEWER ->
+                client.startSetNewer(
+                        coordinator, eventKeys.get(keyIndex), nowMillis - random.nextInt(MAX_EVENT_AGE_MILLIS));
+            case GET_EVENT -> client.startGet(coordinator, eventKeys.get(keyIndex));
+            case SCAN -> client.startScan(coordinator, random.nextLong(), 1 + random.nextInt(MAX_SCAN_RECORD_COUNT));
+        };
+    }
+}

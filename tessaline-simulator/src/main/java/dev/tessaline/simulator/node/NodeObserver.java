@@ -1,0 +1,19 @@
+package dev.tessaline.simulator.node;
+
+import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.MetadataBatch;
+
+/** Learns of changes to the nodes of a cluster at the instant at which they happen. */
+public interface NodeObserver {
+    /** The node has published range states, or has lost them in a crash. Its disk is still as it was. */
+    default void onRangesChanged(SimulatedNode node) {}
+
+    /** The node's disk now holds {@code record} or a later one. */
+    default void onRecordStored(SimulatedNode node, KeyedValue record) {}
+
+    /** A range deletion or a purge has become durable. */
+    default void onRecordsErased(SimulatedNode node) {}
+
+    /** {@code batch} has become durable, and the node does not know it yet. */
+    default void onMetadataStored(SimulatedNode node, MetadataBatch batch) {}
+}

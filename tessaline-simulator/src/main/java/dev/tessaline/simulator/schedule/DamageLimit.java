@@ -1,0 +1,118 @@
+package dev.tessaline.simulator.schedule;
+
+import dev.tessaline.core.ownership.Entry;
+import dev.tessaline.core.ownership.ProcessRef;
+import dev.tessaline.core.ownership.ReplicaState;
+import dev.tessaline.core.ownership.Role;
+import dev.tessaline.core.ring.Interval;
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.simulator.environment.NetworkConditions;
+import dev.tessaline.simulator.node.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Keeps a schedule within the product's stated limit: data is damaged in one rack at a time. A rack counts as damaged
+ * from a wipe, rollback or removal until it has an undisputed voting owner for every token, and no message from before
+ * the damage, which could carry an abandoned claim or a conflicting entry, is still in flight.
+ */
+final class DamageLimit {
+    private static final int NO_RACK = -1;
+
+    private final FaultContext context;
+    private final List<Duration> holdStartTimes = new ArrayList<>();
+    private int damagedRack = NO_RACK;
+    private Duration damageTime = Duration.ZERO;
+    private Duration lastDeliveryTime = Duration.ZERO;
+    private int pendingRemovalCount;
+
+    DamageLimit(FaultContext context) {
+        this.context = context;
+    }
+
+    /** Records damage to {@code rack} if the limit allows it now, and returns whether it does. */
+    boolean tryDamageRack(int rack) {
+        if (damagedRack != NO_RACK && damagedRack != rack && !isRecovered()) {
+            return false;
+        }
+        NetworkConditions network = context.parameters.network();
+        damagedRack = rack;
+        damageTime = context.scheduler.getTime();
+        lastDeliveryTime = damageTime.plus(network.maxDelay()).plus(network.maxLongDelay());
+        return true;
+    }
+
+    /** Records that messages are held from now on. The result reports their release. */
+    Runnable trackHeldMessages() {
+        Duration startTime = context.scheduler.getTime();
+        holdStartTimes.add(startTime);
+        return () -> context.scheduler.schedule(
+                context.parameters
+                        .network()
+                        .maxDelay()
+                        .plus(context.parameters.network().maxLongDelay()),
+                () -> holdStartTimes.remove(startTime));
+    }
+
+    /** Records that an operator is trying to remove a node of the damaged rack. The result reports the end. */
+    Runnable trackRemoval() {
+        pendingRemovalCount++;
+        return () -> {
+            pendingRemovalCount--;
+            tryDamageRack(damagedRack);
+        };
+    }
+
+    boolean hasDamagedAnyRack() {
+        return damagedRack != NO_RACK;
+    }
+
+    private boolean isRecovered() {
+        List<SimulatedNode> nodes = context.nodes.getActiveNodes();
+        return pendingRemovalCount == 0
+                && context.scheduler.getTime().compareTo(lastDeliveryTime) > 0
+                && holdStartTimes.stream().allMatch(startTime -> startTime.compareTo(damageTime) > 0)
+                && nodes.stream().allMatch(DamageLimit::publishesItsState)
+                && nodes.stream()
+                                .map(node -> node.getView().getTokenMap().getDigest())
+                                .distinct()
+                                .count()
+                        == 1
+                && findUndisputedRanges(nodes).equals(RangeSet.ALL);
+    }
+
+    /** A node that is stopped, paused or unable to write may know more than its published ranges show. */
+    private static boolean publishesItsState(SimulatedNode node) {
+        return node.isMember()
+                && node.hasPublishedRanges()
+                && !node.isKnownDeparted(node.getId())
+                && !node.getHost().getProcess().getControlLoop().eventLoop().isPaused()
+                && node.getDisk().isHealthy();
+    }
+
+    private RangeSet findUndisputedRanges(List<SimulatedNode> nodes) {
+        List<TokenRange> ranges = new ArrayList<>();
+        for (SimulatedNode node : context.nodes.getActiveNodes(damagedRack)) {
+            for (Interval<ReplicaState> interval : node.getStates().getIntervals(TokenRange.ALL)) {
+                if (interval.value().role() == Role.OWNER) {
+                    if (!interval.value().voting() || !isUndisputed(interval, nodes)) {
+                        return RangeSet.EMPTY;
+                    }
+                    ranges.add(interval.range());
+                }
+            }
+        }
+        return RangeSet.of(ranges);
+    }
+
+    private boolean isUndisputed(Interval<ReplicaState> owned, List<SimulatedNode> nodes) {
+        Entry entry = owned.value().descriptor().getEntry(damagedRack);
+        ProcessRef pending = entry.pending();
+        return (pending == null || nodes.stream().anyMatch(node -> node.getProcessId() == pending.processId()))
+                && nodes.stream()
+                        .flatMap(node -> node.getStates().getIntervals(owned.range()).stream())
+                        .noneMatch(interval -> interval.value().descriptor().supersedesOrFences(damagedRack, entry));
+    }
+}

@@ -1,0 +1,44 @@
+package dev.tessaline.simulator.schedule;
+
+/** The faults and operator commands of a schedule. */
+public enum FaultKind {
+    PARTITION_NODE(3),
+    PARTITION_RACK(1),
+    PARTITION_SUBSET(2),
+    /** Cuts a node off on some lanes only, such as gossip without client requests. */
+    PARTITION_LANES(3),
+    CUT_ONE_WAY(2),
+    CUT_LINK(3),
+    LOSE_PACKETS(1),
+    /** Delivers a node's messages seconds late, and again later as duplicates. */
+    HOLD_MESSAGES(3),
+    CRASH_NODE(6),
+    CRASH_RACK(1),
+    CRASH_ALL(1),
+    STOP_GRACEFULLY(1),
+    PAUSE_PROCESS(2),
+    PAUSE_LOOP(2),
+    SKEW_CLOCK(2),
+    SLOW_DISK(2),
+    FILL_DISK(1),
+    WIPE_DISK(3),
+    RESTORE_COPY(3),
+    ROLL_BACK_DISK(3),
+    CORRUPT_DISK(1),
+    JOIN(4),
+    LEAVE(4),
+    CANCEL_MOVE(2),
+    REMOVE_DEAD_NODE(2),
+    /** Cuts a running node off until it is DOWN, and removes it. */
+    REMOVE_LIVE_NODE(3);
+
+    private final int weight;
+
+    FaultKind(int weight) {
+        this.weight = weight;
+    }
+
+    int getWeight() {
+        return weight;
+    }
+}

@@ -1,0 +1,123 @@
+package dev.tessaline.simulator.schedule;
+
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.store.MetadataBatch;
+import dev.tessaline.simulator.environment.NetworkConditions;
+import dev.tessaline.simulator.node.NodeObserver;
+import dev.tessaline.simulator.node.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Injects the faults of one run. Half of them start at a random time on a random node. The others strike a node at the
+ * instant at which one of its ownership steps has become durable or has been published, so that every step of a
+ * handoff, takeover and restart is followed by every kind of fault in some seeds.
+ */
+final class FaultSchedule implements NodeObserver {
+    private static final String OWNERSHIP_KEY_PREFIX = "ownership/";
+    private static final int MAX_SKIPPED_STEP_COUNT = 24;
+
+    private final FaultContext context;
+    private final NetworkFaults network;
+    private final ProcessFaults processes;
+    private final DiskDamage disks;
+    private final SimulatedOperator operator;
+    private @Nullable SimulatedNode lastSteppedNode;
+    private long stepCount;
+
+    FaultSchedule(FaultContext context) {
+        DamageLimit limit = new DamageLimit(context);
+        this.context = context;
+        this.network = new NetworkFaults(context, limit);
+        this.processes = new ProcessFaults(context);
+        this.disks = new DiskDamage(context, limit, network);
+        this.operator = new SimulatedOperator(context, limit, network);
+    }
+
+    /** Runs the simulation through all faults, passes each to {@code onInjected}, and returns as they stop. */
+    void injectFaults(Consumer<FaultKind> onInjected) {
+        context.nodes.addObserver(this);
+        for (SimulatedNode node : context.nodes.getAllNodes()) {
+            node.getDisk().setChangeLogCapacity(context.parameters.changeLogCapacity());
+            disks.takeSnapshot(node);
+        }
+        context.cluster.getNetwork().setConditions(context.parameters.network());
+        for (int index = 0; index < context.parameters.faultCount(); index++) {
+            FaultKind kind = context.random.drawElement(context.parameters.faultKinds());
+            if (injectFault(kind, awaitNextTarget())) {
+                onInjected.accept(kind);
+            }
+        }
+        context.cluster.runFor(context.drawFaultDuration());
+        context.log("all faults stop");
+        context.endAllFaults();
+        context.cluster.getNetwork().setConditions(NetworkConditions.RELIABLE);
+        operator.superviseCluster();
+    }
+
+    @Override
+    public void onRangesChanged(SimulatedNode node) {
+        lastSteppedNode = node;
+        stepCount++;
+    }
+
+    @Override
+    public void onMetadataStored(SimulatedNode node, MetadataBatch batch) {
+        if (batch.getPuts().keySet().stream().anyMatch(key -> key.startsWith(OWNERSHIP_KEY_PREFIX))) {
+            onRangesChanged(node);
+            disks.takeSnapshot(node);
+        }
+    }
+
+    private SimulatedNode awaitNextTarget() {
+        RandomChoices random = context.random;
+        int maxGapMillis = context.parameters.maxFaultGapMillis();
+        if (random.drawBoolean(0.5)) {
+            context.cluster.runFor(random.drawMillis(maxGapMillis / 30.0, maxGapMillis));
+        } else {
+            long targetStepCount = stepCount + random.drawInt(1, MAX_SKIPPED_STEP_COUNT);
+            boolean stepped =
+                    context.scheduler.runUntil(() -> stepCount >= targetStepCount, Duration.ofMillis(maxGapMillis));
+            if (stepped && lastSteppedNode != null && !lastSteppedNode.isRetired() && random.drawBoolean(0.7)) {
+                return lastSteppedNode;
+            }
+        }
+        return random.drawElement(context.nodes.getActiveNodes());
+    }
+
+    /** Returns false if the fault does not apply to {@code node} now, or would exceed the damage limit. */
+    private boolean injectFault(FaultKind kind, SimulatedNode node) {
+        boolean injected = true;
+        switch (kind) {
+            case PARTITION_NODE -> network.partitionNodes(List.of(node));
+            case PARTITION_RACK -> network.partitionNodes(context.nodes.getActiveNodes(node.getRack()));
+            case PARTITION_SUBSET -> network.partitionNodes(network.drawNodes());
+            case PARTITION_LANES -> network.partitionLanes(node);
+            case CUT_ONE_WAY -> network.cutOneWay(node);
+            case CUT_LINK -> network.cutLink(node);
+            case LOSE_PACKETS -> network.losePackets(node);
+            case HOLD_MESSAGES -> network.holdMessages(node);
+            case CRASH_NODE -> processes.crashNode(node);
+            case CRASH_RACK -> context.nodes.getActiveNodes(node.getRack()).forEach(processes::crashNode);
+            case CRASH_ALL -> context.nodes.getActiveNodes().forEach(processes::crashNode);
+            case STOP_GRACEFULLY -> processes.stopGracefully(node);
+            case PAUSE_PROCESS -> processes.pauseProcess(node);
+            case PAUSE_LOOP -> processes.pauseLoop(node);
+            case SKEW_CLOCK -> processes.skewClock(node);
+            case SLOW_DISK -> processes.slowDisk(node);
+            case FILL_DISK -> processes.fillDisk(node);
+            case WIPE_DISK -> injected = disks.wipeDisk(node);
+            case RESTORE_COPY -> injected = disks.restoreCopy(node);
+            case ROLL_BACK_DISK -> injected = disks.rollBackDisk(node);
+            case CORRUPT_DISK -> injected = disks.corruptDisk(node);
+            case JOIN -> injected = operator.joinRack(context.random.drawInt(0, Member.RACK_COUNT - 1));
+            case LEAVE -> injected = operator.startLeave(node);
+            case CANCEL_MOVE -> injected = operator.cancelMove();
+            case REMOVE_DEAD_NODE -> injected = operator.removeDeadNode(node);
+            case REMOVE_LIVE_NODE -> injected = operator.removeLiveNode(node);
+        }
+        return injected;
+    }
+}

@@ -1,0 +1,84 @@
+package dev.tessaline.simulator.schedule;
+
+import dev.tessaline.simulator.disk.SimulatedDisk;
+import dev.tessaline.simulator.environment.SimulatedLoop;
+import dev.tessaline.simulator.node.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+
+/** Injects the faults of hosts that lose no synced data, so any number of them may overlap. */
+final class ProcessFaults {
+    private static final int MAX_CLOCK_SKEW_MILLIS = 300_000;
+
+    private final FaultContext context;
+    private final RandomChoices random;
+
+    ProcessFaults(FaultContext context) {
+        this.context = context;
+        this.random = context.random;
+    }
+
+    void crashNode(SimulatedNode node) {
+        if (node.isRunning()) {
+            context.beginFault("crash " + node, () -> startIfStopped(node));
+            node.crash();
+        }
+    }
+
+    void stopGracefully(SimulatedNode node) {
+        if (node.isRunning()) {
+            context.beginFault("stop " + node, () -> startIfStopped(node));
+            node.stopGracefully();
+        }
+    }
+
+    void pauseProcess(SimulatedNode node) {
+        if (node.isRunning()) {
+            pauseLoops(node.getName(), node.getHost().getProcess().getLoops());
+        }
+    }
+
+    void pauseLoop(SimulatedNode node) {
+        if (node.isRunning()) {
+            List<SimulatedLoop> loops = node.getHost().getProcess().getLoops();
+            int loopIndex = random.drawInt(0, loops.size() - 1);
+            pauseLoops("loop %d of %s".formatted(loopIndex, node), List.of(loops.get(loopIndex)));
+        }
+    }
+
+    void skewClock(SimulatedNode node) {
+        Duration skew = random.drawMillis(10, MAX_CLOCK_SKEW_MILLIS).multipliedBy(random.drawBoolean(0.5) ? 1 : -1);
+        node.getHost().setClockSkew(skew);
+        context.beginFault(
+                "skew the clock of %s by %s".formatted(node, skew),
+                () -> node.getHost().setClockSkew(Duration.ZERO));
+    }
+
+    void slowDisk(SimulatedNode node) {
+        Duration latency = random.drawMillis(10, 1000);
+        node.getDisk().setLatency(latency);
+        context.beginFault(
+                "slow the disk of %s to %s".formatted(node, latency),
+                () -> node.getDisk().setLatency(SimulatedDisk.DEFAULT_LATENCY));
+    }
+
+    void fillDisk(SimulatedNode node) {
+        node.getDisk().setFull(true);
+        context.beginFault("fill the disk of " + node, () -> node.getDisk().setFull(false));
+    }
+
+    static void startIfStopped(SimulatedNode node) {
+        if (!node.isRunning() && !node.isRetired()) {
+            node.start();
+        }
+    }
+
+    private void pauseLoops(String description, List<SimulatedLoop> loops) {
+        Duration duration = context.drawFaultDuration();
+        loops.forEach(loop -> loop.eventLoop().pause(duration));
+        context.beginFault(
+                "pause " + description,
+                duration,
+                () -> loops.forEach(loop -> loop.eventLoop().resume()));
+    }
+}

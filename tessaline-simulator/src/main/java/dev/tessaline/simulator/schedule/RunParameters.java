@@ -1,0 +1,114 @@
+package dev.tessaline.simulator.schedule;
+
+import dev.tessaline.core.liveness.MembershipSettings;
+import dev.tessaline.core.node.ProtocolSettings;
+import dev.tessaline.core.ownership.OwnershipSettings;
+import dev.tessaline.core.repair.RepairSettings;
+import dev.tessaline.core.replication.ReplicationSettings;
+import dev.tessaline.simulator.client.WorkloadSettings;
+import dev.tessaline.simulator.client.WorkloadSettings.RequestKind;
+import dev.tessaline.simulator.environment.NetworkConditions;
+import dev.tessaline.simulator.node.ClusterSettings;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What a seed selects before the run starts. Sizes are small, so that a run is short and every limit is reached.
+ *
+ * @param faultKinds the kinds to draw from, each repeated by its weight. A run has only a random subset of all kinds,
+ *     which makes long sequences of related faults likely.
+ */
+record RunParameters(
+        int founderCount,
+        ClusterSettings cluster,
+        WorkloadSettings workload,
+        NetworkConditions network,
+        int changeLogCapacity,
+        List<FaultKind> faultKinds,
+        int faultCount,
+        int maxFaultGapMillis,
+        int maxFaultDurationMillis) {
+
+    static RunParameters draw(RandomChoices random) {
+        ProtocolSettings protocol = new ProtocolSettings(
+                MembershipSettings.DEFAULT, drawOwnership(random), drawReplication(random), drawRepair(random));
+        return new RunParameters(
+                random.drawInt(3, 7),
+                new ClusterSettings(random.drawElement(List.of(1, 1, 2, 4)), 2, Integer.MAX_VALUE, protocol),
+                drawWorkload(random),
+                drawNetwork(random),
+                random.drawElement(List.of(2, 30, 1 << 20)),
+                drawFaultKinds(random),
+                random.drawInt(4, 30),
+                random.drawElement(List.of(300, 2000, 8000)),
+                random.drawElement(List.of(1000, 4000, 15_000, 60_000)));
+    }
+
+    private static OwnershipSettings drawOwnership(RandomChoices random) {
+        return new OwnershipSettings(
+                random.drawMillis(10, 100),
+                random.drawMillis(200, 1000),
+                random.drawMillis(1000, 10_000),
+                random.drawMillis(20, 2000),
+                random.drawMillis(1, 2000),
+                random.drawMillis(500, 5000),
+                random.drawElement(List.of(1, 2, 16)),
+                random.drawMillis(300, 4000),
+                random.drawMillis(1000, 60_000),
+                random.drawBoolean(0.3));
+    }
+
+    private static ReplicationSettings drawReplication(RandomChoices random) {
+        return ReplicationSettings.DEFAULT.withRequestTimeout(random.drawMillis(1000, 10_000));
+    }
+
+    private static RepairSettings drawRepair(RandomChoices random) {
+        return new RepairSettings(
+                new RepairSettings.Streaming(
+                        random.drawElement(List.of(1, 200, 1 << 16)),
+                        random.drawElement(List.of(2, 8, 4096)),
+                        random.drawElement(List.of(1, 2, 8)),
+                        random.drawElement(List.of(5_000, 400_000_000)),
+                        random.drawMillis(300, 3000)),
+                new RepairSettings.Polling(random.drawMillis(100, 10_000), random.drawElement(List.of(256, 4096))),
+                new RepairSettings.Purging(
+                        random.drawMillis(100, 10_000),
+                        random.drawMillis(0.1, 5000),
+                        random.drawMillis(0.1, 5000),
+                        random.drawElement(List.of(1, 4, 2048))));
+    }
+
+    private static WorkloadSettings drawWorkload(RandomChoices random) {
+        List<RequestKind> kinds = new ArrayList<>(List.of(RequestKind.GET, RequestKind.SET));
+        kinds.addAll(random.drawSubset(
+                List.of(RequestKind.GET, RequestKind.GET, RequestKind.SET, RequestKind.DELETE, RequestKind.DELETE),
+                0.5));
+        kinds.addAll(random.drawSubset(List.of(RequestKind.SET_WITH_EXPIRY, RequestKind.SCAN), 0.3));
+        if (random.drawBoolean(0.3)) {
+            kinds.addAll(List.of(RequestKind.SET_NEWER, RequestKind.GET_EVENT));
+        }
+        return new WorkloadSettings(random.drawElement(List.of(2, 8, 24)), random.drawMillis(40, 600), kinds);
+    }
+
+    private static NetworkConditions drawNetwork(RandomChoices random) {
+        return NetworkConditions.RELIABLE
+                .withDelay(NetworkConditions.RELIABLE.minDelay(), random.drawMillis(0.2, 30))
+                .withLoss(random.drawElement(List.of(0.0, 0.0, 0.01, 0.1)))
+                .withDuplication(random.drawElement(List.of(0.0, 0.02, 0.2)))
+                .withLongDelays(random.drawElement(List.of(0.0, 0.01, 0.1)), random.drawMillis(50, 5000));
+    }
+
+    private static List<FaultKind> drawFaultKinds(RandomChoices random) {
+        Set<FaultKind> kinds = EnumSet.of(random.drawElement(List.of(FaultKind.values())));
+        kinds.addAll(random.drawSubset(List.of(FaultKind.values()), random.drawElement(List.of(0.15, 0.4, 1.0))));
+        if (random.drawBoolean(0.6)) {
+            kinds.addAll(List.of(FaultKind.JOIN, FaultKind.LEAVE));
+        }
+        return kinds.stream()
+                .flatMap(kind -> Collections.nCopies(kind.getWeight(), kind).stream())
+                .toList();
+    }
+}

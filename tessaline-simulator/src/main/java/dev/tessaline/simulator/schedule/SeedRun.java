@@ -1,0 +1,70 @@
+package dev.tessaline.simulator.schedule;
+
+import dev.tessaline.simulator.check.Check;
+import dev.tessaline.simulator.check.CheckFailure;
+import dev.tessaline.simulator.client.Workload;
+import dev.tessaline.simulator.cluster.SimulatedCluster;
+import dev.tessaline.simulator.environment.Packet;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+
+/** One random run: creates a cluster, injects faults under load, stops them, and requires a full recovery. */
+public final class SeedRun {
+    private static final int WATCHED_TOKEN_COUNT = 4;
+
+    private final long seed;
+    private final FaultContext context;
+    private final SimulatedCluster cluster;
+    private final Map<String, Long> counts = new TreeMap<>();
+    private long traceHash;
+
+    public SeedRun(long seed) {
+        RandomChoices random = new RandomChoices(new SplittableRandom(~seed));
+        RunParameters parameters = RunParameters.draw(random);
+        this.seed = seed;
+        this.cluster = new SimulatedCluster(seed, parameters.cluster());
+        this.context = new FaultContext(cluster, random, parameters);
+    }
+
+    public SimulatedCluster getCluster() {
+        return cluster;
+    }
+
+    public SeedResult execute() {
+        cluster.getNetwork().addSendListener(this::hashPacket);
+        CheckFailure failure = null;
+        try {
+            runPhases();
+        } catch (CheckFailure e) {
+            failure = e;
+        } catch (RuntimeException | AssertionError | StackOverflowError e) {
+            failure = new CheckFailure(Check.NO_EXCEPTION, e.toString(), e);
+        }
+        counts.put("virtual seconds", context.scheduler.getTime().toSeconds());
+        counts.put("messages", cluster.getNetwork().getTraffic().getMessageCount());
+        return new SeedResult(seed, traceHash, counts, failure);
+    }
+
+    private void runPhases() {
+        context.log(context.parameters.toString());
+        cluster.initialize(context.parameters.founderCount());
+        cluster.awaitSettled();
+        for (int index = 0; index < WATCHED_TOKEN_COUNT; index++) {
+            cluster.watchToken(context.random.generator().nextLong());
+        }
+        Workload workload = cluster.startWorkload(context.parameters.workload());
+        new FaultSchedule(context).injectFaults(kind -> counts.merge("fault " + kind, 1L, Long::sum));
+        // Later writes would repair what the faults left behind, and so hide a replica that does not converge.
+        context.scheduler.schedule(context.random.drawMillis(1, 5000), workload::stopSending);
+        cluster.getLiveness().awaitTokenMapAgreement();
+        cluster.verifyFinalState();
+        counts.put("requests successful", workload.getSuccessCount());
+        counts.put("requests failed", workload.getFailureCount());
+    }
+
+    private void hashPacket(Packet packet) {
+        traceHash = 31 * (31 * traceHash + context.scheduler.getTimeNanos()) + Arrays.hashCode(packet.payload());
+    }
+}

@@ -1,0 +1,156 @@
+package dev.tessaline.simulator.schedule;
+
+import dev.tessaline.core.node.AdminException;
+import dev.tessaline.core.node.NodeAdmin;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeState;
+import dev.tessaline.simulator.node.NodeRegistry;
+import dev.tessaline.simulator.node.SimulatedNode;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Gives operator commands during faults. A command may be refused, or lost in a crash; methods return false then. */
+final class SimulatedOperator {
+    private static final int MAX_RACK_SIZE = 4;
+    private static final Duration REMOVAL_RETRY_INTERVAL = Duration.ofMillis(500);
+    private static final Duration CONVICTION_DURATION = Duration.ofSeconds(8);
+
+    private final FaultContext context;
+    private final NodeRegistry nodes;
+    private final DamageLimit limit;
+    private final NetworkFaults networkFaults;
+    /** The nodes that were ever asked to leave, or chosen for removal. */
+    private final Set<SimulatedNode> departingNodes = new HashSet<>();
+
+    @FunctionalInterface
+    private interface AdminCall {
+        void run(NodeAdmin admin) throws AdminException;
+    }
+
+    SimulatedOperator(FaultContext context, DamageLimit limit, NetworkFaults networkFaults) {
+        this.context = context;
+        this.nodes = context.nodes;
+        this.limit = limit;
+        this.networkFaults = networkFaults;
+    }
+
+    boolean joinRack(int rack) {
+        if (nodes.getActiveNodes(rack).size() >= MAX_RACK_SIZE) {
+            return false;
+        }
+        addNode(rack);
+        return true;
+    }
+
+    boolean startLeave(SimulatedNode node) {
+        return runDepartureCommand(node, "leave", admin -> admin.startLeave(_ -> {}));
+    }
+
+    boolean cancelMove() {
+        List<SimulatedNode> movingNodes = nodes.getRunningMembers().stream()
+                .filter(node -> node.getMember().state() != NodeState.NORMAL)
+                .toList();
+        return !movingNodes.isEmpty()
+                && runDepartureCommand(
+                        context.random.drawElement(movingNodes), "cancel", admin -> admin.cancelMove(_ -> {}));
+    }
+
+    boolean removeDeadNode(SimulatedNode node) {
+        if (!tryReserveRemoval(node)) {
+            return false;
+        }
+        context.log("destroy " + node);
+        if (context.random.drawBoolean(0.5)) {
+            node.stopGracefully();
+        }
+        node.retire();
+        repeatRemoval(
+                node, context.scheduler.getTime().plus(CONVICTION_DURATION.multipliedBy(2)), limit.trackRemoval());
+        return true;
+    }
+
+    boolean removeLiveNode(SimulatedNode node) {
+        if (!tryReserveRemoval(node)) {
+            return false;
+        }
+        Duration duration = CONVICTION_DURATION.plus(context.drawFaultDuration());
+        networkFaults.isolateNode(node, duration);
+        repeatRemoval(node, context.scheduler.getTime().plus(duration), limit.trackRemoval());
+        return true;
+    }
+
+    /**
+     * From now on does what the manual asks of an operator: adds a node to a rack whose nodes are all leaving, and
+     * removes members that will not return. A node that has left needs that only if damage erased the news.
+     */
+    void superviseCluster() {
+        for (int rack = 0; rack < Member.RACK_COUNT; rack++) {
+            if (nodes.getActiveNodes(rack).stream()
+                    .allMatch(node -> node.isMember() && node.getMember().state() == NodeState.LEAVING)) {
+                addNode(rack);
+            }
+        }
+        for (SimulatedNode node : nodes.getAllNodes()) {
+            if (node.isRetired() && limit.hasDamagedAnyRack()) {
+                tryRemoval(node);
+            }
+        }
+        context.scheduler.schedule(CONVICTION_DURATION, this::superviseCluster);
+    }
+
+    private void addNode(int rack) {
+        String name = nodes.createName(rack);
+        context.log("join " + name);
+        context.cluster.join(name).getDisk().setChangeLogCapacity(context.parameters.changeLogCapacity());
+    }
+
+    private boolean tryReserveRemoval(SimulatedNode node) {
+        boolean rackRemains = nodes.getActiveNodes(node.getRack()).stream()
+                .anyMatch(other -> !other.equals(node) && other.isMember() && !departingNodes.contains(other));
+        if (!node.isMember() || !rackRemains || !limit.tryDamageRack(node.getRack())) {
+            return false;
+        }
+        departingNodes.add(node);
+        return true;
+    }
+
+    private void repeatRemoval(SimulatedNode node, Duration deadline, Runnable onEnd) {
+        if (context.scheduler.getTime().compareTo(deadline) > 0 || tryRemoval(node)) {
+            onEnd.run();
+        } else {
+            context.scheduler.schedule(REMOVAL_RETRY_INTERVAL, () -> repeatRemoval(node, deadline, onEnd));
+        }
+    }
+
+    private boolean tryRemoval(SimulatedNode node) {
+        List<SimulatedNode> members = nodes.getRunningMembers();
+        return !members.isEmpty()
+                && runCommand(
+                        context.random.drawElement(members),
+                        "remove " + node,
+                        admin -> admin.removeMember(node.getName(), _ -> {}));
+    }
+
+    private boolean runDepartureCommand(SimulatedNode node, String description, AdminCall call) {
+        boolean accepted = runCommand(node, description, call);
+        if (accepted) {
+            departingNodes.add(node);
+        }
+        return accepted;
+    }
+
+    private boolean runCommand(SimulatedNode node, String description, AdminCall call) {
+        if (!node.isMember()) {
+            return false;
+        }
+        try {
+            call.run(node.getAdmin());
+        } catch (AdminException refusal) {
+            return false;
+        }
+        context.log("%s at %s".formatted(description, node));
+        return true;
+    }
+}
