@@ -3,6 +3,8 @@ package dev.tessaline.bench.cli;
 import dev.tessaline.bench.compare.CompareCommand;
 import dev.tessaline.bench.load.Workload;
 import dev.tessaline.bench.load.WorkloadOptions;
+import dev.tessaline.bench.repair.CatchUpCommand;
+import dev.tessaline.bench.repair.StreamingCommand;
 import dev.tessaline.bench.report.RunOptions;
 import dev.tessaline.bench.resp.RespDriver;
 import dev.tessaline.bench.resp.RespOptions;
@@ -30,6 +32,8 @@ import picocli.CommandLine.Option;
         subcommands = {
             FleetCommand.class,
             CompareCommand.class,
+            CatchUpCommand.class,
+            StreamingCommand.class,
             CheckHistoryCommand.class,
         })
 final class BenchCommand implements Callable<Integer> {

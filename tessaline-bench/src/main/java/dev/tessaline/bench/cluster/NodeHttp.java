@@ -36,6 +36,17 @@ public final class NodeHttp {
         return fetchBody(address, "/status").map(ClusterStatus::parse);
     }
 
+    /** Returns the sum of the series of metric {@code name}, given without the product prefix; 0 if the node has none. */
+    public static double fetchMetric(NodeAddress address, String name) throws InterruptedException {
+        return fetchBody(address, "/metrics")
+                .orElse("")
+                .lines()
+                .filter(line ->
+                        line.startsWith("tessaline_" + name + " ") || line.startsWith("tessaline_" + name + "{"))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
+                .sum();
+    }
+
     public static boolean isReady(NodeAddress address) throws InterruptedException {
         return fetchBody(address, "/ready").isPresent();
     }

@@ -1,0 +1,102 @@
+package dev.tessaline.bench.repair;
+
+import dev.tessaline.bench.cluster.ClusterOptions;
+import dev.tessaline.bench.cluster.LocalCluster;
+import dev.tessaline.bench.cluster.NodeHttp;
+import dev.tessaline.bench.cluster.NodeProcess;
+import dev.tessaline.bench.load.LoadGenerator;
+import dev.tessaline.bench.load.Pacing;
+import dev.tessaline.bench.load.PhaseResult;
+import dev.tessaline.bench.load.Workload;
+import dev.tessaline.bench.report.RunOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.apache.commons.io.FileUtils;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Measures the restart of a node that missed a few writes to a large store. */
+@Command(
+        name = "catch-up",
+        description = "Kills a node, writes without it, restarts it and measures the time until it votes again.")
+public final class CatchUpCommand implements Callable<Integer> {
+    private static final int WRITES_PER_SECOND = 10_000;
+
+    @Mixin
+    final ClusterOptions cluster = new ClusterOptions(3, 0, "2g");
+
+    @Mixin
+    final RunOptions run = new RunOptions(2);
+
+    @Option(names = "--keys", paramLabel = "COUNT", description = "Keys in the cluster.")
+    int keyCount = 20_000_000;
+
+    @Option(names = "--value-size", paramLabel = "BYTES", description = "Size of each value.")
+    int valueSizeBytes = 64;
+
+    @Option(
+            names = "--missed-writes",
+            paramLabel = "COUNT",
+            description = "Approximate number of writes during the outage.")
+    int missedWriteCount = 100_000;
+
+    @Option(names = "--trials", paramLabel = "COUNT", description = "Outages to measure.")
+    int trialCount = 3;
+
+    @Option(
+            names = "--with-full-comparison",
+            description =
+                    "After each trial, repeat it with a copied data directory, which forces the comparison by hashes.")
+    boolean withFullComparison;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Workload workload = new Workload(keyCount, 1, 0, 0, valueSizeBytes, 0, 1, 0, 1, 0, valueSizeBytes);
+        return ClusterRun.runScript(cluster, run, workload, (nodes, generator) -> {
+            for (int trial = 0; trial < trialCount; trial++) {
+                measureOutage(nodes, generator, false);
+                if (withFullComparison) {
+                    measureOutage(nodes, generator, true);
+                }
+            }
+        });
+    }
+
+    private void measureOutage(LocalCluster nodes, LoadGenerator generator, boolean copied)
+            throws IOException, InterruptedException {
+        NodeProcess node = ClusterRun.getNodeWithoutClients(nodes);
+        ClusterRun.waitUntilRepaired(nodes);
+        node.kill();
+        if (copied) {
+            replaceWithCopy(node.getDataDirectory());
+        }
+        PhaseResult outage = generator.runPhase(
+                "outage",
+                new Pacing.OpenLoop(WRITES_PER_SECOND),
+                Duration.ofMillis(1000L * missedWriteCount / WRITES_PER_SECOND));
+        long startCpuNanos = nodes.getCpuNanos();
+        long startNanos = System.nanoTime();
+        node.start();
+        node.waitUntilReady(ClusterRun.TIMEOUT);
+        System.out.printf(
+                "%s directory, %,d missed writes: voting %.1f s after process start; CPU of all nodes %.1f s; "
+                        + "checked %,.0f changes, hashed %,.0f keys, received %,.0f records%n",
+                copied ? "Copied" : "Intact",
+                outage.writes().count(),
+                (double) (System.nanoTime() - startNanos) / 1e9,
+                (double) (nodes.getCpuNanos() - startCpuNanos) / 1e9,
+                NodeHttp.fetchMetric(node.getAddress(), "repair_checked_changes_total"),
+                NodeHttp.fetchMetric(node.getAddress(), "repair_compared_keys_total"),
+                NodeHttp.fetchMetric(node.getAddress(), "streaming_received_records_total"));
+    }
+
+    private static void replaceWithCopy(Path directory) throws IOException {
+        Path original = Files.move(directory, directory.resolveSibling(directory.getFileName() + "-original"));
+        FileUtils.copyDirectory(original.toFile(), directory.toFile());
+        FileUtils.deleteDirectory(original.toFile());
+    }
+}
