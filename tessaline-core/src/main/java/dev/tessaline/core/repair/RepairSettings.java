@@ -22,6 +22,18 @@ public record RepairSettings(Streaming streaming, Polling polling, Purging purgi
                 purging);
     }
 
+    public RepairSettings withStreamingRate(long bytesPerSecond) {
+        return new RepairSettings(
+                new Streaming(
+                        streaming.chunkBytes,
+                        streaming.pageHeaderCount,
+                        streaming.maxConcurrentChunks,
+                        bytesPerSecond,
+                        streaming.requestTimeout),
+                polling,
+                purging);
+    }
+
     /**
      * How records are copied.
      *

@@ -94,13 +94,17 @@ public final class NodeOptions {
     @Mixin
     private final TlsOptions tlsOptions = new TlsOptions();
 
+    @Mixin
+    private final TuningOptions tuningOptions = new TuningOptions();
+
     private Credentials credentials = Credentials.NONE;
 
     /** Checks the settings and loads the secrets, which may be in {@code environment}. */
     public void validateSettings(Map<String, String> environment) {
-        checkRange("--port", port, NodeAddress.MAX_PORT);
-        checkRange("--tokens", tokenCount, TokenChoices.MAX_TOKEN_COUNT);
-        checkRange("--data-loops", getDataLoopCount(), MAX_DATA_LOOP_COUNT);
+        checkRange("--port", port, 1, NodeAddress.MAX_PORT);
+        checkRange("--tokens", tokenCount, 1, TokenChoices.MAX_TOKEN_COUNT);
+        checkRange("--data-loops", getDataLoopCount(), 1, MAX_DATA_LOOP_COUNT);
+        tuningOptions.validateSettings();
         if (memoryBytes < MIN_MEMORY_BYTES) {
             throw new ConfigurationException("--memory must be at least 64m, got %d bytes".formatted(memoryBytes));
         }
@@ -116,10 +120,10 @@ public final class NodeOptions {
         validateAdvertisedAddress();
     }
 
-    /** Rejects {@code value} of {@code flag} unless it is in [1, {@code maximum}]. */
-    public static void checkRange(String flag, int value, int maximum) {
-        if (value < 1 || value > maximum) {
-            throw new ConfigurationException("%s must be in [1, %d], got %d".formatted(flag, maximum, value));
+    /** Rejects {@code value} of {@code flag} unless it is in [{@code minimum}, {@code maximum}]. */
+    public static void checkRange(String flag, long value, long minimum, long maximum) {
+        if (value < minimum || value > maximum) {
+            throw new ConfigurationException("%s must be in [%d, %d], got %d".formatted(flag, minimum, maximum, value));
         }
     }
 
@@ -214,6 +218,10 @@ public final class NodeOptions {
 
     public Credentials getCredentials() {
         return credentials;
+    }
+
+    public TuningOptions getTuningOptions() {
+        return tuningOptions;
     }
 
     public TlsOptions getTlsOptions() {

@@ -2,6 +2,7 @@ package dev.tessaline.server.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tessaline.server.transport.PeerNetworkSettings.Tls;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -39,9 +40,6 @@ public final class TlsOptions {
             description = "Certificate authorities that sign the peers' certificates.")
     private @Nullable Path peerAuthorityFile;
 
-    /** The contexts for accepting and for opening peer connections. */
-    public record PeerContexts(SslContext server, SslContext client) {}
-
     /** Returns the context of the client port, or null if it serves plain text. */
     public @Nullable SslContext createClientPortContext() {
         if (certificateFile == null && keyFile == null) {
@@ -58,7 +56,7 @@ public final class TlsOptions {
     }
 
     /** Returns the contexts of the peer port, or null if peers use plain text. */
-    public @Nullable PeerContexts createPeerContexts() {
+    public @Nullable Tls createPeerContexts() {
         if (peerCertificateFile == null && peerKeyFile == null && peerAuthorityFile == null) {
             return null;
         }
@@ -66,7 +64,7 @@ public final class TlsOptions {
         Supplier<InputStream> key = () -> openPem("--peer-tls-key-file", peerKeyFile);
         Supplier<InputStream> authority = () -> openPem("--peer-tls-ca-file", peerAuthorityFile);
         try {
-            return new PeerContexts(
+            return new Tls(
                     SslContextBuilder.forServer(certificate.get(), key.get())
                             .trustManager(authority.get())
                             .clientAuth(ClientAuth.REQUIRE)

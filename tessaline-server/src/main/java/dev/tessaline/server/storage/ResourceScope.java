@@ -5,11 +5,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Closes the resources of a construction that failed part-way, in reverse order. */
-final class ResourceScope implements Closeable {
+/** Closes the resources that were added to it, in reverse order, also if their construction failed part-way. */
+public final class ResourceScope implements Closeable {
     private final List<Closeable> resources = new ArrayList<>();
 
-    <T extends Closeable> T add(T resource) {
+    public <T extends Closeable> T add(T resource) {
         resources.add(resource);
         return resource;
     }

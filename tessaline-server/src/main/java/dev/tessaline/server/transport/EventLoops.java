@@ -37,7 +37,7 @@ public final class EventLoops implements AutoCloseable {
                 .toList();
     }
 
-    private static EventLoopGroup createGroup(String name, int threadCount) {
+    public static EventLoopGroup createGroup(String name, int threadCount) {
         return new MultiThreadIoEventLoopGroup(threadCount, new DefaultThreadFactory(name), NioIoHandler.newFactory());
     }
 

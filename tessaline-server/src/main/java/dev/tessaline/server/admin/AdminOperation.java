@@ -1,0 +1,31 @@
+package dev.tessaline.server.admin;
+
+/** The subcommands of {@code TESSALINE} on the client port. Each replies with a JSON document. */
+public enum AdminOperation {
+    STATUS(0),
+    /** Takes the expected node count. */
+    INIT(1),
+    /** Takes a key. */
+    LOCATE(1),
+    PLAN_LEAVE(0),
+    LEAVE(0),
+    /** Takes a node name. */
+    PLAN_REMOVE(1),
+    /** Takes a node name. */
+    REMOVE(1),
+    CANCEL(0),
+    /** Accepts data loss in every unavailable range. */
+    RECOVER(0);
+
+    public static final String COMMAND_NAME = "TESSALINE";
+
+    private final int argumentCount;
+
+    AdminOperation(int argumentCount) {
+        this.argumentCount = argumentCount;
+    }
+
+    int getArgumentCount() {
+        return argumentCount;
+    }
+}

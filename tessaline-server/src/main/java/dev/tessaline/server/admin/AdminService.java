@@ -1,0 +1,114 @@
+package dev.tessaline.server.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tessaline.core.node.AdminException;
+import dev.tessaline.core.node.NodeAdmin;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.server.resp.AdminHandler;
+import dev.tessaline.server.resp.Reply;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+
+/** Runs each {@link AdminOperation} on the control loop. Thread-safe. */
+public final class AdminService implements AdminHandler {
+    private final NodeAdmin admin;
+    private final Executor controlLoop;
+
+    /** An operation whose arguments are already validated. */
+    @FunctionalInterface
+    private interface Task {
+        void start(CompletableFuture<Object> result) throws AdminException;
+    }
+
+    public AdminService(NodeAdmin admin, Executor controlLoop) {
+        this.admin = admin;
+        this.controlLoop = controlLoop;
+    }
+
+    @Override
+    public CompletionStage<Reply> execute(List<byte[]> arguments) {
+        CompletableFuture<Object> result = new CompletableFuture<>();
+        try {
+            // Arguments are parsed here because an unchecked exception on the control loop stops the process.
+            Task task = createTask(parseOperation(arguments), arguments.getLast());
+            controlLoop.execute(() -> startTask(task, result));
+        } catch (IllegalArgumentException failure) {
+            result.completeExceptionally(failure);
+        }
+        return result.handle((document, failure) -> failure == null
+                ? Reply.ofText(Json.encodeDocument(document))
+                : Reply.ofError("ERR " + failure.getMessage()));
+    }
+
+    private static void startTask(Task task, CompletableFuture<Object> result) {
+        try {
+            task.start(result);
+        } catch (AdminException refusal) {
+            result.completeExceptionally(refusal);
+        }
+    }
+
+    private static AdminOperation parseOperation(List<byte[]> arguments) {
+        String name = new String(arguments.getFirst(), UTF_8);
+        AdminOperation operation = Stream.of(AdminOperation.values())
+                .filter(candidate -> candidate.name().equalsIgnoreCase(name))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("unknown subcommand '%.64s'; expected one of %s"
+                        .formatted(name, List.of(AdminOperation.values()))));
+        if (arguments.size() - 1 != operation.getArgumentCount()) {
+            throw new IllegalArgumentException("%s takes %d arguments, got %d"
+                    .formatted(operation, operation.getArgumentCount(), arguments.size() - 1));
+        }
+        return operation;
+    }
+
+    private Task createTask(AdminOperation operation, byte[] argument) {
+        String text = new String(argument, UTF_8);
+        return switch (operation) {
+            case STATUS -> result -> admin.getStatus(status -> result.complete(StatusDocument.of(status)));
+            case INIT -> {
+                int expectedCount = parseNodeCount(text);
+                yield result ->
+                        admin.initialize(expectedCount, Callback.of(result::complete, result::completeExceptionally));
+            }
+            case LOCATE -> {
+                Key key = Key.of(argument);
+                yield result -> result.complete(LocationDocument.of(admin.locateKey(key)));
+            }
+            case PLAN_LEAVE -> result -> result.complete(admin.planLeave());
+            case LEAVE -> result -> admin.startLeave(createCompletion(result));
+            case PLAN_REMOVE -> result -> result.complete(admin.planRemoval(text));
+            case REMOVE -> result -> admin.removeMember(text, createCompletion(result));
+            case CANCEL -> result -> admin.cancelMove(createCompletion(result));
+            case RECOVER ->
+                result -> admin.recoverUnavailableRanges(ranges ->
+                        result.complete(Map.of("range_count", ranges.getRanges().size())));
+        };
+    }
+
+    private static int parseNodeCount(String text) {
+        if (!text.matches("[0-9]{1,9}") || Integer.parseInt(text) < Member.RACK_COUNT) {
+            throw new IllegalArgumentException("the expected node count must be at least %d, one per rack, got '%.64s'"
+                    .formatted(Member.RACK_COUNT, text));
+        }
+        return Integer.parseInt(text);
+    }
+
+    private static Completion createCompletion(CompletableFuture<Object> result) {
+        return failure -> {
+            if (failure == null) {
+                result.complete(Map.of());
+            } else {
+                result.completeExceptionally(failure);
+            }
+        };
+    }
+}

@@ -1,0 +1,71 @@
+package dev.tessaline.server.admin;
+
+import dev.tessaline.core.node.ClusterStatus;
+import dev.tessaline.core.node.NodeAdmin;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
+
+/** The content of each HTTP path. No path takes input or returns a key or a value. Thread-safe. */
+public final class HttpRoutes implements HttpServer.ContentSource {
+    private final NodeAdmin admin;
+    private final Executor controlLoop;
+    private final PrometheusMetrics metrics;
+    private volatile boolean draining;
+
+    public HttpRoutes(NodeAdmin admin, Executor controlLoop, PrometheusMetrics metrics) {
+        this.admin = admin;
+        this.controlLoop = controlLoop;
+        this.metrics = metrics;
+        metrics.registerGauge("ready", "1 if /ready answers 200", () -> isReady() ? 1 : 0);
+    }
+
+    /** Makes {@code /ready} fail from now on, so that load balancers stop sending clients. */
+    public void startDraining() {
+        draining = true;
+    }
+
+    @Override
+    public CompletionStage<HttpContent> getContent(String path, Executor httpLoop) {
+        return switch (path) {
+            case "/ready" -> CompletableFuture.supplyAsync(this::getReadiness, controlLoop);
+            case "/status" -> collectStatus().thenApplyAsync(HttpRoutes::formatStatus, httpLoop);
+            case "/metrics" ->
+                CompletableFuture.supplyAsync(metrics::takeSnapshots, controlLoop)
+                        .thenApplyAsync(HttpRoutes::formatMetrics, httpLoop);
+            default -> CompletableFuture.completedStage(StatusPage.getContent(path));
+        };
+    }
+
+    private boolean isReady() {
+        return !draining && admin.isReady();
+    }
+
+    private HttpContent getReadiness() {
+        return isReady()
+                ? HttpContent.ofText(HttpResponseStatus.OK, "ready")
+                : HttpContent.ofText(
+                        HttpResponseStatus.SERVICE_UNAVAILABLE, draining ? "stopping" : "not ready; see /status");
+    }
+
+    private CompletionStage<ClusterStatus> collectStatus() {
+        CompletableFuture<ClusterStatus> status = new CompletableFuture<>();
+        controlLoop.execute(() -> admin.getStatus(status::complete));
+        return status;
+    }
+
+    private static HttpContent formatStatus(ClusterStatus status) {
+        return new HttpContent(
+                HttpResponseStatus.OK, "application/json", Json.encodeDocument(StatusDocument.of(status)) + "\n");
+    }
+
+    private static HttpContent formatMetrics(MetricSnapshots snapshots) {
+        return new HttpContent(
+                HttpResponseStatus.OK,
+                PrometheusTextFormatWriter.CONTENT_TYPE,
+                PrometheusTextFormatWriter.create().toDebugString(snapshots));
+    }
+}

@@ -1,0 +1,159 @@
+package dev.tessaline.server.admin;
+
+import dev.tessaline.core.node.ClusterStatus;
+import dev.tessaline.core.node.ClusterStatus.MemberReport;
+import dev.tessaline.core.node.ClusterStatus.MemberStatus;
+import dev.tessaline.core.ownership.MoveStatus;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.NodeState;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The JSON of {@code GET /status} and {@code status --json}. Outside scripts depend on the field names.
+ *
+ * @param name the node that reports
+ * @param moves the most urgent moves: blocked ones first, then the oldest
+ * @param blankNodes the nodes that a node without a cluster has found
+ */
+public record StatusDocument(
+        String name,
+        boolean initialized,
+        String tokenMapDigest,
+        String pendingRangesDigest,
+        int unavailableRanges,
+        double unavailableFraction,
+        int underReplicatedRanges,
+        double underReplicatedFraction,
+        List<NodeRow> nodes,
+        List<MoveRow> moves,
+        List<BlankNodeRow> blankNodes) {
+    private static final int MAX_MOVE_ROW_COUNT = 100;
+
+    /** The failure detector's verdict. */
+    public enum Liveness {
+        UP,
+        DOWN;
+
+        static Liveness of(boolean up) {
+            return up ? UP : DOWN;
+        }
+    }
+
+    /**
+     * One member.
+     *
+     * @param ownership the fraction of all keys that it should hold
+     * @param tokenMapDigest its own digest, or null if it did not answer
+     */
+    public record NodeRow(
+            String name,
+            String rack,
+            String address,
+            NodeState state,
+            Liveness liveness,
+            long generation,
+            double ownership,
+            boolean ready,
+            int moveCount,
+            @Nullable String tokenMapDigest) {
+        public boolean isUp() {
+            return liveness == Liveness.UP;
+        }
+    }
+
+    /** Unfinished work of {@code node} on one range; {@code peer} is the node that it waits for, if any. */
+    public record MoveRow(
+            String node,
+            String kind,
+            String range,
+            @Nullable String peer,
+            long ageSeconds,
+            boolean blocked,
+            String cause) {}
+
+    /** A running node that belongs to no cluster. */
+    public record BlankNodeRow(String name, String rack, String address) {}
+
+    static StatusDocument of(ClusterStatus status) {
+        return new StatusDocument(
+                status.localName(),
+                status.cluster() != null,
+                formatDigest(status.tokenMapDigest()),
+                formatDigest(status.pendingRangesDigest()),
+                status.unavailableRanges().getRanges().size(),
+                status.unavailableRanges().getRingFraction(),
+                status.underReplicatedRanges().getRanges().size(),
+                status.underReplicatedRanges().getRingFraction(),
+                status.nodes().stream().map(StatusDocument::createNodeRow).toList(),
+                createMoveRows(status.nodes()),
+                status.candidates().stream()
+                        .map(node -> new BlankNodeRow(
+                                node.name(), node.rackName(), node.address().toString()))
+                        .toList());
+    }
+
+    public Optional<NodeRow> findNode(String nodeName) {
+        return nodes.stream().filter(node -> node.name().equals(nodeName)).findFirst();
+    }
+
+    public int countMoves() {
+        return nodes.stream().mapToInt(NodeRow::moveCount).sum();
+    }
+
+    private static NodeRow createNodeRow(MemberStatus status) {
+        Member member = status.member();
+        MemberReport report = status.report();
+        return new NodeRow(
+                member.name(),
+                status.rackName(),
+                member.address().toString(),
+                member.state(),
+                Liveness.of(status.up()),
+                member.generation(),
+                status.ownership(),
+                report != null && report.ready(),
+                getMoves(status).size(),
+                report == null ? null : formatDigest(report.tokenMapDigest()));
+    }
+
+    private static List<MoveRow> createMoveRows(List<MemberStatus> nodes) {
+        Map<NodeId, String> namesById =
+                nodes.stream().map(MemberStatus::member).collect(Collectors.toMap(Member::id, Member::name));
+        Comparator<MoveStatus> urgency =
+                Comparator.comparing(MoveStatus::blocked).thenComparingLong(MoveStatus::ageMillis);
+        return nodes.stream()
+                .flatMap(node -> getMoves(node).stream()
+                        .map(move -> Map.entry(node.member().name(), move)))
+                .sorted(Map.Entry.comparingByValue(urgency.reversed()))
+                .limit(MAX_MOVE_ROW_COUNT)
+                .map(entry -> createMoveRow(entry.getKey(), entry.getValue(), namesById))
+                .toList();
+    }
+
+    private static MoveRow createMoveRow(String nodeName, MoveStatus move, Map<NodeId, String> namesById) {
+        return new MoveRow(
+                nodeName,
+                move.kind().name(),
+                move.range().toString(),
+                namesById.get(move.peer()),
+                TimeUnit.MILLISECONDS.toSeconds(move.ageMillis()),
+                move.blocked(),
+                move.cause());
+    }
+
+    private static List<MoveStatus> getMoves(MemberStatus status) {
+        return status.report() == null ? List.of() : status.report().moves();
+    }
+
+    private static String formatDigest(long digest) {
+        return HexFormat.of().toHexDigits(digest);
+    }
+}

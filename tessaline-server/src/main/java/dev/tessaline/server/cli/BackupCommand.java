@@ -1,0 +1,73 @@
+package dev.tessaline.server.cli;
+
+import dev.tessaline.core.ring.NodeAddress;
+import dev.tessaline.server.backup.BackupProgress;
+import dev.tessaline.server.backup.BackupSettings;
+import dev.tessaline.server.client.NodeClient;
+import dev.tessaline.server.config.AddressConverter;
+import dev.tessaline.server.config.NodeOptions;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The flags and progress reports that {@code export} and {@code import} share. */
+abstract class BackupCommand implements Callable<Integer> {
+    /** The file name that denotes standard input or standard output. */
+    static final Path STANDARD_STREAM = Path.of("-");
+
+    private static final int MAX_CONNECTION_COUNT = 256;
+    private static final long REPORT_INTERVAL_SECONDS = 2;
+
+    @Option(
+            names = "--host",
+            paramLabel = "HOST:PORT",
+            split = ",",
+            converter = AddressConverter.class,
+            defaultValue = ConnectionOptions.DEFAULT_ADDRESS,
+            description = "Nodes to spread the requests over and to fail over between. Default: ${DEFAULT-VALUE}.")
+    private List<NodeAddress> addresses = new ArrayList<>();
+
+    @Option(
+            names = "--connections",
+            paramLabel = "COUNT",
+            defaultValue = "8",
+            description = "Parallel connections. Default: ${DEFAULT-VALUE}.")
+    private int connectionCount;
+
+    @Mixin
+    private final ConnectionOptions connectionOptions = new ConnectionOptions();
+
+    private final String progressPrefix;
+
+    BackupCommand(String progressPrefix) {
+        this.progressPrefix = progressPrefix;
+    }
+
+    abstract void transferRecords(BackupSettings settings, BackupProgress progress) throws InterruptedException;
+
+    @Override
+    public final Integer call() throws InterruptedException {
+        NodeOptions.checkRange("--connections", connectionCount, 1, MAX_CONNECTION_COUNT);
+        BackupSettings settings = new BackupSettings(addresses, connectionOptions.createSettings(), connectionCount);
+        // The transfer retries for a minute, which is too long to wait for the report of a mistyped address.
+        try (NodeClient client = new NodeClient(addresses.getFirst(), settings.clientSettings())) {
+            client.executeCommand("PING");
+        }
+        BackupProgress progress = new BackupProgress();
+        Runnable report = () -> System.err.println(progressPrefix + " " + progress.formatSummary());
+        try (ScheduledExecutorService reporter = Executors.newSingleThreadScheduledExecutor()) {
+            var _ = reporter.scheduleWithFixedDelay(
+                    report, REPORT_INTERVAL_SECONDS, REPORT_INTERVAL_SECONDS, TimeUnit.SECONDS);
+            transferRecords(settings, progress);
+        }
+        report.run();
+        return CommandLine.ExitCode.OK;
+    }
+}

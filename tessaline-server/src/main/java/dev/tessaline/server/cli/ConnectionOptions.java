@@ -1,0 +1,53 @@
+package dev.tessaline.server.cli;
+
+import dev.tessaline.server.client.ClientSettings;
+import dev.tessaline.server.config.ConfigurationException;
+import dev.tessaline.server.config.CredentialOptions;
+import dev.tessaline.server.config.NodeOptions;
+import dev.tessaline.server.config.TlsOptions;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.nio.file.Path;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The credential and TLS flags of every command that connects to a node. */
+final class ConnectionOptions {
+    static final String DEFAULT_ADDRESS = NodeOptions.LOOPBACK_HOST + ":" + NodeOptions.DEFAULT_PORT;
+
+    @Mixin
+    private final CredentialOptions credentialOptions = new CredentialOptions();
+
+    @Option(names = "--tls", description = "Connect with TLS, and verify the node's certificate and host name.")
+    private boolean tlsEnabled;
+
+    @Option(
+            names = "--tls-ca-file",
+            paramLabel = "FILE",
+            description = "PEM certificates to trust in place of the JDK's. Implies --tls.")
+    private @Nullable Path authorityFile;
+
+    ClientSettings createSettings() {
+        return new ClientSettings(credentialOptions.loadCredentials(System.getenv()), createTlsSocketFactory());
+    }
+
+    private @Nullable SSLSocketFactory createTlsSocketFactory() {
+        if (authorityFile == null) {
+            return tlsEnabled ? (SSLSocketFactory) SSLSocketFactory.getDefault() : null;
+        }
+        try {
+            var context = (JdkSslContext) SslContextBuilder.forClient()
+                    .sslProvider(SslProvider.JDK)
+                    .trustManager(TlsOptions.openPem("--tls-ca-file", authorityFile))
+                    .build();
+            return context.context().getSocketFactory();
+        } catch (SSLException | IllegalArgumentException failure) {
+            throw new ConfigurationException(
+                    "--tls-ca-file %s contains no PEM certificate".formatted(authorityFile), failure);
+        }
+    }
+}

@@ -1,0 +1,34 @@
+package dev.tessaline.server.cli;
+
+import dev.tessaline.server.backup.BackupProgress;
+import dev.tessaline.server.backup.BackupSettings;
+import dev.tessaline.server.backup.Importer;
+import dev.tessaline.server.config.TextFiles;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "import", description = "Store the keys of a JSON Lines file, replacing existing values.")
+final class ImportCommand extends BackupCommand {
+    @Parameters(paramLabel = "FILE", arity = "0..1", description = "Input file. Default: standard input.")
+    private Path file = STANDARD_STREAM;
+
+    ImportCommand() {
+        super("Imported");
+    }
+
+    @Override
+    void transferRecords(BackupSettings settings, BackupProgress progress) throws InterruptedException {
+        try (InputStream input = file.equals(STANDARD_STREAM) ? System.in : Files.newInputStream(file)) {
+            Importer.importRecords(settings, input, progress);
+        } catch (IOException failure) {
+            throw new CommandException(
+                    "cannot import %s: %s%nStopped after %s"
+                            .formatted(file, TextFiles.describeFailure(failure), progress.formatSummary()),
+                    failure);
+        }
+    }
+}

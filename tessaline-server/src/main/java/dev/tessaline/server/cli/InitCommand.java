@@ -1,0 +1,53 @@
+package dev.tessaline.server.cli;
+
+import dev.tessaline.core.node.InitProgress;
+import dev.tessaline.server.admin.StatusDocument;
+import dev.tessaline.server.client.NodeClient;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "init", description = "Create a cluster from running blank nodes, and wait until it serves.")
+final class InitCommand extends ClientCommand {
+    private static final long CONNECT_TIMEOUT_SECONDS = 10;
+
+    @Option(
+            names = "--expect",
+            paramLabel = "NODE_COUNT",
+            required = true,
+            description = "Number of founding nodes; they must be in exactly three racks.")
+    private int expectedCount;
+
+    @Mixin
+    private final ProgressWaiter waiter = new ProgressWaiter();
+
+    @Override
+    void runCommand(NodeClient client) throws InterruptedException {
+        AdminClient admin = new AdminClient(client);
+        // Scripts run init right after they launch the nodes, so the first connection may need several attempts.
+        waiter.waitUntilDone(() ->
+                admin.tryFetchStatus().isPresent() || waiter.getElapsedTime().toSeconds() >= CONNECT_TIMEOUT_SECONDS
+                        ? Optional.empty()
+                        : Optional.of("waiting for the node to accept connections"));
+        waiter.waitUntilDone(() -> describeProgress(admin.advanceInitialization(expectedCount)));
+        waiter.waitUntilDone(
+                () -> StatusFormatter.describeUnreadyNodes(admin.fetchStatus(), StatusDocument.NodeRow::isUp));
+        System.out.printf(
+                "The cluster of %d nodes is ready.%n",
+                admin.fetchStatus().nodes().size());
+    }
+
+    private Optional<String> describeProgress(InitProgress progress) {
+        return switch (progress.phase()) {
+            case DISCOVERING ->
+                Optional.of("found %d of %d nodes; nodes find each other through --seeds"
+                        .formatted(progress.foundCount(), expectedCount));
+            case DISTRIBUTING -> Optional.of("waiting for " + StatusFormatter.formatNames(progress.awaitedNames()));
+            case DONE -> Optional.empty();
+            case ALREADY_INITIALIZED ->
+                throw new CommandException(
+                        "the node already belongs to a cluster; to add a node, start it with --seeds");
+        };
+    }
+}

@@ -1,0 +1,111 @@
+package dev.tessaline.server.cli;
+
+import dev.tessaline.server.client.ClientException;
+import dev.tessaline.server.config.ConfigurationException;
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The entry point of the server jar. */
+@Command(
+        name = "tessaline",
+        description = "A linearizable key-value store that runs as a ring of equal peers.",
+        footer = {
+            "  bench    Run checked load and fault tests (in a source checkout).",
+            "  simulate Run the deterministic simulator (in a source checkout).",
+            "",
+            "`tessaline COMMAND --help` describes a command. Start with `tessaline demo`."
+        })
+public final class Main {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
+            DemoCommand.class,
+            StartCommand.class,
+            InitCommand.class,
+            StatusCommand.class,
+            LocateCommand.class,
+            LeaveCommand.class,
+            RemoveCommand.class,
+            CancelCommand.class,
+            RecoverCommand.class,
+            GetCommand.class,
+            SetCommand.class,
+            DeleteCommand.class,
+            ExportCommand.class,
+            ImportCommand.class,
+            InspectCommand.class);
+
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            description = "Show this help.")
+    boolean helpRequested;
+
+    @Option(names = "--version", versionHelp = true, description = "Show the version.")
+    boolean versionRequested;
+
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine(arguments).execute(arguments));
+    }
+
+    static CommandLine createCommandLine(String... arguments) {
+        CommandLine commandLine = new CommandLine(new Main());
+        selectSubcommands(arguments).forEach(commandLine::addSubcommand);
+        commandLine
+                .getCommandSpec()
+                .version("tessaline " + Main.class.getPackage().getImplementationVersion());
+        commandLine
+                .getSubcommands()
+                .values()
+                .forEach(subcommand -> subcommand
+                        .getCommandSpec()
+                        .usageMessage()
+                        .sortOptions(false)
+                        .abbreviateSynopsis(true));
+        // A key, a value or a password may start with '@'.
+        return commandLine
+                .setExpandAtFiles(false)
+                .setUsageHelpWidth(110)
+                .setUsageHelpLongOptionsMaxWidth(32)
+                .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))
+                .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command));
+    }
+
+    /** Reflection over every subcommand is a large part of start-up, so only the invoked one is loaded. */
+    private static List<Class<?>> selectSubcommands(String[] arguments) {
+        for (Class<?> subcommand : SUBCOMMANDS) {
+            if (arguments.length > 0
+                    && subcommand.getAnnotation(Command.class).name().equals(arguments[0])) {
+                return List.of(subcommand);
+            }
+        }
+        return SUBCOMMANDS;
+    }
+
+    private static int reportUsageError(ParameterException failure) {
+        CommandLine command = failure.getCommandLine();
+        command.getErr().println("error: " + failure.getMessage());
+        UnmatchedArgumentException.printSuggestions(failure, command.getErr());
+        command.getErr().printf("See `%s --help`.%n", command.getCommandSpec().qualifiedName());
+        return ExitCode.USAGE;
+    }
+
+    /** Prints an expected failure as one line. Any other exception is a bug, and keeps its stack trace. */
+    private static int reportFailure(Exception failure, CommandLine command) throws Exception {
+        int exitCode = switch (failure) {
+            case ConfigurationException _ -> ExitCode.USAGE;
+            case CommandException _, ClientException _, IOException _ -> ExitCode.SOFTWARE;
+            default -> throw failure;
+        };
+        command.getErr().println("error: " + failure.getMessage());
+        return exitCode;
+    }
+}

@@ -1,0 +1,63 @@
+package dev.tessaline.server.cli;
+
+import dev.tessaline.server.admin.AdminOperation;
+import dev.tessaline.server.admin.StatusDocument;
+import dev.tessaline.server.admin.StatusDocument.NodeRow;
+import dev.tessaline.server.client.NodeClient;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "recover", description = "Bring back ranges that lost two racks, from whatever copies remain.")
+final class RecoverCommand extends ClientCommand {
+    @Option(
+            names = "--accept-data-loss",
+            description = "Confirm that acknowledged writes and deletes in these ranges may be lost.")
+    private boolean dataLossAccepted;
+
+    @Option(names = "--dry-run", description = "Show how much is unavailable, and change nothing.")
+    private boolean dryRun;
+
+    @Mixin
+    private final ProgressWaiter waiter = new ProgressWaiter();
+
+    @Override
+    void runCommand(NodeClient client) throws InterruptedException {
+        AdminClient admin = new AdminClient(client);
+        StatusDocument status = admin.fetchStatus();
+        checkEveryNodeAnswers(status);
+        if (status.unavailableRanges() == 0) {
+            System.out.println("No range is unavailable, so there is nothing to recover.");
+            return;
+        }
+        System.out.printf(
+                "%d ranges with %s of all keys are unavailable.%n",
+                status.unavailableRanges(), TextTable.formatPercentage(status.unavailableFraction()));
+        if (dryRun) {
+            return;
+        }
+        if (!dataLossAccepted) {
+            throw new CommandException(
+                    "recovery may lose acknowledged writes in these ranges; add --accept-data-loss to proceed");
+        }
+        admin.executeOperation(AdminOperation.RECOVER);
+        waiter.waitUntilDone(() -> StatusFormatter.describeUnreadyNodes(admin.fetchStatus(), _ -> true));
+        System.out.println("Every range is available again.");
+    }
+
+    /** A node that does not answer may hold the newest copy, so the operator must first decide that it is lost. */
+    private static void checkEveryNodeAnswers(StatusDocument status) {
+        if (!status.initialized()) {
+            throw new CommandException("%s has not joined a cluster yet".formatted(status.name()));
+        }
+        List<String> unreachableNames = status.nodes().stream()
+                .filter(node -> node.tokenMapDigest() == null)
+                .map(NodeRow::name)
+                .toList();
+        if (!unreachableNames.isEmpty()) {
+            throw new CommandException("no answer from %s; restart, replace or remove each such node first"
+                    .formatted(StatusFormatter.formatNames(unreachableNames)));
+        }
+    }
+}

@@ -1,0 +1,80 @@
+package dev.tessaline.server.config;
+
+import dev.tessaline.core.liveness.LivenessSettings;
+import dev.tessaline.core.liveness.MembershipSettings;
+import dev.tessaline.core.node.ProtocolSettings;
+import dev.tessaline.core.ownership.OwnershipSettings;
+import dev.tessaline.core.repair.RepairSettings;
+import dev.tessaline.core.replication.ReplicationSettings;
+import dev.tessaline.server.resp.RespSettings;
+import java.time.Duration;
+import picocli.CommandLine.Option;
+
+/** The limits and timing of a node, and the component settings that follow from them. */
+public final class TuningOptions {
+    private static final int MIN_REQUEST_TIMEOUT_MILLIS = 50;
+    private static final int MAX_REQUEST_TIMEOUT_MILLIS = 20_000;
+    private static final int MAX_PAUSE_ALLOWANCE_MILLIS = 600_000;
+
+    @Option(
+            names = "--max-clients",
+            paramLabel = "COUNT",
+            description = "Limit on client connections. Default: ${DEFAULT-VALUE}.")
+    private int maxClientCount = RespSettings.DEFAULT.maxConnections();
+
+    @Option(
+            names = "--request-timeout-ms",
+            paramLabel = "MILLIS",
+            description = "Time after which a request without a majority fails. Default: ${DEFAULT-VALUE}.")
+    private long requestTimeoutMillis =
+            ReplicationSettings.DEFAULT.requestTimeout().toMillis();
+
+    @Option(
+            names = "--pause-allowance-ms",
+            paramLabel = "MILLIS",
+            description = "Silence of a peer that raises no suspicion. Default: ${DEFAULT-VALUE}.")
+    private long pauseAllowanceMillis =
+            LivenessSettings.DEFAULT.pauseAllowance().toMillis();
+
+    @Option(
+            names = "--stream-rate",
+            paramLabel = "SIZE",
+            converter = ByteSizeConverter.class,
+            description = "Bytes per second that moves may send, and receive. Default: ${DEFAULT-VALUE}.")
+    private long streamBytesPerSecond = RepairSettings.DEFAULT.streaming().bytesPerSecond();
+
+    // OwnershipSettings describes the trade-off.
+    @Option(
+            names = "--require-both-witnesses",
+            description =
+                    "After a restart, vote only once both other replicas have answered. For disks that can be rolled back to a block snapshot.")
+    private boolean requireBothWitnesses;
+
+    void validateSettings() {
+        NodeOptions.checkRange("--max-clients", maxClientCount, 1, Integer.MAX_VALUE);
+        NodeOptions.checkRange(
+                "--request-timeout-ms", requestTimeoutMillis, MIN_REQUEST_TIMEOUT_MILLIS, MAX_REQUEST_TIMEOUT_MILLIS);
+        NodeOptions.checkRange("--pause-allowance-ms", pauseAllowanceMillis, 0, MAX_PAUSE_ALLOWANCE_MILLIS);
+        NodeOptions.checkRange("--stream-rate", streamBytesPerSecond, 1, Long.MAX_VALUE);
+    }
+
+    public ProtocolSettings createProtocolSettings(long memoryBytes, long heapBytes, int dataLoopCount) {
+        LivenessSettings liveness = new LivenessSettings(
+                LivenessSettings.DEFAULT.heartbeatInterval(),
+                Duration.ofMillis(pauseAllowanceMillis),
+                LivenessSettings.DEFAULT.phiThreshold());
+        return new ProtocolSettings(
+                new MembershipSettings(
+                        MembershipSettings.DEFAULT.gossip(), liveness, MembershipSettings.DEFAULT.tokenMapUpdater()),
+                OwnershipSettings.DEFAULT.withRequireBothWitnesses(requireBothWitnesses),
+                ReplicationSettings.DEFAULT
+                        .withRequestTimeout(Duration.ofMillis(requestTimeoutMillis))
+                        .withMaxPendingBytes(heapBytes / 4 / dataLoopCount),
+                RepairSettings.DEFAULT.fitToMemory(memoryBytes).withStreamingRate(streamBytesPerSecond));
+    }
+
+    public RespSettings createRespSettings(Credentials credentials, long heapBytes) {
+        return new RespSettings(
+                credentials.clientPassword(), credentials.adminPassword(), maxClientCount, heapBytes / 4);
+    }
+}

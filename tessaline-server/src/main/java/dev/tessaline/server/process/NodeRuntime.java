@@ -1,0 +1,178 @@
+package dev.tessaline.server.process;
+
+import dev.tessaline.core.messaging.LocalProcess;
+import dev.tessaline.core.node.LoopContext;
+import dev.tessaline.core.node.Node;
+import dev.tessaline.core.node.NodeListener;
+import dev.tessaline.core.node.NodeSettings;
+import dev.tessaline.core.ring.NodeAddress;
+import dev.tessaline.core.runtime.Clock;
+import dev.tessaline.core.runtime.Environment;
+import dev.tessaline.core.runtime.EventLog;
+import dev.tessaline.server.admin.AdminService;
+import dev.tessaline.server.admin.HttpRoutes;
+import dev.tessaline.server.admin.HttpServer;
+import dev.tessaline.server.admin.PrometheusMetrics;
+import dev.tessaline.server.config.NodeOptions;
+import dev.tessaline.server.resp.RespServer;
+import dev.tessaline.server.storage.ResourceScope;
+import dev.tessaline.server.storage.StorageEngine;
+import dev.tessaline.server.storage.StorageSettings;
+import dev.tessaline.server.transport.ClusterSecret;
+import dev.tessaline.server.transport.EventLoops;
+import dev.tessaline.server.transport.NettyEventLoop;
+import dev.tessaline.server.transport.PeerNetwork;
+import dev.tessaline.server.transport.PeerNetworkSettings;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** The threads, files and sockets of one run of a node, connected to the protocol core. Confined to the main thread. */
+final class NodeRuntime {
+    private static final Duration CLIENT_DRAIN_TIMEOUT = Duration.ofSeconds(5);
+    /** How long a node still answers its peers after announcing its stop, so that their requests finish. */
+    private static final Duration PEER_DRAIN_DELAY = Duration.ofMillis(300);
+
+    private final NodeOptions options;
+    private final EventLog log;
+    private final Consumer<StopCause> stopListener;
+    private final ResourceScope resources;
+    private final PrometheusMetrics metrics = new PrometheusMetrics();
+    private final SecureRandom seedSource = new SecureRandom();
+    private final Clock clock = new SystemClock(Duration.ofMillis(Long.getLong("tessaline.clockOffsetMillis", 0)));
+    private final long heapBytes = Runtime.getRuntime().maxMemory();
+    private final EventLoops loops;
+    private final LocalProcess localProcess;
+    private final PeerNetwork network;
+    private final Node node;
+    private final RespServer respServer;
+    private final HttpRoutes httpRoutes;
+
+    /** Opens the data directory and builds the node. Everything that must be closed is added to {@code resources}. */
+    NodeRuntime(
+            NodeOptions options,
+            EventLog log,
+            ResourceScope resources,
+            Consumer<StopCause> stopListener,
+            Consumer<Throwable> fatalErrorHandler)
+            throws IOException {
+        this.options = options;
+        this.log = log;
+        this.resources = resources;
+        this.stopListener = stopListener;
+        SslContext clientTls = options.getTlsOptions().createClientPortContext();
+        PeerNetworkSettings networkSettings = createNetworkSettings();
+        StorageEngine storage = resources.add(StorageEngine.open(
+                options.getDataDirectory(),
+                new StorageSettings(options.getStorageMemoryBytes()),
+                corruption -> stopListener.accept(new StopCause.Corruption(String.valueOf(corruption.getMessage())))));
+        loops = new EventLoops(options.getDataLoopCount(), fatalErrorHandler);
+        resources.add(loops::close);
+        localProcess = new LocalProcess(seedSource.nextLong(), storage::getDurablePosition);
+        network = new PeerNetwork(networkSettings, loops, localProcess, metrics);
+        node = createNode(storage);
+        respServer = new RespServer(
+                options.getTuningOptions().createRespSettings(options.getCredentials(), heapBytes),
+                loops,
+                clock,
+                metrics,
+                new AdminService(node.getAdmin(), loops.getControlLoop()),
+                clientTls);
+        httpRoutes = new HttpRoutes(node.getAdmin(), loops.getControlLoop(), metrics);
+        ProcessMetrics.registerGauges(metrics, options.getDataDirectory());
+    }
+
+    /** Binds the three ports and starts the protocol. */
+    void start() throws IOException {
+        NodeAddress address = options.getAdvertisedAddress();
+        resources.add(respServer::close);
+        respServer.bind(getListenAddress(address.port()));
+        network.bind();
+        HttpServer httpServer = resources.add(new HttpServer(httpRoutes));
+        httpServer.bind(getListenAddress(address.getHttpPort()));
+        log.info("listening for clients on %s, peers on port %d and HTTP on port %d; rack %s, data in %s"
+                .formatted(
+                        address,
+                        address.getPeerPort(),
+                        address.getHttpPort(),
+                        options.getRack(),
+                        options.getDataDirectory()));
+        loops.getControlLoop().execute(node::start);
+    }
+
+    /** Announces the stop, and lets the requests of clients and peers finish. */
+    void drain() throws InterruptedException {
+        httpRoutes.startDraining();
+        loops.getControlLoop().execute(node::announceStop);
+        respServer.drain(CLIENT_DRAIN_TIMEOUT);
+        Thread.sleep(PEER_DRAIN_DELAY);
+    }
+
+    private PeerNetworkSettings createNetworkSettings() {
+        return new PeerNetworkSettings(
+                getListenAddress(options.getAdvertisedAddress().getPeerPort()),
+                new ClusterSecret(
+                        Objects.requireNonNullElse(options.getCredentials().clusterSecret(), "")),
+                options.getTlsOptions().createPeerContexts(),
+                heapBytes / 6);
+    }
+
+    private Node createNode(StorageEngine storage) {
+        List<NettyEventLoop> dataLoops = loops.getDataLoops();
+        NodeSettings settings = new NodeSettings(
+                options.getName(),
+                options.getRack(),
+                options.getAdvertisedAddress(),
+                options.getSeeds(),
+                options.getTokenCount(),
+                options.getTuningOptions()
+                        .createProtocolSettings(options.getMemoryBytes(), heapBytes, dataLoops.size()));
+        return new Node(
+                settings,
+                localProcess,
+                createLoopContext(loops.getControlLoop(), network.getControlEndpoint(), storage),
+                IntStream.range(0, dataLoops.size())
+                        .mapToObj(index ->
+                                createLoopContext(dataLoops.get(index), network.getDataEndpoint(index), storage))
+                        .toList(),
+                storage.openMetadata(loops.getControlLoop()),
+                storage.getInspection(),
+                new LifecycleListener());
+    }
+
+    private LoopContext createLoopContext(NettyEventLoop loop, PeerNetwork.Endpoint endpoint, StorageEngine storage) {
+        Environment environment =
+                new Environment(loop, clock, new SplittableRandom(seedSource.nextLong()), log, metrics);
+        return new LoopContext(environment, endpoint.transport(), endpoint.dispatcher(), storage.openSession(loop));
+    }
+
+    private InetSocketAddress getListenAddress(int port) {
+        return new InetSocketAddress(options.resolveListenAddress(), port);
+    }
+
+    /** Runs on the control loop. */
+    private final class LifecycleListener implements NodeListener {
+        @Override
+        public void onStart() {
+            respServer.startServing(
+                    node.getClusterView(),
+                    localProcess.getNodeId(),
+                    IntStream.range(0, loops.getDataLoops().size())
+                            .mapToObj(node::getCoordinator)
+                            .toList());
+        }
+
+        @Override
+        public void onStop(StopReason reason, String message) {
+            stopListener.accept(
+                    reason == StopReason.REJECTED ? new StopCause.Rejection(message) : new StopCause.Request(message));
+        }
+    }
+}
