@@ -1,0 +1,187 @@
+package dev.tessaline.bench.compatibility;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.bench.cluster.ClusterSettings;
+import dev.tessaline.bench.cluster.LocalCluster;
+import dev.tessaline.bench.cluster.Polling;
+import dev.tessaline.core.ring.NodeAddress;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.Channels;
+import java.nio.channels.SocketChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Sends the same commands to a three-node cluster and to a real redis-server, and compares the replies byte by byte. */
+@Tag("external")
+@Timeout(120)
+class RedisDifferentialIT {
+    private static final List<String> KEYS = List.of("a", "b", "{t}c", "\"\"", "\"\\x00\\xff\\r\\n\"");
+    private static final List<String> ARGUMENTS =
+            List.of("v", "\"\"", "EX", "px", "EXAT", "PXAT", "0", "-1", "007", "900000", "9223372036854775807", "1.5");
+    private static final List<String> COMMANDS = List.of(
+            "SET", "SET", "set", "SETEX", "PSETEX", "GET", "GET", "DEL", "UNLINK", "EXISTS", "MGET", "MSET", "STRLEN",
+            "TYPE", "ECHO");
+
+    @TempDir
+    static Path directory;
+
+    private static LocalCluster cluster;
+    private static Process redisProcess;
+    private RawClient tessaline;
+    private RawClient redis;
+
+    @BeforeAll
+    static void startServers() throws Exception {
+        redisProcess = new ProcessBuilder("redis-server", "--port", "0", "--unixsocket", "redis.sock", "--save", "")
+                .directory(directory.toFile())
+                .redirectOutput(directory.resolve("redis.log").toFile())
+                .start();
+        cluster = LocalCluster.start(ClusterSettings.createSmall(directory.resolve("cluster")), 3);
+        Polling.waitUntil(
+                "redis-server listens", Duration.ofSeconds(30), () -> Files.exists(directory.resolve("redis.sock")));
+    }
+
+    @AfterAll
+    static void stopServers() throws InterruptedException {
+        redisProcess.destroyForcibly().waitFor();
+        cluster.close();
+    }
+
+    @BeforeEach
+    void connect() throws IOException {
+        NodeAddress address = cluster.getNode(0).getAddress();
+        tessaline = new RawClient(new InetSocketAddress(address.host(), address.port()));
+        redis = new RawClient(UnixDomainSocketAddress.of(directory.resolve("redis.sock")));
+    }
+
+    @AfterEach
+    void disconnect() throws IOException {
+        tessaline.channel.close();
+        redis.channel.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void scriptedCommandsGetIdenticalReplies(int protocolVersion) throws IOException {
+        try (InputStream script = getClass().getResourceAsStream("/differential-commands.txt")) {
+            compareReplies(
+                    protocolVersion,
+                    new String(script.readAllBytes(), StandardCharsets.UTF_8)
+                            .lines()
+                            .filter(line -> !line.isEmpty() && !line.startsWith("#"))
+                            .toList());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void randomPipelinesGetIdenticalReplies(int protocolVersion) throws IOException {
+        SplittableRandom random = new SplittableRandom(protocolVersion);
+        Supplier<String> pipelines =
+                () -> Stream.generate(() -> createCommand(random)).limit(25).collect(Collectors.joining("\r\n"));
+        compareReplies(protocolVersion, Stream.generate(pipelines).limit(400).toList());
+    }
+
+    @Test
+    void scanFindsTheSameKeys() throws IOException {
+        compareReplies(
+                2,
+                List.of(IntStream.range(0, 300)
+                        .mapToObj(index -> " s:" + index + " v")
+                        .collect(Collectors.joining("", "MSET s:* v s:[ v", ""))));
+        for (String pattern : List.of(
+                "s:*", "s:1?", "s:*[0-2]", "s:[^12]*", "s:[3-1]", "s:\\*", "s:[[]", "s:[12", "s:*0*0", "s:none")) {
+            assertThat(tessaline.scanKeys(pattern)).as(pattern).isEqualTo(redis.scanKeys(pattern));
+        }
+    }
+
+    private static String createCommand(SplittableRandom random) {
+        StringBuilder command = new StringBuilder(pickElement(random, COMMANDS) + " " + pickElement(random, KEYS));
+        for (int count = random.nextInt(4); count > 0; count--) {
+            command.append(' ').append(pickElement(random, random.nextInt(4) == 0 ? KEYS : ARGUMENTS));
+        }
+        return command.toString();
+    }
+
+    private static String pickElement(SplittableRandom random, List<String> elements) {
+        return elements.get(random.nextInt(elements.size()));
+    }
+
+    private void compareReplies(int protocolVersion, List<String> commands) throws IOException {
+        tessaline.runCommands("HELLO " + protocolVersion);
+        redis.runCommands("HELLO " + protocolVersion);
+        SoftAssertions assertions = new SoftAssertions();
+        for (String command : commands) {
+            assertions
+                    .assertThat(tessaline.runCommands(command))
+                    .as("%s", command)
+                    .isEqualTo(redis.runCommands(command));
+        }
+        assertions.assertAll();
+    }
+
+    private static final class RawClient {
+        private static final String END_MARKER = "$10\r\nend-marker\r\n";
+
+        final SocketChannel channel;
+        private final InputStream input;
+
+        RawClient(SocketAddress address) throws IOException {
+            channel = SocketChannel.open(address);
+            input = new BufferedInputStream(Channels.newInputStream(channel));
+        }
+
+        /** Sends inline commands and returns the bytes of their replies. */
+        String runCommands(String commands) throws IOException {
+            channel.write(StandardCharsets.UTF_8.encode(commands + "\r\nECHO end-marker\r\n"));
+            StringBuilder replies = new StringBuilder();
+            while (replies.indexOf(END_MARKER, replies.length() - END_MARKER.length()) < 0) {
+                int next = input.read();
+                assertThat(next).as("end of stream after %s", replies).isNotNegative();
+                replies.append((char) next);
+            }
+            return replies.substring(0, replies.length() - END_MARKER.length());
+        }
+
+        Set<String> scanKeys(String pattern) throws IOException {
+            Set<String> keys = new TreeSet<>();
+            String cursor = "0";
+            do {
+                List<String> strings = runCommands("SCAN %s MATCH '%s' COUNT 50".formatted(cursor, pattern))
+                        .lines()
+                        .filter(line -> !line.startsWith("*") && !line.startsWith("$"))
+                        .toList();
+                cursor = strings.getFirst();
+                keys.addAll(strings.subList(1, strings.size()));
+            } while (!cursor.equals("0"));
+            return keys;
+        }
+    }
+}

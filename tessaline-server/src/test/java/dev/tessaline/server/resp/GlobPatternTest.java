@@ -1,0 +1,47 @@
+package dev.tessaline.server.resp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+class GlobPatternTest {
+    private static final List<Map.Entry<String, String>> REGEX_BY_GLOB_ELEMENT = List.of(
+            Map.entry("a", "a"),
+            Map.entry("b", "b"),
+            Map.entry("*", ".*"),
+            Map.entry("?", "."),
+            Map.entry("\\*", "\\*"),
+            Map.entry("[c-b]", "[bc]"),
+            Map.entry("[^a]", "[^a]"),
+            Map.entry("[a\\]]", "[a\\]]"));
+
+    @Test
+    void agreesWithAnEquivalentRegularExpression() {
+        SplittableRandom random = new SplittableRandom(1);
+        for (int trial = 0; trial < 20_000; trial++) {
+            var elements = random.ints(random.nextInt(6), 0, REGEX_BY_GLOB_ELEMENT.size())
+                    .mapToObj(REGEX_BY_GLOB_ELEMENT::get)
+                    .toList();
+            String glob = elements.stream().map(Map.Entry::getKey).collect(Collectors.joining());
+            String regex = elements.stream().map(Map.Entry::getValue).collect(Collectors.joining());
+            String input = random.ints(random.nextInt(6), 0, 5)
+                    .mapToObj(index -> "abc*]".substring(index, index + 1))
+                    .collect(Collectors.joining());
+            assertThat(matches(glob, input)).as("%s on %s", glob, input).isEqualTo(input.matches(regex));
+        }
+    }
+
+    @Test
+    void manyStarsDoNotBacktrackExponentially() {
+        assertThat(matches("a*".repeat(120) + "b", "a".repeat(4096))).isFalse();
+    }
+
+    private static boolean matches(String glob, String input) {
+        return new GlobPattern(glob.getBytes(StandardCharsets.UTF_8)).matches(input.getBytes(StandardCharsets.UTF_8));
+    }
+}

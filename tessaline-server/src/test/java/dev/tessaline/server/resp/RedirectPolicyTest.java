@@ -1,0 +1,101 @@
+package dev.tessaline.server.resp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.core.ring.KeyTokens;
+import dev.tessaline.core.ring.NodeId;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RedirectPolicyTest {
+    private static final TestCluster CLUSTER = new TestCluster(3);
+    private static final NodeId LOCAL = CLUSTER.members.getFirst().id();
+    private static final SlotMap OLD_MAP = CLUSTER.computeSlotMap();
+    private static final SlotMap NEW_MAP = new TestCluster(4).computeSlotMap();
+    private static final HintHistory BEFORE_JOIN =
+            HintHistory.EMPTY.withMap(OLD_MAP, LOCAL).withRedirectMap(OLD_MAP);
+    private static final HintHistory UNSETTLED = BEFORE_JOIN.withMap(NEW_MAP, LOCAL);
+    private static final HintHistory AFTER_JOIN = UNSETTLED.withRedirectMap(NEW_MAP);
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final RedirectPolicy policy = new RedirectPolicy();
+
+    @Test
+    void redirectsAClientThatFollowsAnOutdatedMap() {
+        assertThat(findRedirectedSlots(policy, BEFORE_JOIN, chooseLocalSlots(OLD_MAP, 100)))
+                .isEmpty();
+        assertThat(findRedirectedSlots(policy, UNSETTLED, chooseLocalSlots(OLD_MAP, 100)))
+                .isEmpty();
+        List<Integer> slots = findRedirectedSlots(policy, AFTER_JOIN, chooseLocalSlots(OLD_MAP, 1000));
+        assertThat(slots)
+                .hasSize(8)
+                .allSatisfy(slot -> assertThat(policy.findRedirect(AFTER_JOIN, slot))
+                        .isEqualTo(NEW_MAP.getNode(slot).address())
+                        .isNotEqualTo(CLUSTER.getMember(LOCAL).address()));
+        assertThat(findRedirectedSlots(policy, AFTER_JOIN, chooseLocalSlots(NEW_MAP, 1000)))
+                .isEmpty();
+    }
+
+    @Test
+    void redirectsANewConnectionOfSuchAClient() {
+        assertThat(findRedirectedSlots(policy, AFTER_JOIN, chooseLocalSlots(OLD_MAP, 40)))
+                .isNotEmpty();
+    }
+
+    @Test
+    void neverRedirectsAConnectionThatOptedOut() {
+        policy.setEnabled(false);
+        assertThat(findRedirectedSlots(policy, AFTER_JOIN, chooseLocalSlots(OLD_MAP, 1000)))
+                .isEmpty();
+    }
+
+    @Test
+    void neverRedirectsRandomKeys() {
+        assertThat(findRedirectedSlots(policy, AFTER_JOIN, random.ints(2_000_000, 0, KeyTokens.SLOT_COUNT)))
+                .isEmpty();
+    }
+
+    @Test
+    void neverRedirectsAFewHotKeysThatHappenToBeLocal() {
+        int[] slots = chooseLocalSlots(OLD_MAP, 10).toArray();
+        assertThat(findRedirectedSlots(
+                        policy, AFTER_JOIN, random.ints(10_000, 0, slots.length).map(index -> slots[index])))
+                .isEmpty();
+    }
+
+    @Test
+    void neverRedirectsKeysInScanOrder() {
+        for (int keyCount = 10; keyCount < 100_000; keyCount += keyCount / 4) {
+            IntStream slots = random.ints(keyCount, 0, KeyTokens.SLOT_COUNT).sorted();
+            assertThat(findRedirectedSlots(new RedirectPolicy(), AFTER_JOIN, slots))
+                    .isEmpty();
+        }
+    }
+
+    /** CRC16 is linear, so numbered keys are the likeliest input to break the assumption of independent slots. */
+    @Test
+    void neverRedirectsNumberedKeys() {
+        for (int firstNumber = 0; firstNumber < 200_000; firstNumber += 50) {
+            IntStream slots = IntStream.range(firstNumber, firstNumber + 100)
+                    .map(number -> KeyTokens.computeSlot(("vehicle:" + number).getBytes(StandardCharsets.UTF_8)));
+            assertThat(findRedirectedSlots(new RedirectPolicy(), AFTER_JOIN, slots))
+                    .isEmpty();
+        }
+    }
+
+    private IntStream chooseLocalSlots(SlotMap slotMap, int count) {
+        return random.ints(0, KeyTokens.SLOT_COUNT)
+                .filter(slot -> slotMap.getNode(slot).id().equals(LOCAL))
+                .limit(count);
+    }
+
+    private static List<Integer> findRedirectedSlots(RedirectPolicy policy, HintHistory history, IntStream slots) {
+        return slots.filter(slot -> policy.findRedirect(history, slot) != null)
+                .distinct()
+                .boxed()
+                .toList();
+    }
+}

@@ -1,0 +1,133 @@
+package dev.tessaline.server.resp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class RequestParserTest {
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final BufferBudget budget = new BufferBudget(1 << 20);
+
+    @Test
+    void decodesBinaryRequestsWhereverTheInputIsSplit() throws ProtocolException {
+        for (int trial = 0; trial < 500; trial++) {
+            List<List<String>> expected =
+                    Stream.generate(this::createRequest).limit(4).toList();
+            BufferBudget.Account account = budget.openAccount();
+            assertThat(parseInPieces(encodeRequests(expected), account)).isEqualTo(expected);
+            assertThat(account.getUsedBytes()).isZero();
+        }
+    }
+
+    @Test
+    void mutatedInputIsParsedOrRefusedWithinTheBudget() {
+        String alphabet = "*$\r\n-09\"'\\ x";
+        int protocolErrorCount = 0;
+        for (int trial = 0; trial < 10_000; trial++) {
+            StringBuilder input =
+                    new StringBuilder(encodeRequests(List.of(createRequest())) + "SET \"a\\x41\" 'b'\r\n");
+            for (int edit = random.nextInt(1, 8); edit > 0; edit--) {
+                int index = random.nextInt(input.length());
+                String replacement = String.valueOf(alphabet.charAt(random.nextInt(alphabet.length())))
+                        .repeat(random.nextInt(1, 9));
+                input.replace(index, index + random.nextInt(3), replacement);
+            }
+            BufferBudget.Account account = budget.openAccount();
+            try {
+                assertThat(parseInPieces(input.toString(), account)).noneMatch(List::isEmpty);
+            } catch (ProtocolException _) {
+                protocolErrorCount++;
+            }
+            assertThat(account.canReserve(0)).isTrue();
+            account.close();
+        }
+        assertThat(protocolErrorCount).isBetween(1000, 9900);
+        assertThat(budget.openAccount().canReserve(1 << 20)).isTrue();
+    }
+
+    @Test
+    void splitsInlineCommandsByTheQuotingRules() throws ProtocolException {
+        assertThat(parseInPieces("\r\n*0\r\n  set \"a \\x41\\n\\\"\"  'b\\'\\n' \"\"\n", budget.openAccount()))
+                .containsExactly(List.of("set", "a A\n\"", "b'\\n", ""));
+    }
+
+    @Test
+    void skipsARequestThatExceedsTheBudget() throws ProtocolException {
+        String input = TestServer.encodeCommand("SET", "x".repeat(2 << 20), "PING\r\n") + "ECHO next\r\n";
+        assertThat(parseInPieces(input, budget.openAccount()))
+                .containsExactly(List.of("TRYAGAIN"), List.of("ECHO", "next"));
+    }
+
+    @Test
+    void rejectsMalformedInput() {
+        Map<String, String> errorByInput = Map.of(
+                "*1048577\r\n",
+                "invalid multibulk length",
+                "*" + "9".repeat(100),
+                "invalid multibulk length",
+                "*1\r\n$-1\r\n",
+                "invalid bulk length",
+                "*1\r\n$99999999999999999999\r\n",
+                "invalid bulk length",
+                "*1\r\n$1\r\nab\r\n",
+                "expected CRLF",
+                "*1\r\n\n",
+                "expected '$'",
+                "GET \"a\r\n",
+                "unbalanced quotes",
+                "x".repeat(70_000),
+                "too big inline request");
+        errorByInput.forEach((input, error) -> assertThatThrownBy(() -> parseInPieces(input, budget.openAccount()))
+                .hasMessageContaining(error));
+    }
+
+    private List<String> createRequest() {
+        return Stream.generate(() -> {
+                    byte[] bytes = new byte[random.nextInt(20)];
+                    random.nextBytes(bytes);
+                    return new String(bytes, StandardCharsets.ISO_8859_1);
+                })
+                .limit(random.nextInt(1, 5))
+                .toList();
+    }
+
+    private static String encodeRequests(List<List<String>> requests) {
+        return requests.stream()
+                .map(request -> TestServer.encodeCommand(request.toArray(String[]::new)))
+                .collect(Collectors.joining());
+    }
+
+    /** A refused request appears as its error code. */
+    private List<List<String>> parseInPieces(String input, BufferBudget.Account account) throws ProtocolException {
+        RequestParser parser = new RequestParser(account);
+        ByteBuf bytes = Unpooled.wrappedBuffer(input.getBytes(StandardCharsets.ISO_8859_1));
+        List<List<String>> requests = new ArrayList<>();
+        ByteBuf piece = Unpooled.EMPTY_BUFFER;
+        while (piece.isReadable() || bytes.isReadable()) {
+            piece = piece.isReadable()
+                    ? piece
+                    : bytes.readSlice(Math.min(bytes.readableBytes(), 1 << random.nextInt(8)));
+            try {
+                List<byte[]> request = parser.readRequest(piece, true);
+                if (request != null) {
+                    requests.add(request.stream()
+                            .map(argument -> new String(argument, StandardCharsets.ISO_8859_1))
+                            .toList());
+                }
+            } catch (CommandException e) {
+                requests.add(List.of(((Reply.Failure) e.toReply()).code()));
+            }
+        }
+        return requests;
+    }
+}

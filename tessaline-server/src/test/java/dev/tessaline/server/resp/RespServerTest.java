@@ -1,0 +1,225 @@
+package dev.tessaline.server.resp;
+
+import static dev.tessaline.server.resp.TestServer.encodeCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tessaline.core.ring.NodeState;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.server.resp.TestServer.Client;
+import java.io.IOException;
+import java.net.BindException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class RespServerTest {
+    private TestServer server;
+
+    private Client startAndConnect(RespSettings settings) throws IOException {
+        server = new TestServer(settings);
+        server.startServing(new TestCluster(3));
+        return server.connect();
+    }
+
+    @AfterEach
+    void stopServer() throws IOException {
+        server.close();
+    }
+
+    @Test
+    void answersAPipelineThatIsSentWholeBeforeAnyReplyIsRead() throws IOException {
+        Client client = startAndConnect(RespSettings.DEFAULT);
+        String padding = "x".repeat(1000);
+        int pairCount = 20_000;
+        client.send(IntStream.range(0, pairCount)
+                .mapToObj(index -> encodeCommand("SET", "key" + index % 7, index + padding)
+                        + encodeCommand("GET", "key" + index % 7))
+                .collect(Collectors.joining()));
+        client.socket.shutdownOutput();
+        for (int index = 0; index < pairCount; index++) {
+            assertThat(client.readReply() + client.readReply()).isEqualTo("+OK" + index + padding);
+        }
+        assertThat(client.isClosedByServer()).isTrue();
+    }
+
+    @Test
+    void protocolChangeAffectsOnlyLaterReplies() throws IOException {
+        Client client = startAndConnect(RespSettings.DEFAULT);
+        assertThat(client.runInline("GET a\r\nHELLO 3\r\nGET a")).isEqualTo("$-1");
+        assertThat(client.readReply()).startsWith("%[server, redis").contains("proto, :3");
+        assertThat(client.readReply()).isEqualTo("_");
+    }
+
+    @Test
+    void commandsAfterALargeMultiKeyCommandSeeAllOfIt() throws IOException {
+        Client client = startAndConnect(RespSettings.DEFAULT);
+        String pairs = IntStream.range(0, 3000)
+                .mapToObj(index -> " k" + index + " v" + index)
+                .collect(Collectors.joining());
+        assertThat(client.runInline("MSET" + pairs + "\r\nMGET k2999 none k0\r\nDEL" + pairs + "\r\nEXISTS k2999"))
+                .isEqualTo("+OK");
+        assertThat(List.of(client.readReply(), client.readReply(), client.readReply()))
+                .containsExactly("*[v2999, $-1, v0]", ":3000", ":0");
+    }
+
+    @Test
+    void errorCodeSaysWhetherAWriteMayBeApplied() throws IOException {
+        Client client = startAndConnect(RespSettings.DEFAULT);
+        assertThat(client.runInline("SET NOQUORUM v")).startsWith("-NOQUORUM ");
+        assertThat(client.runInline("SET UNCERTAIN v")).startsWith("-UNCERTAIN ");
+        assertThat(client.runInline("MSET TRYAGAIN v a v")).startsWith("-TRYAGAIN ");
+        assertThat(client.runInline("GET a")).isEqualTo("$-1");
+        assertThat(client.runInline("MSET a v TRYAGAIN v")).startsWith("-UNCERTAIN ");
+        assertThat(client.runInline("MGET a NOQUORUM")).startsWith("-NOQUORUM ");
+    }
+
+    @Test
+    void runsNoCommandOfAMultiBlock() throws IOException {
+        Client client = startAndConnect(RespSettings.DEFAULT);
+        assertThat(client.runInline("MULTI")).isEqualTo("+OK");
+        assertThat(client.runInline("SET a 1")).startsWith("-ERR transactions are not supported");
+        assertThat(client.runInline("EXEC")).startsWith("-EXECABORT ");
+        assertThat(client.runInline("SET a 1 NX")).contains("NX is not supported", "consensus");
+        assertThat(client.runInline("INCR a")).contains("INCR is not supported", "consensus");
+        assertThat(client.runInline("GET a")).isEqualTo("$-1");
+    }
+
+    @Test
+    void reportsExpiryAndEventTime() throws IOException {
+        Client client = startAndConnect(RespSettings.DEFAULT);
+        assertThat(client.runInline("SETNEWER a 1234 v EX 10")).isEqualTo("+OK");
+        assertThat(client.runInline("GETRECORD a")).isEqualTo("*[v, :%d, :1234]", TestServer.NOW_MILLIS + 10_000);
+        assertThat(client.runInline("PTTL a")).isEqualTo(":10000");
+        assertThat(client.runInline("SET a w")).isEqualTo("+OK");
+        assertThat(client.runInline("GETRECORD a")).isEqualTo("*[w, :-1, :-1]");
+        assertThat(client.runInline("SETNEWER a " + TestServer.NOW_MILLIS * 1000 + " v"))
+                .startsWith("-ERR event_time_ms must be in");
+    }
+
+    @Test
+    void scanSeesEarlierPipelinedWrites() throws IOException {
+        Client client = startAndConnect(RespSettings.DEFAULT);
+        assertThat(client.runInline("MSET car:1 v bus:1 v\r\nSCAN 0 MATCH c[a-c]?:*\r\nPING"))
+                .isEqualTo("+OK");
+        assertThat(client.readReply()).isEqualTo("*[0, *[car:1]]");
+        assertThat(client.readReply()).isEqualTo("+PONG");
+    }
+
+    @Test
+    void dataAndAdministrationNeedSeparatePasswords() throws IOException {
+        Client client = startAndConnect(new RespSettings("data-password", "admin-password", 10, 1 << 20));
+        assertThat(client.runInline("GET a")).startsWith("-NOAUTH ");
+        assertThat(client.runInline("TESSALINE status")).startsWith("-NOAUTH ");
+        assertThat(client.runInline("AUTH admin data-password")).startsWith("-WRONGPASS ");
+        assertThat(client.runInline("HELLO 2 AUTH default data-password")).startsWith("*[server");
+        assertThat(client.runInline("GET a")).isEqualTo("$-1");
+        assertThat(client.runInline("TESSALINE status")).startsWith("-NOPERM ");
+        assertThat(client.runInline("AUTH admin admin-password")).isEqualTo("+OK");
+        assertThat(client.runInline("TESSALINE status")).isEqualTo("status");
+        assertThat(server.connect().runInline("*2\r\n$1000000"))
+                .isEqualTo("-ERR Protocol error: unauthenticated bulk length");
+    }
+
+    @Test
+    void refusesAnOversizedValueBeforeItArrivesAndKeepsTheConnection() throws IOException {
+        Client client = startAndConnect(RespSettings.DEFAULT);
+        String largest = "x".repeat(VersionedValue.MAX_VALUE_BYTES);
+        assertThat(client.runInline("*3\r\n$3\r\nSET\r\n$1\r\na\r\n$8388609"))
+                .isEqualTo("-ERR value must be at most 8388608 bytes, got 8388609");
+        assertThat(client.runInline(largest + "x\r\nGET " + "k".repeat(4097)))
+                .isEqualTo("-ERR key must be at most 4096 bytes, got 4097");
+        assertThat(client.runInline(encodeCommand("SET", "a", largest) + "GET a"))
+                .isEqualTo("+OK");
+        assertThat(client.readReply()).isEqualTo(largest);
+    }
+
+    @Test
+    void closesAfterNestedInputOrHttp() throws IOException {
+        Client client = startAndConnect(RespSettings.DEFAULT);
+        assertThat(client.runInline("*1\r\n".repeat(100))).isEqualTo("-ERR Protocol error: expected '$', got '*'");
+        assertThat(client.isClosedByServer()).isTrue();
+        Client browser = server.connect();
+        assertThat(browser.runInline("POST / HTTP/1.1\r\n\r\nSET a forged")).contains("HTTP");
+        assertThat(browser.isClosedByServer()).isTrue();
+        assertThat(server.connect().runInline("GET a")).isEqualTo("$-1");
+    }
+
+    @Test
+    void quotedClientTextCannotForgeAReply() throws IOException {
+        Client client = startAndConnect(RespSettings.DEFAULT);
+        assertThat(client.runInline(encodeCommand("x\r\n+OK") + "PING")).startsWith("-ERR unknown command 'x  +OK'");
+        assertThat(client.readReply()).isEqualTo("+PONG");
+    }
+
+    @Test
+    void clientThatNeverReadsIsThrottledAndThenDisconnected() throws IOException {
+        Client client = startAndConnect(new RespSettings(null, null, 10, 4 << 20));
+        assertThat(client.runInline(encodeCommand("SET", "a", "x".repeat(100_000))))
+                .isEqualTo("+OK");
+        String reads = "GET a\r\n".repeat(10_000);
+        assertThatThrownBy(() -> {
+                    for (int index = 0; index < 10_000; index++) {
+                        client.send(reads);
+                    }
+                })
+                .isInstanceOf(IOException.class);
+        assertThat(server.service.requestCount).hasValueLessThan(500_000);
+        assertThat(server.connect().runInline("GET a")).hasSize(100_000);
+    }
+
+    @Test
+    void refusesConnectionsBeyondTheLimit() throws IOException {
+        assertThat(startAndConnect(new RespSettings(null, null, 1, 1 << 20)).runInline("PING"))
+                .isEqualTo("+PONG");
+        assertThat(server.connect().readReply()).isEqualTo("-ERR max number of clients reached");
+    }
+
+    @Test
+    void drainAnswersCommandsInProgress() throws Exception {
+        Client client = startAndConnect(RespSettings.DEFAULT);
+        Client idleClient = server.connect();
+        assertThat(idleClient.runInline("PING")).isEqualTo("+PONG");
+        client.send("SET blocked v\r\n");
+        server.service.blockedRequestArrived.await();
+        CompletableFuture<Void> drained = CompletableFuture.runAsync(() -> server.server.drain(Duration.ofSeconds(30)));
+        assertThat(idleClient.isClosedByServer()).isTrue();
+        assertThat(drained).isNotDone();
+        server.service.releaseBlocked();
+        assertThat(client.readReply()).isEqualTo("+OK");
+        assertThat(client.isClosedByServer()).isTrue();
+        drained.join();
+    }
+
+    @Test
+    void explainsThatTheNodeHasNoClusterYet() throws IOException {
+        server = new TestServer(RespSettings.DEFAULT);
+        Client client = server.connect();
+        for (String command : List.of("GET a", "SET a v", "DEL a", "SCAN 0", "CLUSTER SLOTS")) {
+            assertThat(client.runInline(command)).startsWith("-CLUSTERDOWN ").contains("tessaline init");
+        }
+        assertThat(client.runInline("TESSALINE init")).isEqualTo("init");
+        assertThatThrownBy(() -> server.server.bind(server.address))
+                .isInstanceOf(BindException.class)
+                .hasMessageContaining(":" + server.address.getPort());
+    }
+
+    @Test
+    void slotHintsOmitNodesThatAreDownJoiningOrLeaving() throws IOException {
+        TestCluster cluster = new TestCluster(4);
+        cluster.downNodes.add(cluster.members.get(3).id());
+        cluster.addNode(NodeState.JOINING);
+        cluster.addNode(NodeState.LEAVING);
+        server = new TestServer(RespSettings.DEFAULT);
+        server.startServing(cluster);
+        List<String> lines = server.connect().runInline("CLUSTER NODES").lines().toList();
+        assertThat(lines)
+                .map(line -> line.split(" ", -1)[1])
+                .containsExactly("127.0.0.1:7000@8000", "127.0.0.1:7001@8001", "127.0.0.1:7002@8002");
+        assertThat(lines.getFirst()).containsPattern("^[0-9a-f]{40} \\S+ myself,master - 0 0 0 connected \\d");
+    }
+}

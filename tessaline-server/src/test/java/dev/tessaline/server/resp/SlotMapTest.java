@@ -1,0 +1,43 @@
+package dev.tessaline.server.resp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.core.ring.KeyTokens;
+import dev.tessaline.core.ring.NodeId;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SlotMapTest {
+    @ParameterizedTest
+    @CsvSource({"3, 0.999", "4, 0.999", "7, 0.999", "30, 0.99", "99, 0.9", "399, 0.7", "999, 0.4"})
+    void spreadsSlotsEvenlyOverTheirReplicas(int nodeCount, double minReplicaShare) {
+        TestCluster cluster = new TestCluster(nodeCount);
+        SlotMap slotMap = cluster.computeSlotMap();
+        Map<NodeId, Integer> slotCounts = new HashMap<>();
+        double replicaShare = 0;
+        for (int slot = 0; slot < KeyTokens.SLOT_COUNT; slot++) {
+            NodeId node = slotMap.getNode(slot).id();
+            slotCounts.merge(node, 1, Integer::sum);
+            replicaShare +=
+                    SlotMap.computeCoverage(cluster.getTokenMap(), slot).getOrDefault(node, 0.0) / KeyTokens.SLOT_COUNT;
+        }
+        assertThat(replicaShare).isGreaterThan(minReplicaShare);
+        assertThat(slotCounts).hasSize(nodeCount);
+        assertThat((double) Collections.max(slotCounts.values()))
+                .isLessThan(1.03 * KeyTokens.SLOT_COUNT / nodeCount + 3);
+    }
+
+    @Test
+    void runsCoverEverySlotExactlyOnce() {
+        int nextSlot = 0;
+        for (SlotMap.Run run : new TestCluster(5).computeSlotMap().getRuns()) {
+            assertThat(run.firstSlot()).isEqualTo(nextSlot).isLessThanOrEqualTo(run.lastSlot());
+            nextSlot = run.lastSlot() + 1;
+        }
+        assertThat(nextSlot).isEqualTo(KeyTokens.SLOT_COUNT);
+    }
+}

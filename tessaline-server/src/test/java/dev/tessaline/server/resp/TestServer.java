@@ -1,0 +1,132 @@
+package dev.tessaline.server.resp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.core.runtime.Clock;
+import dev.tessaline.core.runtime.Metrics;
+import dev.tessaline.server.transport.EventLoops;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A {@link RespServer} with one data loop on a free loopback port, over a {@link MemoryService}. */
+final class TestServer implements AutoCloseable, Clock {
+    static final long NOW_MILLIS = 1_700_000_000_000L;
+
+    private final AtomicReference<Throwable> fatalError = new AtomicReference<>();
+    private final EventLoops loops = new EventLoops(1, fatalError::set);
+    private final List<Client> clients = new ArrayList<>();
+    final MemoryService service = new MemoryService(loops.getDataLoops().getFirst());
+    final RespServer server;
+    final InetSocketAddress address;
+
+    TestServer(RespSettings settings) throws IOException {
+        AdminHandler echoSubcommand =
+                arguments -> CompletableFuture.supplyAsync(() -> Reply.ofBytes(arguments.getFirst()));
+        server = new RespServer(settings, loops, this, Metrics.NONE, echoSubcommand, null);
+        address = server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    }
+
+    void startServing(TestCluster cluster) {
+        CompletableFuture.runAsync(
+                        () -> server.startServing(
+                                cluster, cluster.members.getFirst().id(), List.of(service)),
+                        loops.getControlLoop())
+                .join();
+    }
+
+    Client connect() throws IOException {
+        clients.add(new Client(new Socket(address.getAddress(), address.getPort())));
+        return clients.getLast();
+    }
+
+    @Override
+    public long getTimeNanos() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long getWallTimeMicros() {
+        return NOW_MILLIS * 1000;
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (Client client : clients) {
+            client.socket.close();
+        }
+        server.close();
+        loops.close();
+        assertThat(fatalError).hasNullValue();
+    }
+
+    static String encodeCommand(String... arguments) {
+        return Stream.of(arguments)
+                .map(argument -> "$" + argument.length() + "\r\n" + argument + "\r\n")
+                .collect(Collectors.joining("", "*" + arguments.length + "\r\n", ""));
+    }
+
+    /** Exchanges bytes, one per character. */
+    static final class Client {
+        final Socket socket;
+        private final InputStream input;
+
+        Client(Socket socket) throws IOException {
+            this.socket = socket;
+            this.input = new BufferedInputStream(socket.getInputStream());
+            socket.setSoTimeout(30_000);
+        }
+
+        void send(String bytes) throws IOException {
+            socket.getOutputStream().write(bytes.getBytes(StandardCharsets.ISO_8859_1));
+        }
+
+        String runInline(String command) throws IOException {
+            send(command + "\r\n");
+            return readReply();
+        }
+
+        boolean isClosedByServer() throws IOException {
+            return input.read() < 0;
+        }
+
+        /** Returns a bulk string's contents, an aggregate as {@code type[elements]}, and any other reply's line. */
+        String readReply() throws IOException {
+            String line = readLine();
+            char type = line.charAt(0);
+            if ("$=*%~".indexOf(type) < 0 || line.equals("$-1")) {
+                return line;
+            }
+            int count = Integer.parseInt(line.substring(1));
+            if (type == '$' || type == '=') {
+                return new String(input.readNBytes(count), StandardCharsets.ISO_8859_1) + readLine();
+            }
+            List<String> elements = new ArrayList<>();
+            while (elements.size() < (type == '%' ? 2 * count : count)) {
+                elements.add(readReply());
+            }
+            return type + elements.toString();
+        }
+
+        private String readLine() throws IOException {
+            StringBuilder line = new StringBuilder();
+            for (int next = input.read(); next != '\n'; next = input.read()) {
+                if (next < 0) {
+                    throw new IOException("the server closed the connection");
+                }
+                line.append((char) next);
+            }
+            return line.substring(0, line.length() - 1);
+        }
+    }
+}

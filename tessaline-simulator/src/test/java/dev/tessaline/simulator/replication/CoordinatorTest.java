@@ -1,0 +1,271 @@
+package dev.tessaline.simulator.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.core.ownership.Entry;
+import dev.tessaline.core.ownership.Epoch;
+import dev.tessaline.core.ownership.ProcessRef;
+import dev.tessaline.core.ownership.RangeDescriptor;
+import dev.tessaline.core.ownership.ReplicaState;
+import dev.tessaline.core.ownership.Role;
+import dev.tessaline.core.replication.ReplicationSettings;
+import dev.tessaline.core.replication.RequestException.Kind;
+import dev.tessaline.core.replication.ScanPage;
+import dev.tessaline.core.replication.WriteResult;
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.simulator.environment.NetworkRule;
+import dev.tessaline.simulator.environment.Packet;
+import dev.tessaline.simulator.environment.SimulatedHost;
+import dev.tessaline.simulator.environment.SimulatedNetwork;
+import dev.tessaline.simulator.replication.StaticCluster.TestNode;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class CoordinatorTest {
+    private static final int QUERY_TYPE = 80;
+    private static final int STORE_TYPE = 81;
+    private static final Key KEY = Key.of("vehicle:1");
+    private static final long START_MILLIS = SimulatedHost.START_WALL_TIME_MICROS / 1000;
+
+    private final StaticCluster cluster = new StaticCluster(18);
+    private final SimulatedNetwork network = cluster.simulation.getNetwork();
+    private final TestNode first = cluster.nodes.get(0);
+    private final TestNode second = cluster.nodes.get(1);
+    private final TestNode third = cluster.nodes.get(2);
+    private final TestNode outsider = cluster.nodes.get(3);
+
+    @Test
+    void findsOwnersThatTheTokenMapDoesNotName() {
+        for (int index = 0; index < 30; index++) {
+            Key key = Key.of("key" + index);
+            cluster.awaitResult(outsider.set(key, "value" + index));
+            assertThat(cluster.awaitResult(cluster.nodes.getLast().get(key))).isEqualTo("value" + index);
+        }
+    }
+
+    @Test
+    void laterWriteWinsDespiteASlowerClock() {
+        first.host.setClockSkew(Duration.ofHours(1));
+        cluster.awaitResult(first.set(KEY, "old"));
+        cluster.awaitResult(second.set(KEY, "new"));
+        assertThat(cluster.awaitResult(third.get(KEY))).isEqualTo("new");
+    }
+
+    @Test
+    void hedgesOnceAndThenAvoidsASilentReplica() {
+        cluster.awaitResult(first.set(KEY, "value"));
+        cluster.simulation.runFor(Duration.ofMillis(50));
+        second.host.pause(Duration.ofSeconds(2));
+        Duration hedgeDelay = ReplicationSettings.DEFAULT.minHedgeDelay();
+        assertThat(cluster.awaitCompletion(first.get(KEY))).isBetween(hedgeDelay, Duration.ofMillis(10));
+        assertThat(cluster.awaitCompletion(first.get(KEY))).isLessThan(hedgeDelay);
+    }
+
+    @Test
+    void doesNotWaitForItsOwnSlowDisk() {
+        first.host.getDisk().setLatency(Duration.ofMillis(500));
+        for (int index = 0; index < 20; index++) {
+            assertThat(cluster.awaitCompletion(first.set(KEY, "value" + index))).isLessThan(Duration.ofMillis(25));
+            CompletableFuture<String> read = first.get(KEY);
+            assertThat(cluster.awaitCompletion(read)).isLessThan(Duration.ofMillis(25));
+            assertThat(read).isCompletedWithValue("value" + index);
+        }
+    }
+
+    @Test
+    void writeWithoutQueryQuorumIsNotApplied() {
+        NetworkRule partition = network.partition(List.of(first.host));
+        CompletableFuture<WriteResult> write = first.set(KEY, "value");
+        assertThat(cluster.awaitCompletion(write)).isLessThan(ReplicationSettings.DEFAULT.requestTimeout());
+        assertThat(cluster.awaitFailure(write)).isEqualTo(Kind.NOQUORUM);
+        partition.remove();
+        assertThat(cluster.awaitResult(first.get(KEY))).isNull();
+    }
+
+    @Test
+    void writeWithoutStoreQuorumIsUncertain() {
+        network.drop(packet -> packet.type() == STORE_TYPE);
+        assertThat(cluster.awaitFailure(first.set(KEY, "value"))).isEqualTo(Kind.UNCERTAIN);
+    }
+
+    @Test
+    void fullDisksAreNeverAcknowledged() {
+        second.host.getDisk().setFull(true);
+        cluster.awaitResult(first.set(KEY, "value"));
+        third.host.getDisk().setFull(true);
+        assertThat(cluster.awaitFailure(first.set(KEY, "other"))).isEqualTo(Kind.UNCERTAIN);
+    }
+
+    @Test
+    void resendsLostMessages() {
+        NetworkRule partition = network.partition(List.of(first.host));
+        CompletableFuture<WriteResult> write = first.set(KEY, "value");
+        cluster.simulation.runFor(Duration.ofMillis(500));
+        partition.remove();
+        assertThat(cluster.awaitResult(write).keyExisted()).isFalse();
+    }
+
+    @Test
+    void queuedRequestKeepsItsOwnDeadline() {
+        NetworkRule partition = network.partition(List.of(first.host));
+        List<CompletableFuture<String>> earlyReads = List.of(first.get(KEY), first.get(KEY));
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        CompletableFuture<String> lateRead = first.get(KEY);
+        earlyReads.forEach(read -> assertThat(cluster.awaitFailure(read)).isEqualTo(Kind.NOQUORUM));
+        partition.remove();
+        assertThat(cluster.awaitResult(lateRead)).isNull();
+    }
+
+    @Test
+    void readStoresAPartialWriteBeforeReturningIt() {
+        first.plantRecord(KEY, 5, "partial");
+        assertThat(cluster.awaitResult(first.get(KEY))).isEqualTo("partial");
+        first.host.crash();
+        assertThat(cluster.awaitResult(third.get(KEY))).isEqualTo("partial");
+    }
+
+    @Test
+    void writeReachesAPendingNodeThatOnlyAReplyNames() {
+        Entry handoff = new Entry(
+                new Epoch(Epoch.GENESIS.term(), Epoch.GENESIS.sequence() + 1),
+                first.member.id(),
+                new ProcessRef(outsider.member.id(), 1),
+                new ProcessRef(first.member.id(), 1));
+        RangeDescriptor descriptor = cluster.getGenesis().withEntry(0, handoff);
+        first.publishState(TokenRange.ALL, new ReplicaState(Role.OWNER, true, descriptor));
+        outsider.publishState(TokenRange.ALL, new ReplicaState(Role.PENDING, false, descriptor));
+        third.host.crash();
+        WriteResult result = cluster.awaitResult(second.setNewer(KEY, START_MILLIS, "value"));
+        assertThat(outsider.getStoredRecord(KEY).version()).isEqualTo(result.version());
+    }
+
+    @Test
+    void concurrentRequestsOnOneKeyTakeEffectInCallOrder() {
+        List<CompletableFuture<String>> reads = new ArrayList<>();
+        List<CompletableFuture<WriteResult>> writes = new ArrayList<>();
+        writes.add(first.set(KEY, "a"));
+        reads.add(first.get(KEY));
+        writes.add(first.set(KEY, "b"));
+        reads.add(first.get(KEY));
+        writes.add(first.delete(KEY));
+        writes.add(first.delete(KEY));
+        reads.add(first.get(KEY));
+        writes.add(first.set(KEY, "expired", 1));
+        reads.add(first.get(KEY));
+        writes.add(first.setNewer(KEY, START_MILLIS + 60_000, "c"));
+        reads.add(first.get(KEY));
+        assertThat(reads.stream().map(cluster::awaitResult)).containsExactly("a", "b", null, null, "c");
+        assertThat(writes.stream().limit(4).map(write -> write.join().keyExisted()))
+                .containsExactly(false, true, true, false);
+    }
+
+    @Test
+    void hotKeyCostsTwoBatchesAndExcessIsRefused() {
+        List<Packet> packets = new ArrayList<>();
+        network.addSendListener(packets::add);
+        int limit = ReplicationSettings.DEFAULT.maxPendingRequests();
+        List<CompletableFuture<WriteResult>> writes = IntStream.rangeClosed(1, limit)
+                .mapToObj(index -> first.set(KEY, "v" + index))
+                .toList();
+        assertThat(cluster.awaitFailure(first.set(KEY, "excess"))).isEqualTo(Kind.TRYAGAIN);
+        writes.forEach(cluster::awaitResult);
+        assertThat(packets.stream().filter(packet -> packet.type() == STORE_TYPE))
+                .hasSize(4);
+        assertThat(cluster.awaitResult(second.get(KEY))).isEqualTo("v" + limit);
+    }
+
+    @Test
+    void valueStaysExpiredForACoordinatorWithASlowerClock() {
+        cluster.awaitResult(first.set(KEY, "value", START_MILLIS + 60_000));
+        assertThat(cluster.awaitResult(first.get(KEY))).isEqualTo("value");
+        second.host.setClockSkew(Duration.ofMinutes(2));
+        assertThat(cluster.awaitResult(second.get(KEY))).isNull();
+        assertThat(cluster.awaitResult(first.get(KEY))).isNull();
+    }
+
+    @Test
+    void setNewerKeepsTheLatestEventWithoutAQuery() {
+        NetworkRule noQueries = network.drop(packet -> packet.type() == QUERY_TYPE);
+        cluster.awaitResult(first.setNewer(KEY, 2000, "later"));
+        cluster.awaitResult(second.setNewer(KEY, 1000, "earlier"));
+        assertThat(noQueries.getMatchCount()).isZero();
+        noQueries.remove();
+        assertThat(cluster.awaitResult(third.get(KEY))).isEqualTo("later");
+    }
+
+    @Test
+    void setAndDeleteOverrideAnyReportAndItsRetries() {
+        long futureMillis = START_MILLIS + 60_000;
+        cluster.awaitResult(first.setNewer(KEY, futureMillis, "report"));
+        cluster.awaitResult(second.set(KEY, "manual"));
+        cluster.awaitResult(third.setNewer(KEY, futureMillis, "report"));
+        assertThat(cluster.awaitResult(first.get(KEY))).isEqualTo("manual");
+        cluster.awaitResult(second.delete(KEY));
+        cluster.awaitResult(third.setNewer(KEY, futureMillis, "report"));
+        assertThat(cluster.awaitResult(first.get(KEY))).isNull();
+        cluster.awaitResult(third.setNewer(KEY, futureMillis + 1, "next"));
+        assertThat(cluster.awaitResult(first.get(KEY))).isEqualTo("next");
+    }
+
+    @Test
+    void reportsBelowThePurgeFloorStayOrderedWithOneReplicaDown() {
+        raisePurgeFence(SimulatedHost.START_WALL_TIME_MICROS);
+        third.host.crash();
+        for (long eventTimeMillis : new long[] {2000, 3000, 1000}) {
+            cluster.awaitResult(first.setNewer(KEY, eventTimeMillis, "at" + eventTimeMillis));
+        }
+        assertThat(cluster.awaitResult(second.get(KEY))).isEqualTo("at3000");
+    }
+
+    @Test
+    void storeDelayedPastAPurgeIsRefused() {
+        NetworkRule delayed = network.hold(packet -> packet.type() == STORE_TYPE);
+        assertThat(cluster.awaitFailure(outsider.set(KEY, "late"))).isEqualTo(Kind.UNCERTAIN);
+        raisePurgeFence(first.host.getWallTimeMicros() + 1_000_000_000);
+        delayed.release();
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(cluster.awaitResult(first.get(KEY))).isNull();
+        assertThat(cluster.awaitResult(first.set(KEY, "new")).version().timestampMicros())
+                .isGreaterThan(first.purgeFloor);
+    }
+
+    @Test
+    void scanMergesReplicasAndSkipsDeletedAndExpiredKeys() {
+        List<Key> expected = new ArrayList<>();
+        for (int index = 0; index < 60; index++) {
+            // Groups of five keys share a token, which is more than one page holds.
+            Key key = new Key(Key.of("group" + index / 5).getToken(), ("key" + index).getBytes(StandardCharsets.UTF_8));
+            cluster.nodes.get(index % 3).plantRecord(key, 5, "value");
+            cluster.nodes.get((index + 1) % 3).plantRecord(key, 5, "value");
+            if (index % 4 == 0) {
+                cluster.nodes.get((index + 1) % 3).plantRecord(key, 6, null);
+                cluster.nodes.get((index + 2) % 3).plantRecord(key, 6, null);
+            } else {
+                expected.add(key);
+            }
+        }
+        cluster.awaitResult(first.set(KEY, "expired", 1));
+        List<Key> found = new ArrayList<>();
+        ScanPage page = null;
+        while (page == null || !page.isLast()) {
+            long firstToken = page == null ? Long.MIN_VALUE : page.lastToken() + 1;
+            page = cluster.awaitResult(StaticCluster.<ScanPage>startRequest(
+                    callback -> outsider.coordinator.scan(firstToken, 3, callback)));
+            found.addAll(page.keys());
+        }
+        assertThat(found).isSorted().containsExactlyInAnyOrderElementsOf(expected);
+    }
+
+    private void raisePurgeFence(long timestampMicros) {
+        for (TestNode node : cluster.nodes) {
+            node.purgeHorizon = timestampMicros;
+            node.purgeFloor = timestampMicros;
+        }
+    }
+}

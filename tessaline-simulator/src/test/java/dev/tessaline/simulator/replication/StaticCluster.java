@@ -1,0 +1,209 @@
+package dev.tessaline.simulator.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.core.ownership.Entry;
+import dev.tessaline.core.ownership.PublishedRanges;
+import dev.tessaline.core.ownership.RangeDescriptor;
+import dev.tessaline.core.ownership.ReplicaState;
+import dev.tessaline.core.ownership.Role;
+import dev.tessaline.core.replication.Coordinator;
+import dev.tessaline.core.replication.PurgeFence;
+import dev.tessaline.core.replication.Replica;
+import dev.tessaline.core.replication.ReplicationSettings;
+import dev.tessaline.core.replication.RequestException;
+import dev.tessaline.core.replication.WriteResult;
+import dev.tessaline.core.ring.ClusterView;
+import dev.tessaline.core.ring.IntervalMap;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.NodeState;
+import dev.tessaline.core.ring.TokenAllocator;
+import dev.tessaline.core.ring.TokenChoices;
+import dev.tessaline.core.ring.TokenMap;
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.Version;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.simulator.environment.SimulatedHost;
+import dev.tessaline.simulator.environment.SimulatedLoop;
+import dev.tessaline.simulator.environment.SimulatedProcess;
+import dev.tessaline.simulator.environment.Simulation;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Coordinators and replicas on the simulated network. The test itself sets membership, range states and purge fences. */
+final class StaticCluster implements ClusterView {
+    private static final Duration POLL_INTERVAL = Duration.ofNanos(100_000);
+
+    final Simulation simulation = new Simulation(1);
+    final List<TestNode> nodes = new ArrayList<>();
+    private TokenMap tokenMap = TokenMap.EMPTY;
+
+    /** Creates {@code nodeCount} nodes in alternating racks. The first three own the whole ring. */
+    StaticCluster(int nodeCount) {
+        for (int index = 0; index < nodeCount; index++) {
+            SimulatedHost host = simulation.addHost("n" + index);
+            NodeId id = new NodeId(index + 1L);
+            int rack = index % Member.RACK_COUNT;
+            TokenChoices tokens = TokenAllocator.chooseTokens(tokenMap, id, rack, 4);
+            Member member = new Member(id, host.getName(), rack, host.getAddress(), NodeState.NORMAL, tokens, 1, 1, 1);
+            tokenMap = tokenMap.withMember(member);
+            nodes.add(new TestNode(host, member));
+        }
+        nodes.subList(0, Member.RACK_COUNT)
+                .forEach(node -> node.publishState(TokenRange.ALL, new ReplicaState(Role.OWNER, true, getGenesis())));
+    }
+
+    RangeDescriptor getGenesis() {
+        return new RangeDescriptor(
+                nodes.stream()
+                        .limit(Member.RACK_COUNT)
+                        .map(node -> Entry.createGenesis(node.member.id()))
+                        .toList(),
+                List.of());
+    }
+
+    @Override
+    public Member getMember(NodeId id) {
+        return getMembers().stream()
+                .filter(member -> member.id().equals(id))
+                .findFirst()
+                .orElse(null);
+    }
+
+    @Override
+    public List<Member> getMembers() {
+        return nodes.stream().map(node -> node.member).toList();
+    }
+
+    @Override
+    public TokenMap getTokenMap() {
+        return tokenMap;
+    }
+
+    /** No node is ever reported DOWN, so the coordinator has to cope by itself. */
+    @Override
+    public boolean isUp(NodeId id) {
+        return true;
+    }
+
+    @Override
+    public void addListener(Runnable listener) {}
+
+    static <T> CompletableFuture<T> startRequest(Consumer<Callback<T>> request) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        request.accept(Callback.of(result::complete, result::completeExceptionally));
+        return result;
+    }
+
+    /** Returns the latency of a request, at a finer resolution than {@link Simulation#runUntil} has. */
+    Duration awaitCompletion(CompletableFuture<?> result) {
+        Duration elapsed = Duration.ZERO;
+        for (; !result.isDone() && elapsed.toSeconds() < 5; elapsed = elapsed.plus(POLL_INTERVAL)) {
+            simulation.runFor(POLL_INTERVAL);
+        }
+        assertThat(result).isDone();
+        return elapsed;
+    }
+
+    <T> T awaitResult(CompletableFuture<T> result) {
+        awaitCompletion(result);
+        return result.join();
+    }
+
+    RequestException.Kind awaitFailure(CompletableFuture<?> result) {
+        awaitCompletion(result);
+        return ((RequestException) result.exceptionNow()).getKind();
+    }
+
+    final class TestNode implements PurgeFence {
+        final SimulatedHost host;
+        final Member member;
+        final Coordinator coordinator;
+        long purgeHorizon;
+        long purgeFloor;
+        private final PublishedRanges ranges = new PublishedRanges();
+        private final IntervalMap<ReplicaState> states = new IntervalMap<>(ReplicaState.NONE);
+
+        TestNode(SimulatedHost host, Member member) {
+            this.host = host;
+            this.member = member;
+            SimulatedProcess process = host.startProcess(1);
+            process.getLocalProcess().setIdentity(1, member.id(), 1);
+            SimulatedLoop loop = process.getDataLoops().getFirst();
+            Replica replica =
+                    new Replica(loop.environment(), loop.dispatcher(), loop.store(), StaticCluster.this, ranges, this);
+            coordinator = new Coordinator(
+                    ReplicationSettings.DEFAULT,
+                    loop.environment(),
+                    loop.transport(),
+                    loop.dispatcher(),
+                    process.getLocalProcess(),
+                    StaticCluster.this,
+                    ranges,
+                    replica);
+        }
+
+        void publishState(TokenRange range, ReplicaState state) {
+            states.put(range, state);
+            ranges.publish(states.createSnapshot(Function.identity()));
+        }
+
+        CompletableFuture<String> get(Key key) {
+            return startRequest(callback -> coordinator.get(
+                    key,
+                    Callback.of(
+                            value -> callback.onSuccess(
+                                    value == null ? null : new String(value.value(), StandardCharsets.UTF_8)),
+                            callback::onFailure)));
+        }
+
+        CompletableFuture<WriteResult> set(Key key, String value) {
+            return set(key, value, VersionedValue.NO_EXPIRY);
+        }
+
+        CompletableFuture<WriteResult> set(Key key, String value, long expiresAtMillis) {
+            return startRequest(callback ->
+                    coordinator.set(key, value.getBytes(StandardCharsets.UTF_8), expiresAtMillis, callback));
+        }
+
+        CompletableFuture<WriteResult> setNewer(Key key, long eventTimeMillis, String value) {
+            return startRequest(callback -> coordinator.setNewer(
+                    key, eventTimeMillis, value.getBytes(StandardCharsets.UTF_8), VersionedValue.NO_EXPIRY, callback));
+        }
+
+        CompletableFuture<WriteResult> delete(Key key) {
+            return startRequest(callback -> coordinator.delete(key, callback));
+        }
+
+        /** Puts a record on this node's disk only, as a write that reached no other replica would. */
+        void plantRecord(Key key, long timestampMicros, String value) {
+            byte[] bytes = value == null ? null : value.getBytes(StandardCharsets.UTF_8);
+            host.getDisk()
+                    .mergeRecord(new KeyedValue(
+                            key, new VersionedValue(new Version(timestampMicros, 1), bytes, VersionedValue.NO_EXPIRY)));
+        }
+
+        VersionedValue getStoredRecord(Key key) {
+            return host.getDisk().getImage().getValue(key);
+        }
+
+        @Override
+        public long getHorizon(long token) {
+            return purgeHorizon;
+        }
+
+        @Override
+        public long getFloor(long token) {
+            return purgeFloor;
+        }
+    }
+}
