@@ -5,7 +5,6 @@ import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,11 +26,15 @@ public final class GossipTable {
     private final long[] bucketHashes = new long[MAX_BUCKET_COUNT];
     private long rootHash;
 
-    public GossipTable(Collection<Member> members) {
+    public GossipTable() {
         for (int bucket = 0; bucket < MAX_BUCKET_COUNT; bucket++) {
             idsByBucket.add(new ArrayList<>());
         }
-        members.forEach(member -> merge(GossipEntry.of(member)));
+    }
+
+    /** Adds a stored member before gossip starts, and returns whether it was newer than the table's. */
+    public boolean restoreMember(Member member) {
+        return merge(GossipEntry.of(member));
     }
 
     static void checkBucketCount(int bucketCount) {

@@ -6,7 +6,6 @@ import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.core.store.MetadataStore;
-import dev.tessaline.core.wire.WireFormatException;
 import dev.tessaline.core.wire.WireReader;
 import java.time.Duration;
 import java.util.Collection;
@@ -50,11 +49,7 @@ final class MemberStore {
     }
 
     private static Member decodeRecord(WireReader reader) {
-        int formatVersion = reader.readByte();
-        if (formatVersion != FORMAT_VERSION) {
-            throw new WireFormatException(
-                    "member record must have format version %d, got %d".formatted(FORMAT_VERSION, formatVersion));
-        }
+        reader.readFormatVersion("a member record", FORMAT_VERSION);
         return Member.decode(reader);
     }
 

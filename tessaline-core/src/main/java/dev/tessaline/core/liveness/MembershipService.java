@@ -43,11 +43,11 @@ public final class MembershipService implements ClusterView, MembershipControl {
     private final Transport transport;
     private final MessageDispatcher dispatcher;
     private final MemberStore store;
-    private final GossipTable table;
+    private final GossipTable table = new GossipTable();
     private final ViewReporter reporter;
     private final List<Runnable> listeners = new ArrayList<>();
     private final Map<NodeId, Member> unpublishedMembers = new TreeMap<>();
-    private volatile ViewSnapshot view;
+    private volatile ViewSnapshot view = new ViewSnapshot(MemberTable.EMPTY, TokenMap.EMPTY, Verdicts.ALL_UP);
     private LongConsumer supersededListener = _ -> {};
     private @Nullable Protocols protocols;
     private boolean publicationScheduled;
@@ -66,16 +66,20 @@ public final class MembershipService implements ClusterView, MembershipControl {
         this.transport = transport;
         this.dispatcher = dispatcher;
         this.store = new MemberStore(environment.loop(), metadata);
-        List<Member> members = store.loadMembers();
-        this.table = new GossipTable(members);
-        this.view = new ViewSnapshot(
-                MemberTable.EMPTY.withMembers(members),
-                settings.tokenMapUpdater().apply(TokenMap.EMPTY, members),
-                Verdicts.ALL_UP);
         this.reporter = new ViewReporter(environment, () -> view);
+        loadStoredMembers();
     }
 
-    /** Adds {@code members} to the table that a service constructed later will load. */
+    private void loadStoredMembers() {
+        List<Member> members =
+                store.loadMembers().stream().filter(table::restoreMember).toList();
+        view = new ViewSnapshot(
+                view.members().withMembers(members),
+                settings.tokenMapUpdater().apply(view.tokenMap(), members),
+                Verdicts.ALL_UP);
+    }
+
+    /** Adds {@code members} to the stored table, which the constructor and {@link #start} load. */
     public static void addMembers(MetadataBatch batch, Collection<Member> members) {
         MemberStore.addMembers(batch, members);
     }
@@ -85,6 +89,7 @@ public final class MembershipService implements ClusterView, MembershipControl {
      * process of this node in the stored table. If the table shows the node as departed, it stays so.
      */
     public void start(Member local) {
+        loadStoredMembers();
         FailureDetector detector = new FailureDetector(settings.liveness(), environment, transport, table);
         Gossiper gossiper =
                 new Gossiper(settings.gossip(), environment, transport, table, this, new TableListener(), local.id());
