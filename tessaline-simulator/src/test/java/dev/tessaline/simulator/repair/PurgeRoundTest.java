@@ -12,8 +12,10 @@ import dev.tessaline.core.ownership.ReplicaState;
 import dev.tessaline.core.ownership.Role;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.repair.RepairOnlyCluster.Replica;
 import java.time.Duration;
 import java.util.List;
@@ -24,6 +26,7 @@ import org.junit.jupiter.api.Test;
 
 class PurgeRoundTest {
     private static final int LIVE_KEY_COUNT = 100;
+    private static final int FETCH_TYPE = 116;
 
     private final RepairOnlyCluster cluster = new RepairOnlyCluster(1, RepairOnlyCluster.SETTINGS);
     private final Replica first = cluster.addReplica();
@@ -77,6 +80,26 @@ class PurgeRoundTest {
         cluster.simulation.runFor(Duration.ofSeconds(20));
         assertThat(List.of(first, second, third))
                 .noneMatch(replica -> replica.getRecords().containsKey(createKey(0)));
+    }
+
+    @Test
+    void aRepairReplyThatArrivesAfterThePurgeIsIgnored() {
+        // The reply must arrive within the request timeout, so the tombstone is purgeable from the start.
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+        NetworkRule lateReplies =
+                cluster.simulation.getNetwork().hold(packet -> packet.isReply() && packet.requestType() == FETCH_TYPE);
+        Key key = createKey(1000);
+        RepairOnlyCluster.writeRecord(key, new VersionedValue(new Version(1, 1), new byte[1], 0), first, second);
+        cluster.waitUntil("the value is in flight", () -> lateReplies.getMatchCount() > 0);
+        RepairOnlyCluster.writeRecord(key, VersionedValue.createTombstone(new Version(2, 2)), first, second);
+        cluster.waitUntil("the tombstone is purged", () -> third.getCount("purged_tombstones") > 0);
+        long recordCount = third.getCount("streaming_received_records");
+
+        lateReplies.release();
+        cluster.simulation.runFor(Duration.ofMillis(100));
+
+        assertThat(third.getCount("streaming_received_records")).isGreaterThan(recordCount);
+        assertThat(third.getRecords()).doesNotContainKey(key);
     }
 
     @Test

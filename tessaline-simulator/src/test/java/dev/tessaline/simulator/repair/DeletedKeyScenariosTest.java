@@ -1,0 +1,186 @@
+package dev.tessaline.simulator.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.core.ownership.Role;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.simulator.cluster.SimulatedCluster;
+import dev.tessaline.simulator.disk.DiskImage;
+import dev.tessaline.simulator.environment.NetworkRule;
+import dev.tessaline.simulator.node.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The ways in which a deleted key has come back in other systems, each run on whole nodes with default settings. */
+class DeletedKeyScenariosTest {
+    private static final int STORE_TYPE = 81;
+    private static final int READ_CHUNK_TYPE = 113;
+    private static final int PURGE_STEP_TYPE = 118;
+    private static final int LAST_PURGE_STEP = 3;
+    private static final List<String> KEYS =
+            IntStream.range(0, 12).mapToObj(index -> "key" + index).toList();
+
+    private final SimulatedCluster cluster = SimulatedCluster.create(1, 3);
+
+    @Test
+    void aStoreThatArrivesAfterThePurgeIsRefused() {
+        NetworkRule lateStores = writeKeysAndHoldStoresTo("c1");
+        deleteAndPurgeKeys();
+        cluster.getNode("c1").restart();
+        cluster.awaitSettled();
+
+        lateStores.release();
+
+        verifyKeysStayAbsent();
+    }
+
+    @Test
+    void aPendingNodeRefusesALateStoreBeforeItsFirstChunk() {
+        NetworkRule lostChunks = cluster.getNetwork().drop(packet -> packet.requestType() == READ_CHUNK_TYPE);
+        SimulatedNode joiner = cluster.join("a2");
+        waitUntilPending(joiner);
+        NetworkRule lateStores = writeKeysAndHoldStoresTo("a2");
+        joiner.crash();
+        deleteAndPurgeKeys();
+        joiner.start();
+        waitUntilPending(joiner);
+
+        lateStores.release();
+        lostChunks.remove();
+
+        verifyKeysStayAbsent();
+    }
+
+    @Test
+    void aReplicaThatMissedTheDeleteReturnsAfterALongOutage() {
+        writeKeys();
+        cluster.getNode("c1").crash();
+        deleteKeys();
+        cluster.runFor(Duration.ofMinutes(15));
+
+        cluster.getNode("c1").start();
+
+        verifyKeysStayAbsent();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDiskFromBeforeTheDeleteReturnsAfterThePurge(boolean recognizableCopy) {
+        writeKeys();
+        DiskImage snapshot = cluster.getNode("c1").getDisk().getImage().copy();
+        deleteAndPurgeKeys();
+
+        cluster.getNode("c1")
+                .restartWithDisk(
+                        recognizableCopy ? disk -> disk.restoreCopy(snapshot) : disk -> disk.rollBack(snapshot));
+
+        verifyKeysStayAbsent();
+    }
+
+    @Test
+    void aRangeReturnsToAFormerOwnerThatStillHasItsOldFiles() {
+        writeKeys();
+        DiskImage snapshot = cluster.getNode("a1").getDisk().getImage().copy();
+        cluster.join("a2");
+        cluster.awaitSettled();
+        deleteAndPurgeKeys();
+
+        cluster.getNode("a1").restartWithDisk(disk -> disk.rollBack(snapshot));
+        cluster.leave("a2");
+
+        verifyKeysStayAbsent();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, LAST_PURGE_STEP})
+    void everyNodeCrashesInAStepOfThePurge(int step) {
+        NetworkRule lateStores = writeKeysAndHoldStoresTo("c1");
+        NetworkRule lateSteps = holdPurgeStepsTo("c1", step);
+        deleteKeys();
+        cluster.runUntil("the step is sent", () -> lateSteps.getMatchCount() > 0);
+        cluster.runFor(Duration.ofMillis(100));
+        lateSteps.remove();
+
+        cluster.getNodes().getAllNodes().forEach(SimulatedNode::restart);
+        cluster.awaitSettled();
+        lateSteps.release();
+        cluster.runFor(Duration.ofMillis(100));
+        lateStores.release();
+
+        verifyKeysStayAbsent();
+    }
+
+    @Test
+    void aWriteFromASlowClockBeatsTheTombstoneThatOneReplicaStillHolds() {
+        writeKeys();
+        holdPurgeStepsTo("c1", LAST_PURGE_STEP);
+        deleteKeys();
+        cluster.runUntil("two replicas have purged", () -> isEmpty("a1") && isEmpty("b1"));
+        assertThat(isEmpty("c1")).isFalse();
+        cluster.partition("c1");
+        cluster.getNode("a1").getHost().setClockSkew(Duration.ofHours(-1));
+
+        int valueId = cluster.set("a1", "key0").getValueId();
+
+        cluster.getNetwork().heal();
+        cluster.getLiveness().awaitTombstonesPurged();
+        assertThat(cluster.get("c1", "key0").getValueId()).isEqualTo(valueId);
+        cluster.verifyFinalState();
+    }
+
+    private void writeKeys() {
+        KEYS.forEach(key -> assertThat(cluster.set("b1", key).isSuccessful()).isTrue());
+        cluster.runFor(Duration.ofMillis(100));
+    }
+
+    private NetworkRule writeKeysAndHoldStoresTo(String name) {
+        NetworkRule rule = cluster.getNetwork()
+                .hold(packet -> packet.type() == STORE_TYPE
+                        && packet.destination().getName().equals(name));
+        writeKeys();
+        rule.remove();
+        assertThat(rule.getMatchCount()).isPositive();
+        return rule;
+    }
+
+    /** The step is the first byte after the call id. */
+    private NetworkRule holdPurgeStepsTo(String name, int step) {
+        return cluster.getNetwork()
+                .hold(packet -> packet.type() == PURGE_STEP_TYPE
+                        && packet.payload()[Long.BYTES] == step
+                        && packet.destination().getName().equals(name));
+    }
+
+    private void waitUntilPending(SimulatedNode node) {
+        cluster.runUntil(
+                node + " is pending",
+                () -> KEYS.stream()
+                        .anyMatch(key -> node.getState(Key.of(key).getToken()).role() == Role.PENDING));
+        cluster.runFor(Duration.ofMillis(200));
+    }
+
+    private void deleteKeys() {
+        KEYS.forEach(key -> assertThat(cluster.delete("b1", key).isSuccessful()).isTrue());
+    }
+
+    private void deleteAndPurgeKeys() {
+        deleteKeys();
+        cluster.getLiveness().awaitTombstonesPurged();
+    }
+
+    private boolean isEmpty(String name) {
+        return cluster.getNode(name).getDisk().getImage().getRecords().isEmpty();
+    }
+
+    private void verifyKeysStayAbsent() {
+        cluster.runFor(Duration.ofSeconds(5));
+        cluster.awaitSettled();
+        cluster.getLiveness().awaitTombstonesPurged();
+        assertThat(cluster.getNodes().getRunningMembers()).allMatch(node -> isEmpty(node.getName()));
+        cluster.verifyFinalState();
+    }
+}
