@@ -59,7 +59,9 @@ public final class LostStoreChecker implements NodeObserver {
             if (vote.node().equals(node)) {
                 // Later markers sort first, so a scan that is under way has already passed them.
                 Key key = new Key(
-                        token, ("marker-" + (Integer.MAX_VALUE - markers.size())).getBytes(StandardCharsets.UTF_8));
+                        token,
+                        ("marker-" + (Integer.MAX_VALUE - markers.size()) + "@" + token)
+                                .getBytes(StandardCharsets.UTF_8));
                 markers.add(new Marker(key, vote));
                 node.getDisk()
                         .mergeRecord(new KeyedValue(

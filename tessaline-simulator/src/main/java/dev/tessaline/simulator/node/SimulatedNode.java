@@ -5,6 +5,7 @@ import dev.tessaline.core.node.Node;
 import dev.tessaline.core.node.NodeAdmin;
 import dev.tessaline.core.node.NodeListener;
 import dev.tessaline.core.node.NodeSettings;
+import dev.tessaline.core.node.ProtocolSettings;
 import dev.tessaline.core.ownership.ReplicaState;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.IntervalSnapshot;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedNode {
     private final NodeRegistry registry;
     private final SimulatedHost host;
+    private ProtocolSettings protocol;
     private @Nullable Node node;
     private NodeId lastId = NodeId.NONE;
     private NodeListener.@Nullable StopReason stopReason;
@@ -33,6 +35,7 @@ public final class SimulatedNode {
     SimulatedNode(NodeRegistry registry, SimulatedHost host) {
         this.registry = registry;
         this.host = host;
+        this.protocol = registry.getSettings().protocol();
         getDisk()
                 .setWriteListener(
                         record -> registry.notifyObservers(observer -> observer.onRecordStored(this, record)));
@@ -55,7 +58,7 @@ public final class SimulatedNode {
                         host.getAddress(),
                         registry.getSeeds(),
                         settings.tokenCount(),
-                        settings.protocol()),
+                        protocol),
                 process.getLocalProcess(),
                 createContext(process.getControlLoop()),
                 process.getDataLoops().stream()
@@ -68,13 +71,22 @@ public final class SimulatedNode {
         node.start();
     }
 
+    /** Sets {@code requireBothWitnesses} for the later processes of this node. */
+    public void setRequireBothWitnesses(boolean required) {
+        protocol = new ProtocolSettings(
+                protocol.membership(),
+                protocol.ownership().withRequireBothWitnesses(required),
+                protocol.replication(),
+                protocol.repair());
+    }
+
     /** Ends the process, if any, and drops its unsynced writes. */
     public void crash() {
         if (node != null) {
             lastId = getId();
-            host.crash();
             node = null;
             reportRangesChanged();
+            host.crash();
         }
     }
 

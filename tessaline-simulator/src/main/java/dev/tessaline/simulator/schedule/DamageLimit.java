@@ -34,8 +34,12 @@ final class DamageLimit {
 
     /** Records damage to {@code rack} if the limit allows it now, and returns whether it does. */
     boolean tryDamageRack(int rack) {
-        if (damagedRack != NO_RACK && damagedRack != rack && !isRecovered()) {
-            return false;
+        if (damagedRack != NO_RACK && damagedRack != rack) {
+            if (!isRecovered()) {
+                return false;
+            }
+            // With this setting every restart counts as damage: it waits for a rack that in turn waits for it.
+            context.nodes.getAllNodes().forEach(node -> node.setRequireBothWitnesses(false));
         }
         NetworkConditions network = context.parameters.network();
         damagedRack = rack;

@@ -62,16 +62,19 @@ final class DiskDamage {
                         disk -> disk.restoreCopy(snapshot.image));
     }
 
-    /** Unless restarts wait for both witnesses, a rollback is within the limits only while peers can detect it. */
+    /** Unless the node waits for both witnesses, a rollback is within the limits only while peers can detect it. */
     boolean rollBackDisk(SimulatedNode node) {
         Snapshot snapshot = drawSnapshot(node);
         if (snapshot == null) {
             return false;
         }
-        if (context.parameters.cluster().protocol().ownership().requireBothWitnesses()) {
-            return damageDisk(node, "roll back to " + snapshot.time, disk -> disk.rollBack(snapshot.image));
+        if (context.random.drawBoolean(0.15)) {
+            return rollBackInQuietCluster(node, snapshot);
         }
-        return context.random.drawBoolean(0.3) && rollBackInQuietCluster(node, snapshot);
+        return damageDisk(node, "roll back to " + snapshot.time, disk -> {
+            disk.rollBack(snapshot.image);
+            node.setRequireBothWitnesses(true);
+        });
     }
 
     private boolean rollBackInQuietCluster(SimulatedNode node, Snapshot snapshot) {

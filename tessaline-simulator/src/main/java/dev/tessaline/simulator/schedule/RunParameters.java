@@ -58,7 +58,7 @@ record RunParameters(
                 random.drawElement(List.of(1, 2, 16)),
                 random.drawMillis(300, 4000),
                 random.drawMillis(1000, 60_000),
-                random.drawBoolean(0.3));
+                false);
     }
 
     private static ReplicationSettings drawReplication(RandomChoices random) {
