@@ -3,6 +3,7 @@ package dev.tessaline.core.gossip;
 import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
+import java.util.LinkedHashSet;
 import java.util.List;
 
 /**
@@ -23,7 +24,7 @@ public record LivenessReport(int incarnation, boolean stopped, List<Accusation> 
             throw new IllegalArgumentException("a report holds at most %d accusations, got %d"
                     .formatted(MAX_ACCUSATION_COUNT, accusations.size()));
         }
-        accusations = List.copyOf(accusations);
+        accusations = List.copyOf(new LinkedHashSet<>(accusations));
     }
 
     static LivenessReport decode(WireReader reader) {

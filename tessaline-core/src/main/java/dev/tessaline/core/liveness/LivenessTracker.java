@@ -4,10 +4,10 @@ import dev.tessaline.core.gossip.GossipEntry;
 import dev.tessaline.core.gossip.GossipTable;
 import dev.tessaline.core.gossip.LivenessReport;
 import dev.tessaline.core.ring.NodeId;
-import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Environment;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Combines the gossiped verdicts with what this node hears itself. Confined to the control loop.
@@ -17,7 +17,7 @@ import java.util.Set;
  */
 final class LivenessTracker {
     private final NodeId localId;
-    private final Clock clock;
+
     private final GossipTable table;
     private final FailureDetector detector;
     private final VerdictEvaluator evaluator;
@@ -33,10 +33,10 @@ final class LivenessTracker {
             FailureDetector detector,
             NodeId localId) {
         this.localId = localId;
-        this.clock = environment.clock();
+
         this.table = table;
         this.detector = detector;
-        this.evaluator = new VerdictEvaluator(settings, table);
+        this.evaluator = new VerdictEvaluator(settings, table, environment.clock());
         environment
                 .metrics()
                 .registerGauge(
@@ -45,8 +45,8 @@ final class LivenessTracker {
                         evaluator::getSuspectCount);
     }
 
-    void recordEntry(GossipEntry entry) {
-        evaluator.recordEntry(entry);
+    void recordChange(@Nullable GossipEntry previous, GossipEntry current) {
+        evaluator.recordChange(previous, current);
     }
 
     /** Runs the failure detector and returns the report to publish. */
@@ -65,19 +65,16 @@ final class LivenessTracker {
         boolean wasIsolated = isolated;
         silentSubjectIds = detector.listSilentSubjects();
         isolated = detector.isIsolated();
-        return evaluator.restoreCredibility(clock.getTimeNanos())
-                || isolated != wasIsolated
-                || !silentSubjectIds.equals(previousSilentIds);
+        return evaluator.restoreCredibility() || isolated != wasIsolated || !silentSubjectIds.equals(previousSilentIds);
     }
 
     Verdicts computeVerdicts(MemberTable members, Verdicts previous) {
-        Set<NodeId> downIds = evaluator.computeDownIds(members, previous::isDown, clock.getTimeNanos());
+        Set<NodeId> downIds = evaluator.computeDownIds(members, previous::isDown);
         silentSubjectIds.stream()
                 .filter(id -> previous.isDown(id) && detector.isSilent(id))
                 .forEach(downIds::add);
         downIds.remove(localId);
-        localNodeOutvoted =
-                evaluator.isOutvoted(members, table.getEntry(localId).member(), _ -> true);
+        localNodeOutvoted = evaluator.isOutvoted(members, localId);
         neighboursOutdated = true;
         return new Verdicts(localId, downIds, isolated);
     }

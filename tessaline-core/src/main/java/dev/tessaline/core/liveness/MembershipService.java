@@ -36,7 +36,6 @@ import org.jspecify.annotations.Nullable;
  * as one snapshot, and heartbeats never touch the token map.
  */
 public final class MembershipService implements ClusterView, MembershipControl {
-    private static final Duration PUBLICATION_DELAY = Duration.ofMillis(10);
 
     private final MembershipSettings settings;
     private final Environment environment;
@@ -45,12 +44,12 @@ public final class MembershipService implements ClusterView, MembershipControl {
     private final MemberStore store;
     private final GossipTable table = new GossipTable();
     private final ViewReporter reporter;
+    private final CoalescingTimer publicationTimer;
     private final List<Runnable> listeners = new ArrayList<>();
     private final Map<NodeId, Member> unpublishedMembers = new TreeMap<>();
     private volatile ViewSnapshot view = new ViewSnapshot(MemberTable.EMPTY, TokenMap.EMPTY, Verdicts.ALL_UP);
     private LongConsumer supersededListener = _ -> {};
     private @Nullable Protocols protocols;
-    private boolean publicationScheduled;
 
     /** The parts that exist once the local member is known. */
     private record Protocols(NodeId localId, Gossiper gossiper, FailureDetector detector, LivenessTracker liveness) {}
@@ -67,6 +66,7 @@ public final class MembershipService implements ClusterView, MembershipControl {
         this.dispatcher = dispatcher;
         this.store = new MemberStore(environment.loop(), metadata);
         this.reporter = new ViewReporter(environment, () -> view);
+        this.publicationTimer = new CoalescingTimer(environment, this::publishView);
         loadStoredMembers();
     }
 
@@ -202,17 +202,7 @@ public final class MembershipService implements ClusterView, MembershipControl {
         environment.loop().schedule(running.detector().getTickInterval(), this::runTick);
         running.gossiper().publishReport(running.liveness().runTick(view.members()));
         if (running.liveness().refreshObservations()) {
-            schedulePublication();
-        }
-    }
-
-    private void schedulePublication() {
-        if (!publicationScheduled) {
-            publicationScheduled = true;
-            environment.loop().schedule(PUBLICATION_DELAY, () -> {
-                publicationScheduled = false;
-                publishView();
-            });
+            publicationTimer.requestRun();
         }
     }
 
@@ -249,8 +239,8 @@ public final class MembershipService implements ClusterView, MembershipControl {
                 unpublishedMembers.put(current.member().id(), current.member());
                 store.saveLater(current.member());
             }
-            getProtocols().liveness().recordEntry(current);
-            schedulePublication();
+            getProtocols().liveness().recordChange(previous, current);
+            publicationTimer.requestRun();
         }
 
         @Override
