@@ -46,7 +46,7 @@ final class NodeRuntime {
     private final ResourceScope resources;
     private final PrometheusMetrics metrics = new PrometheusMetrics();
     private final SecureRandom seedSource = new SecureRandom();
-    private final Clock clock = new SystemClock(Duration.ofMillis(Long.getLong("tessaline.clockOffsetMillis", 0)));
+    private final Clock clock = new SystemClock();
     private final long heapBytes = Runtime.getRuntime().maxMemory();
     private final EventLoops loops;
     private final LocalProcess localProcess;
