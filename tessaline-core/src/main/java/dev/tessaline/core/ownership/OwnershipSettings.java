@@ -49,6 +49,20 @@ public record OwnershipSettings(
         }
     }
 
+    public OwnershipSettings withCompactionInterval(Duration interval) {
+        return new OwnershipSettings(
+                minRetryInterval,
+                maxRetryInterval,
+                requestTimeout,
+                witnessTimeout,
+                handoffDelay,
+                pendingTimeout,
+                maxConcurrentHandoffs,
+                exchangeInterval,
+                interval,
+                requireBothWitnesses);
+    }
+
     public OwnershipSettings withRequireBothWitnesses(boolean required) {
         return new OwnershipSettings(
                 minRetryInterval,

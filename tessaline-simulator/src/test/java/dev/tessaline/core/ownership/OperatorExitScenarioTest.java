@@ -1,0 +1,151 @@
+package dev.tessaline.core.ownership;
+
+import static dev.tessaline.core.ownership.OwnershipScenario.KEY;
+import static dev.tessaline.core.ownership.OwnershipScenario.LONG_WAIT;
+import static dev.tessaline.core.ownership.OwnershipScenario.TOKEN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.core.node.NodeAdmin;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeState;
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.simulator.client.WorkloadSettings;
+import dev.tessaline.simulator.cluster.SimulatedCluster;
+import dev.tessaline.simulator.disk.DiskImage;
+import dev.tessaline.simulator.disk.SimulatedDisk;
+import dev.tessaline.simulator.node.SimulatedNode;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** States that need an operator: status must explain them, and a command must end them. */
+class OperatorExitScenarioTest {
+    private final OwnershipScenario scenario = new OwnershipScenario(6);
+    private final SimulatedCluster cluster = scenario.cluster;
+
+    @Test
+    void recoverRebuildsTwoRacksFromTheSurvivor() {
+        scenario.writeKeys(scenario.ownerA);
+        cluster.getLiveness().awaitReplicasConverged();
+        VersionedValue expected = scenario.ownerC.getStoredValue(Key.of(KEY));
+        cluster.acceptDataLoss();
+        scenario.ownerA.restartWithDisk(SimulatedDisk::wipe);
+        scenario.ownerB.crash();
+        cluster.remove(scenario.ownerC.getName(), scenario.ownerB.getName());
+        cluster.runFor(LONG_WAIT);
+        scenario.assertKeyIsRefused(scenario.ownerC);
+        assertBlocked(scenario.ownerA, MoveKind.TAKEOVER, scenario.ownerB, "recover --accept-data-loss");
+
+        recoverRanges();
+
+        assertKeyIsOnAllTargets(expected);
+    }
+
+    @Test
+    void recoverMergesTheNewestValuesOfAClusterRestoredFromCopies() {
+        Map<SimulatedNode, DiskImage> backups = new LinkedHashMap<>();
+        for (SimulatedNode node : cluster.getNodes().getAllNodes()) {
+            scenario.writeKeys(node);
+            cluster.getLiveness().awaitReplicasConverged();
+            backups.put(node, node.getDisk().getImage().copy());
+            node.restart();
+            cluster.awaitSettled();
+        }
+        VersionedValue expected = backups.values().stream()
+                .map(image -> image.getValue(Key.of(KEY)))
+                .filter(Objects::nonNull)
+                .toList()
+                .getLast();
+        cluster.acceptDataLoss();
+        backups.forEach((node, image) -> node.restartWithDisk(disk -> disk.restoreCopy(image)));
+        cluster.runFor(LONG_WAIT);
+
+        recoverRanges();
+
+        assertKeyIsOnAllTargets(expected);
+    }
+
+    @Test
+    void recoverCreatesARangeThatLostAllReplicasEmpty() {
+        scenario.writeKey(scenario.ownerA);
+        cluster.acceptDataLoss();
+        Stream.of(scenario.ownerA, scenario.ownerB, scenario.ownerC).forEach(SimulatedNode::crash);
+        String operator = cluster.getNodes().getRunningMembers().getFirst().getName();
+        Stream.of(scenario.ownerA, scenario.ownerB, scenario.ownerC)
+                .forEach(node -> cluster.remove(operator, node.getName()));
+        cluster.runFor(LONG_WAIT);
+
+        recoverRanges();
+
+        assertKeyIsOnAllTargets(null);
+    }
+
+    @Test
+    void leaveToADeadNodeIsReportedAndCanBeCancelled() {
+        SimulatedNode target = scenario.getSuccessor(scenario.ownerA);
+        target.crash();
+        cluster.leave(scenario.ownerA.getName());
+        cluster.runFor(LONG_WAIT);
+        assertBlocked(scenario.ownerA, MoveKind.HANDOFF_OUT, target, "does not accept");
+
+        scenario.cancelMove(scenario.ownerA);
+        cluster.runUntil("the node is NORMAL", () -> scenario.ownerA.getMember().state() == NodeState.NORMAL);
+
+        target.start();
+        scenario.healAndVerify();
+    }
+
+    @Test
+    void fullDiskIsReportedAndTheMoveResumesWhenSpaceReturns() {
+        scenario.writeKey(scenario.ownerA);
+        cluster.leave(scenario.ownerA.getName());
+        scenario.awaitStage(scenario.getSuccessor(scenario.ownerA), Stage.RECEIVED);
+
+        scenario.ownerA.getDisk().setFull(true);
+        cluster.runFor(LONG_WAIT);
+
+        assertBlocked(scenario.ownerA, MoveKind.RECORD, scenario.ownerA, "free disk space");
+        scenario.writeKey(scenario.ownerB);
+        scenario.ownerA.getDisk().setFull(false);
+        scenario.healAndVerify();
+    }
+
+    private void recoverRanges() {
+        NodeAdmin admin = cluster.getNodes().getRunningMembers().getFirst().getAdmin();
+        RangeSet ranges =
+                cluster.runCommand("recover", callback -> admin.recoverUnavailableRanges(callback::onSuccess));
+        assertThat(ranges.isEmpty()).isFalse();
+        cluster.awaitSettled();
+        cluster.acceptDataLoss();
+        cluster.startWorkload(WorkloadSettings.DEFAULT);
+        cluster.runFor(Duration.ofSeconds(1));
+        scenario.healAndVerify();
+    }
+
+    private void assertKeyIsOnAllTargets(@Nullable VersionedValue expected) {
+        for (int rack = 0; rack < Member.RACK_COUNT; rack++) {
+            assertThat(cluster.getTarget(KEY, rack).getStoredValue(Key.of(KEY))).isEqualTo(expected);
+        }
+    }
+
+    private void assertBlocked(SimulatedNode node, MoveKind kind, SimulatedNode peer, String cause) {
+        List<MoveStatus> moves = cluster.getStatus(node.getName()).nodes().stream()
+                .filter(status -> status.member().id().equals(node.getId()))
+                .flatMap(status -> status.report().moves().stream())
+                .filter(move -> move.range().contains(TOKEN) && move.blocked())
+                .toList();
+        assertThat(moves).anySatisfy(move -> {
+            assertThat(move.kind()).isEqualTo(kind);
+            assertThat(move.peer()).isEqualTo(peer.getId());
+            assertThat(move.ageMillis()).isGreaterThan(10_000);
+            assertThat(move.cause()).contains(cause);
+        });
+    }
+}

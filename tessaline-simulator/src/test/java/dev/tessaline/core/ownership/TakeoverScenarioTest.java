@@ -1,0 +1,125 @@
+package dev.tessaline.core.ownership;
+
+import static dev.tessaline.core.ownership.OwnershipScenario.KEY;
+import static dev.tessaline.core.ownership.OwnershipScenario.LONG_WAIT;
+import static dev.tessaline.core.ownership.OwnershipScenario.RACK_A;
+import static dev.tessaline.core.ownership.OwnershipScenario.RACK_B;
+import static dev.tessaline.core.ownership.OwnershipScenario.TOKEN;
+import static dev.tessaline.core.ownership.OwnershipScenario.createSettings;
+import static dev.tessaline.core.ownership.OwnershipScenario.getRecord;
+import static dev.tessaline.core.ownership.OwnershipScenario.isVoting;
+import static dev.tessaline.core.ownership.OwnershipScenario.matchRangeMessages;
+import static dev.tessaline.core.ownership.OwnershipScenario.matchRequests;
+import static dev.tessaline.core.ownership.OwnershipScenario.matchTransferRequests;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.core.store.Key;
+import dev.tessaline.simulator.disk.DiskImage;
+import dev.tessaline.simulator.disk.SimulatedDisk;
+import dev.tessaline.simulator.environment.NetworkRule;
+import dev.tessaline.simulator.node.SimulatedNode;
+import java.time.Duration;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** One scenario for each rule of the takeover. */
+class TakeoverScenarioTest {
+    @Test
+    void claimsInTwoRacksLeaveBothOwnersAsWitnesses() {
+        OwnershipScenario scenario = new OwnershipScenario(6);
+        scenario.cluster.watchToken(TOKEN);
+        scenario.writeKey(scenario.ownerA);
+
+        scenario.restartWithAbandonedClaim(scenario.getSuccessor(scenario.ownerA));
+        scenario.restartWithAbandonedClaim(scenario.getSuccessor(scenario.ownerB));
+        scenario.cluster.runUntil("both racks are fenced", () -> {
+            RangeDescriptor descriptor = scenario.ownerC.getState(TOKEN).descriptor();
+            return descriptor.isFenced(RACK_A) && descriptor.isFenced(RACK_B);
+        });
+
+        scenario.healAndVerify();
+        assertThat(scenario.countEvents(OwnershipEvent.TAKEOVER_FINISHED)).isEqualTo(2);
+        assertThat(scenario.countEvents(OwnershipEvent.ROLE_SUPERSEDED)).isZero();
+    }
+
+    @Test
+    void rolledBackWitnessThatDoesNotVoteIsNoSource() {
+        OwnershipScenario scenario =
+                new OwnershipScenario(6, createSettings(OwnershipSettings.DEFAULT.withRequireBothWitnesses(true)));
+        SimulatedNode target = scenario.getSuccessor(scenario.ownerA);
+        DiskImage image = scenario.ownerB.getDisk().getImage().copy();
+        NetworkRule withheld = scenario.withholdWrites(scenario.ownerC);
+        scenario.writeKey(scenario.ownerA);
+        scenario.cluster.acceptDataLoss();
+        NetworkRule unrecorded = scenario.network.drop(matchRequests(target, RangeRequest.Kind.RECORD_CLAIM));
+        scenario.ownerA.crash();
+        scenario.cluster.remove(target.getName(), scenario.ownerA.getName());
+        scenario.cluster.runUntil(
+                "the claim is made", () -> !getRecord(target).ownClaims().isEmpty());
+
+        scenario.rollBackUndetected(scenario.ownerB, image);
+        unrecorded.remove();
+        withheld.remove();
+        scenario.cluster.runFor(LONG_WAIT);
+
+        assertThat(isVoting(target)).isFalse();
+        scenario.assertKeyIsRefused(target);
+    }
+
+    @Test
+    void witnessThatLostItsCopyAfterRecordingIsNoSource() {
+        OwnershipScenario scenario = new OwnershipScenario(3);
+        scenario.withholdWrites(scenario.ownerC);
+        Set<String> keys = scenario.writeKeys(scenario.ownerA).keySet();
+        NetworkRule delayed = scenario.network.hold(matchTransferRequests(scenario.ownerA));
+        scenario.ownerA.restartWithDisk(SimulatedDisk::wipe);
+        scenario.cluster.runUntil(
+                "the snapshots are requested", () -> getRecord(scenario.ownerA).holdsData());
+        SimulatedNode joiner = scenario.cluster.join("b2");
+        NetworkRule uninformed = scenario.network.drop(matchRangeMessages(scenario.ownerA));
+        scenario.cluster.runUntil("b2 has joined", joiner::isReady);
+        scenario.cluster.runFor(Duration.ofSeconds(3));
+        assertThat(scenario.ownerB.getDisk().getImage().getRecords()).hasSizeLessThan(keys.size());
+
+        delayed.release();
+        scenario.cluster.runFor(LONG_WAIT);
+        assertThat(scenario.ownerA.isReady()).isFalse();
+        uninformed.remove();
+        scenario.cluster.runUntil("a1 has taken over", scenario.ownerA::isReady);
+
+        assertThat(keys).allMatch(key -> scenario.ownerA.getStoredValue(Key.of(key)) != null);
+        scenario.healAndVerify();
+    }
+
+    @Test
+    void removalWaitsForTheOnlySurvivingHolderOfAWrite() {
+        OwnershipScenario scenario = new OwnershipScenario(6);
+        SimulatedNode target = scenario.getSuccessor(scenario.ownerA);
+        scenario.withholdWrites(scenario.ownerC);
+        scenario.writeKey(scenario.ownerA);
+        scenario.ownerA.crash();
+        NetworkRule partition = scenario.cluster.partition(scenario.ownerB.getName());
+
+        scenario.cluster.remove(target.getName(), scenario.ownerA.getName());
+        scenario.cluster.runFor(LONG_WAIT);
+        assertThat(isVoting(target)).isFalse();
+        partition.remove();
+        scenario.awaitVoting(target);
+
+        assertThat(target.getStoredValue(Key.of(KEY))).isNotNull();
+        scenario.healAndVerify();
+    }
+
+    @Test
+    void silentOwnerIsNeverReplaced() {
+        OwnershipScenario scenario = new OwnershipScenario(6);
+        scenario.ownerA.crash();
+        scenario.cluster.join("a3");
+
+        scenario.cluster.runFor(Duration.ofMinutes(2));
+
+        assertThat(scenario.countEvents(OwnershipEvent.TAKEOVER_STARTED)).isZero();
+        scenario.ownerA.start();
+        scenario.healAndVerify();
+    }
+}
