@@ -61,7 +61,8 @@ final class RegisterOperation extends Operation {
 
     private void answerRequest(ClientRequest request, Version version) {
         if (request instanceof ClientRequest.Write write) {
-            WriteResult result = new WriteResult(version, current != null);
+            WriteResult result =
+                    new WriteResult(version, current != null && !versions.isExpired(current.expiresAtMillis()));
             current = write.value() == null ? null : write.createRecord(version);
             write.callback().onSuccess(result);
         } else {
