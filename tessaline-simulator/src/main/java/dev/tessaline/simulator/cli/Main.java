@@ -5,6 +5,7 @@ import dev.tessaline.core.store.Key;
 import dev.tessaline.simulator.check.Check;
 import dev.tessaline.simulator.check.CheckFailure;
 import dev.tessaline.simulator.cluster.ClusterTracer;
+import dev.tessaline.simulator.scale.ScaleCommand;
 import dev.tessaline.simulator.schedule.SeedResult;
 import dev.tessaline.simulator.schedule.SeedRun;
 import java.io.PrintWriter;
@@ -22,6 +23,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "tessaline simulate",
         sortOptions = false,
+        subcommands = ScaleCommand.class,
         description = "Runs the protocol under random fault schedules on virtual time, and checks every promise.")
 public final class Main implements Callable<Integer> {
     @Option(names = "--seed", paramLabel = "SEED", description = "The first seed (default: ${DEFAULT-VALUE}).")

@@ -18,6 +18,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "scale",
         mixinStandardHelpOptions = true,
+        sortOptions = false,
         description = "Run scenarios on large clusters and print CSV. Exits with 1 if a figure exceeds its limit.")
 public final class ScaleCommand implements Callable<Integer> {
     private static final int MIN_NODE_COUNT = 30;

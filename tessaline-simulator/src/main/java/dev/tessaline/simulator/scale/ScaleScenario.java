@@ -6,12 +6,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** The scenarios that {@link ScaleCommand} can run. */
+/** The scenarios that {@link ScaleCommand} can run. FULL_* and FIVE_YEARS run complete nodes, not membership alone. */
 enum ScaleScenario {
     QUIET,
     STATE_CHANGE,
     JOIN_5_LEAVE_2,
     JOIN_50_LEAVE_20,
+    JOIN_180,
     RACK_RESTART,
     CRASH_LOOP,
     CRASH,
@@ -24,7 +25,15 @@ enum ScaleScenario {
     ONE_WAY_PARTITION,
     LONG_RACK_PARTITION,
     LONG_HALVES_PARTITION,
-    LONG_ONE_WAY_PARTITION;
+    LONG_ONE_WAY_PARTITION,
+    FULL_IDLE,
+    FULL_PAUSES,
+    FULL_JOIN_5_LEAVE_2,
+    FULL_JOIN_50_LEAVE_20,
+    FULL_RACK_RESTART,
+    FIVE_YEARS,
+    FLAT_DIGEST_BASELINE,
+    PLAIN_PHI_BASELINE;
 
     private static final Duration SHORT_PARTITION = Duration.ofSeconds(30);
     private static final Duration LONG_PARTITION = Duration.ofMinutes(5);
@@ -36,6 +45,7 @@ enum ScaleScenario {
             case STATE_CHANGE -> GossipScenarios.runStateChange(cluster.get());
             case JOIN_5_LEAVE_2 -> GossipScenarios.runJoinsAndLeaves(cluster.get(), 5, 2);
             case JOIN_50_LEAVE_20 -> GossipScenarios.runJoinsAndLeaves(cluster.get(), 50, 20);
+            case JOIN_180 -> GossipScenarios.runJoinsAndLeaves(cluster.get(), 180, 0);
             case RACK_RESTART -> GossipScenarios.runRackRestart(cluster.get());
             case CRASH_LOOP -> GossipScenarios.runCrashLoop(cluster.get());
             case CRASH -> LivenessScenarios.runCrash(cluster.get());
@@ -50,6 +60,14 @@ enum ScaleScenario {
             case LONG_HALVES_PARTITION -> PartitionScenarios.runPartition(cluster.get(), Shape.HALVES, LONG_PARTITION);
             case LONG_ONE_WAY_PARTITION ->
                 PartitionScenarios.runPartition(cluster.get(), Shape.ONE_WAY, LONG_PARTITION);
+            case FULL_IDLE -> new FullNodeScenarios(seed, nodeCount).runIdle();
+            case FULL_PAUSES -> new FullNodeScenarios(seed, nodeCount).runPauses();
+            case FULL_JOIN_5_LEAVE_2 -> new FullNodeScenarios(seed, nodeCount).runJoinsAndLeaves(5, 2);
+            case FULL_JOIN_50_LEAVE_20 -> new FullNodeScenarios(seed, nodeCount).runJoinsAndLeaves(50, 20);
+            case FULL_RACK_RESTART -> new FullNodeScenarios(seed, nodeCount).runRackRestart();
+            case FIVE_YEARS -> new FiveYearScenario(seed, nodeCount).run();
+            case FLAT_DIGEST_BASELINE -> BaselineScenario.run(BaselineNode.Design.FLAT_DIGEST, seed, nodeCount);
+            case PLAIN_PHI_BASELINE -> BaselineScenario.run(BaselineNode.Design.DIRECT_HEARTBEATS, seed, nodeCount);
         };
     }
 }
