@@ -112,15 +112,7 @@ final class KeyQueue {
 
         /** Fails the requests whose time is up. Nothing was stored, so the others join the next batch. */
         void failBeforeStore() {
-            long nowNanos = clock.getTimeNanos();
-            int failedCount = 0;
-            while (failedCount < requests.size()
-                    && nowNanos - requests.get(failedCount).startNanos() >= queryTimeoutNanos) {
-                ClientRequest request = requests.get(failedCount++);
-                releaseRequest(request);
-                request.callback().onFailure(noQuorum);
-            }
-            requests.subList(failedCount, requests.size()).reversed().forEach(successors::addFirst);
+            requests.reversed().forEach(successors::addFirst);
             startSuccessors();
         }
 
@@ -129,7 +121,17 @@ final class KeyQueue {
             pendingBytes -= key.getBytes().length + request.getValueLength();
         }
 
+        private void failOverdueSuccessors() {
+            while (!successors.isEmpty()
+                    && clock.getTimeNanos() - successors.getFirst().startNanos() >= queryTimeoutNanos) {
+                ClientRequest request = successors.removeFirst();
+                releaseRequest(request);
+                request.callback().onFailure(noQuorum);
+            }
+        }
+
         private void startSuccessors() {
+            failOverdueSuccessors();
             if (successors.isEmpty()) {
                 runningBatches.remove(key);
                 return;

@@ -98,7 +98,10 @@ final class RoundTable {
             }
         }
         retries.add(dueRounds.size());
-        dueRounds.forEach(round -> round.handleTimer(nowNanos));
+        for (Round round : dueRounds) {
+            round.handleTimer(nowNanos);
+            nextDelayNanos = Math.min(nextDelayNanos, round.getDueNanos() - nowNanos);
+        }
         timerScheduled = false;
         if (!rounds.isEmpty()) {
             scheduleTimer(nextDelayNanos);
