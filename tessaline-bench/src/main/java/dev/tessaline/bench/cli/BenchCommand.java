@@ -34,6 +34,8 @@ import picocli.CommandLine.Option;
             CompareCommand.class,
             CatchUpCommand.class,
             StreamingCommand.class,
+            ScenarioCommand.class,
+            FaultsCommand.class,
             CheckHistoryCommand.class,
         })
 final class BenchCommand implements Callable<Integer> {

@@ -73,7 +73,7 @@ final class MeasurementOptions {
             generator.preloadKeys();
         }
         if (warmUpSeconds > 0) {
-            generator.runPhase("warm-up", pacings.getFirst(), Duration.ofSeconds(warmUpSeconds));
+            generator.warmUp(pacings.getFirst(), Duration.ofSeconds(warmUpSeconds));
         }
         for (Pacing pacing : pacings) {
             PhaseResult phase = generator.runPhase(describePacing(pacing), pacing, Duration.ofSeconds(durationSeconds));

@@ -1,6 +1,7 @@
 package dev.tessaline.bench.cluster;
 
 import java.io.IOException;
+import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
@@ -27,10 +28,16 @@ public final class Commands {
         return run(List.of(command));
     }
 
-    /** Runs a program and returns its output; throws IOException if its exit code is not 0. */
     public static String run(List<String> command) throws IOException, InterruptedException {
+        return runWithInput(command, "");
+    }
+
+    /** Runs a program and returns its output; throws IOException if its exit code is not 0. */
+    public static String runWithInput(List<String> command, String input) throws IOException, InterruptedException {
         Process process = createBuilder(command).start();
-        process.getOutputStream().close();
+        try (Writer writer = process.outputWriter(StandardCharsets.UTF_8)) {
+            writer.write(input);
+        }
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         if (process.waitFor() != 0) {
             throw new IOException("'%s' exited with code %d: %s"

@@ -77,6 +77,10 @@ public final class LocalCluster implements AutoCloseable {
         return members.get(index);
     }
 
+    public List<NodeProcess> getNodesExcept(Collection<NodeProcess> excluded) {
+        return members.stream().filter(node -> !excluded.contains(node)).toList();
+    }
+
     public List<NodeProcess> getRackNodes(String rack) {
         return members.stream().filter(node -> node.getRack().equals(rack)).toList();
     }
@@ -86,10 +90,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public List<NodeAddress> getAddressesExcept(Collection<NodeProcess> excluded) {
-        return members.stream()
-                .filter(node -> !excluded.contains(node))
-                .map(NodeProcess::getAddress)
-                .toList();
+        return getNodesExcept(excluded).stream().map(NodeProcess::getAddress).toList();
     }
 
     public long getCpuNanos() {
@@ -135,10 +136,7 @@ public final class LocalCluster implements AutoCloseable {
     /** Runs {@code init} over the started nodes and waits until they serve. */
     public void initialize() throws IOException, InterruptedException {
         for (NodeProcess node : members) {
-            Polling.waitUntil(node + " answers /status", START_TIMEOUT, () -> {
-                node.checkNotCrashed();
-                return NodeHttp.fetchBody(node.getAddress(), "/status").isPresent();
-            });
+            node.waitUntilListening(START_TIMEOUT);
         }
         startCommand(getNode(0), "init", "--expect", Integer.toString(members.size()))
                 .awaitSuccess(START_TIMEOUT);
@@ -175,6 +173,16 @@ public final class LocalCluster implements AutoCloseable {
                         .flatMap(status -> status.findNode(node.getName()))
                         .filter(member -> member.liveness().equals("DOWN"))
                         .isPresent());
+    }
+
+    /** Writes {@code NAME.status.json} for each member that answers, for the diagnosis of a failed run. */
+    public void saveStatusFiles() throws IOException, InterruptedException {
+        for (NodeProcess node : members) {
+            Optional<String> status = NodeHttp.fetchBody(node.getAddress(), "/status");
+            if (status.isPresent()) {
+                Files.writeString(getDirectory().resolve(node + ".status.json"), status.get());
+            }
+        }
     }
 
     @Override

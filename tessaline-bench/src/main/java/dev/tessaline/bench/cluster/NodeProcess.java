@@ -147,11 +147,12 @@ public final class NodeProcess {
         FileUtils.deleteDirectory(getDataDirectory().toFile());
     }
 
+    public void waitUntilListening(Duration timeout) throws IOException, InterruptedException {
+        waitUntilServed("/status", timeout);
+    }
+
     public void waitUntilReady(Duration timeout) throws IOException, InterruptedException {
-        Polling.waitUntil(name + " answers /ready with 200", timeout, () -> {
-            checkNotCrashed();
-            return NodeHttp.isReady(getAddress());
-        });
+        waitUntilServed("/ready", timeout);
     }
 
     /** Throws IllegalStateException, with the end of the node's log, if the process ended on its own. */
@@ -167,6 +168,13 @@ public final class NodeProcess {
     @Override
     public String toString() {
         return name;
+    }
+
+    private void waitUntilServed(String path, Duration timeout) throws IOException, InterruptedException {
+        Polling.waitUntil("%s answers %s with 200".formatted(name, path), timeout, () -> {
+            checkNotCrashed();
+            return NodeHttp.fetchBody(getAddress(), path).isPresent();
+        });
     }
 
     private List<String> buildStartCommand() {
@@ -190,7 +198,16 @@ public final class NodeProcess {
     }
 
     private void sendSignal(String signal) throws IOException, InterruptedException {
-        Commands.run("sh", "-c", "kill -%s %d".formatted(signal, getPid()));
+        try {
+            if (isRunning()) {
+                Commands.run("sh", "-c", "kill -%s %d".formatted(signal, getPid()));
+            }
+        } catch (IOException exception) {
+            // A node that has left exits on its own, at any moment.
+            if (!getProcess().waitFor(Duration.ofSeconds(1))) {
+                throw exception;
+            }
+        }
     }
 
     private Process getProcess() {

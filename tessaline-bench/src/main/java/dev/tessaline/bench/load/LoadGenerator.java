@@ -28,6 +28,7 @@ import java.util.stream.IntStream;
  */
 public final class LoadGenerator implements AutoCloseable {
     static final String PRELOAD_PHASE = "preload";
+    static final String WARM_UP_PHASE = "warm-up";
     static final String READ_BACK_PHASE = "read-back";
 
     private static final int SWEEP_MAX_IN_FLIGHT_COUNT = 1024;
@@ -73,6 +74,15 @@ public final class LoadGenerator implements AutoCloseable {
                 statistics::endInterval, intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
     }
 
+    public Workload getWorkload() {
+        return workload;
+    }
+
+    /** Returns the time that phases, the timeline and the history use. */
+    public double getElapsedSeconds() {
+        return statistics.getElapsedNanos() / 1e9;
+    }
+
     /** Adds server CPU time per request to later phases. {@code totalCpuNanos} sums over all server processes. */
     public void measureServerCpu(LongSupplier totalCpuNanos) {
         statistics.setServerCpuSource(totalCpuNanos);
@@ -86,6 +96,11 @@ public final class LoadGenerator implements AutoCloseable {
     /** Reads every key once, retrying failures, so that a lost write is found even if the workload never read it. */
     public PhaseResult readBackKeys() {
         return sweepKeys(READ_BACK_PHASE, OperationType.FINAL_READ);
+    }
+
+    /** Runs the workload as a phase that is checked but left out of plots. */
+    public PhaseResult warmUp(Pacing pacing, Duration duration) throws InterruptedException {
+        return runPhase(WARM_UP_PHASE, pacing, duration);
     }
 
     /** Runs the workload for {@code duration} as one phase. */

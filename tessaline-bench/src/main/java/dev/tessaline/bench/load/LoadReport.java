@@ -15,10 +15,13 @@ public record LoadReport(
         List<PhaseResult> phases,
         List<TimelinePoint> timeline) {
 
-    /** Returns the phases other than preload and read-back, which retry their failures. */
+    /** Returns the phases other than preload, warm-up and read-back. */
     public List<PhaseResult> getWorkloadPhases() {
-        Set<String> sweeps = Set.of(LoadGenerator.PRELOAD_PHASE, LoadGenerator.READ_BACK_PHASE);
-        return phases.stream().filter(phase -> !sweeps.contains(phase.name())).toList();
+        Set<String> auxiliaryNames =
+                Set.of(LoadGenerator.WARM_UP_PHASE, LoadGenerator.PRELOAD_PHASE, LoadGenerator.READ_BACK_PHASE);
+        return phases.stream()
+                .filter(phase -> !auxiliaryNames.contains(phase.name()))
+                .toList();
     }
 
     public String formatSummary() {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import org.HdrHistogram.Histogram;
@@ -25,7 +26,8 @@ final class LoadStatistics {
             (type.isRead() ? reads : writes).recordValue(Math.clamp(latencyNanos / 1000, 0, FAILURE_MICROS));
         }
 
-        void recordFailure(OperationType type, String failure) {
+        void recordFailure(OperationType type, String failure, long latencyNanos) {
+            maxFailureNanos.accumulateAndGet(latencyNanos, Math::max);
             (type.isRead() ? reads : writes).recordValue(FAILURE_MICROS);
             newFailures.computeIfAbsent(failure, _ -> new LongAdder()).increment();
         }
@@ -33,6 +35,7 @@ final class LoadStatistics {
 
     private final long originNanos = System.nanoTime();
     private final Map<String, LongAdder> newFailures = new ConcurrentHashMap<>();
+    private final AtomicLong maxFailureNanos = new AtomicLong();
     private final List<ThreadRecorder> recorders = new ArrayList<>();
     private final List<PhaseResult> phases = new ArrayList<>();
     private final List<TimelinePoint> timeline = new ArrayList<>();
@@ -88,6 +91,7 @@ final class LoadStatistics {
                 LatencySummary.of(phaseWrites),
                 failureCount,
                 new TreeMap<>(phaseFailures),
+                maxFailureNanos.getAndSet(0) / 1e6,
                 (serverCpuNanos.getAsLong() - phaseStartServerCpuNanos) / 1e3 / Math.max(1, successCount),
                 (getClientCpuNanos() - phaseStartClientCpuNanos) / 1e3 / Math.max(1, successCount)));
         beginPhase();

@@ -71,7 +71,7 @@ final class LoadWorker {
             sendDueRequests();
             for (; isOpenLoop() && nextArrivalNanos - stopNanos <= 0; advanceArrival()) {
                 Request unsent = Objects.requireNonNull(source.createRequest(this, nextArrivalNanos));
-                context.recorder().recordFailure(unsent.getType(), "BACKLOG at client");
+                context.recorder().recordFailure(unsent.getType(), "BACKLOG at client", stopNanos - nextArrivalNanos);
             }
             stopped = true;
             terminateIfIdle();
@@ -98,7 +98,7 @@ final class LoadWorker {
         if (failure == null) {
             context.recorder().recordSuccess(request.getType(), latencyNanos);
         } else {
-            context.recorder().recordFailure(request.getType(), failure);
+            context.recorder().recordFailure(request.getType(), failure, latencyNanos);
         }
         if (stopped) {
             terminateIfIdle();

@@ -8,6 +8,7 @@ import java.util.Map;
  * @param startSeconds measured from the creation of the generator
  * @param requestsPerSecond successful requests only
  * @param failures counts by error category and node
+ * @param maxFailureMillis the longest time that a request took to fail
  * @param serverCpuMicrosPerRequest 0 unless {@link LoadGenerator#measureServerCpu} was called
  */
 public record PhaseResult(
@@ -20,6 +21,7 @@ public record PhaseResult(
         LatencySummary writes,
         long failureCount,
         Map<String, Long> failures,
+        double maxFailureMillis,
         double serverCpuMicrosPerRequest,
         double clientCpuMicrosPerRequest) {
 

@@ -1,0 +1,63 @@
+package dev.tessaline.bench.cli;
+
+import dev.tessaline.bench.faults.Facility;
+import dev.tessaline.bench.faults.Testbed;
+import dev.tessaline.bench.load.LoadGenerator;
+import dev.tessaline.bench.load.Pacing;
+import dev.tessaline.bench.load.Workload;
+import dev.tessaline.bench.resp.RespDriver;
+import dev.tessaline.bench.resp.RespSettings;
+import dev.tessaline.bench.scenarios.Scenario;
+import dev.tessaline.bench.scenarios.ScenarioRunner;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Runs directed scenarios. */
+@Command(
+        name = "scenario",
+        description =
+                "Starts a cluster and runs failures and membership changes in the given order under checked load, with the latency of each phase.")
+final class ScenarioCommand extends FaultTestCommand {
+    @Parameters(
+            arity = "1..*",
+            paramLabel = "SCENARIO",
+            showDefaultValue = CommandLine.Help.Visibility.NEVER,
+            description = "Any of ${COMPLETION-CANDIDATES}.")
+    List<Scenario> scenarios = new ArrayList<>();
+
+    @Option(names = "--hold", paramLabel = "SECONDS", description = "Length of each fault and of the steady phases.")
+    int holdSeconds = 15;
+
+    @Option(names = "--warm-up", paramLabel = "SECONDS", description = "Load before the first scenario.")
+    int warmUpSeconds;
+
+    ScenarioCommand() {
+        super(Workload.createFleet(100_000), RespSettings.DEFAULT.withRouting(RespSettings.Routing.LISTED_SLOTS));
+    }
+
+    @Override
+    Set<Facility> getFacilities() {
+        return scenarios.stream()
+                .flatMap(scenario -> scenario.getFacilities().stream())
+                .collect(Collectors.toSet());
+    }
+
+    @Override
+    List<String> runEvents(Testbed testbed, RespDriver driver, LoadGenerator generator, Pacing pacing)
+            throws IOException, InterruptedException {
+        if (warmUpSeconds > 0) {
+            generator.warmUp(pacing, Duration.ofSeconds(warmUpSeconds));
+        }
+        ScenarioRunner.Settings settings = new ScenarioRunner.Settings(
+                pacing, Duration.ofSeconds(holdSeconds), Duration.ofSeconds(settleTimeoutSeconds));
+        return new ScenarioRunner(settings, testbed, driver, generator).runScenarios(scenarios);
+    }
+}

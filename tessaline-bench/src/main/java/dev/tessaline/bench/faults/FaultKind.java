@@ -1,0 +1,41 @@
+package dev.tessaline.bench.faults;
+
+import java.util.Set;
+
+/** The faults and membership changes of {@link FaultRunner}. */
+public enum FaultKind {
+    KILL,
+    KILL_RACK,
+    KILL_ALL,
+    SHORT_PAUSE,
+    LONG_PAUSE,
+    RACK_PARTITION,
+    MINORITY_PARTITION,
+    ONE_WAY_PARTITION,
+    GOSSIP_PARTITION,
+    /** Two racks cannot reach each other, and both reach the third. */
+    BRIDGE_PARTITION,
+    CLOCK_SKEW,
+    SLOW_DISK,
+    EMPTY_DISK,
+    OLD_DISK,
+    JOIN,
+    LEAVE,
+    REMOVE,
+    /** Removes a node that is cut off from its peers but still running and receiving client requests. */
+    REMOVE_LIVE;
+
+    public Set<Facility> getFacilities() {
+        return switch (this) {
+            case RACK_PARTITION,
+                    MINORITY_PARTITION,
+                    ONE_WAY_PARTITION,
+                    GOSSIP_PARTITION,
+                    BRIDGE_PARTITION,
+                    REMOVE_LIVE -> Set.of(Facility.NETWORK);
+            case CLOCK_SKEW -> Set.of(Facility.CLOCKS);
+            case SLOW_DISK -> Set.of(Facility.SLOW_SYNC);
+            default -> Set.of();
+        };
+    }
+}

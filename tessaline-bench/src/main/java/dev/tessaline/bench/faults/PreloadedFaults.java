@@ -1,0 +1,94 @@
+package dev.tessaline.bench.faults;
+
+import dev.tessaline.bench.cluster.Commands;
+import dev.tessaline.bench.cluster.NodeHosts;
+import dev.tessaline.core.ring.NodeAddress;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Skews wall clocks and delays syncs through libraries that are preloaded into each node and controlled by files.
+ * Confined to the thread that controls the cluster.
+ */
+public final class PreloadedFaults implements NodeHosts {
+    /** The dynamic linker expands {@code $LIB} to the architecture's library directory. */
+    private static final String FAKETIME_LIBRARY = "/usr/$LIB/faketime/libfaketimeMT.so.1";
+
+    private final NodeHosts hosts;
+    private final Path directory;
+    private final List<String> libraries = new ArrayList<>();
+
+    PreloadedFaults(NodeHosts hosts, Path directory, Set<Facility> facilities)
+            throws IOException, InterruptedException {
+        this.hosts = hosts;
+        this.directory = directory;
+        if (facilities.contains(Facility.CLOCKS)) {
+            checkFaketime();
+            libraries.add(FAKETIME_LIBRARY);
+        }
+        if (facilities.contains(Facility.SLOW_SYNC)) {
+            libraries.add(compileSlowSync(directory));
+        }
+    }
+
+    @Override
+    public Host createHost(int nodeIndex) throws IOException, InterruptedException {
+        Host host = hosts.createHost(nodeIndex);
+        setClockOffset(host.address(), Duration.ZERO);
+        return host.appendPrefix(List.of(
+                "env",
+                "LD_PRELOAD=" + String.join(":", libraries),
+                "SLOW_SYNC_FILE=" + getControlFile(host.address(), "slow"),
+                "FAKETIME_TIMESTAMP_FILE=" + getControlFile(host.address(), "clock"),
+                "FAKETIME_CACHE_DURATION=1",
+                "FAKETIME_DONT_FAKE_MONOTONIC=1",
+                "FAKETIME_FORCE_MONOTONIC_FIX=0",
+                "NO_FAKE_STAT=1"));
+    }
+
+    /** Makes the node's wall clock jump, within two seconds, to the true time plus {@code offset}. */
+    public void setClockOffset(NodeAddress node, Duration offset) throws IOException {
+        Path temporary = Files.writeString(getControlFile(node, "next"), "%+d\n".formatted(offset.toSeconds()));
+        Files.move(temporary, getControlFile(node, "clock"), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    public void delaySyncs(NodeAddress node) throws IOException {
+        Files.createFile(getControlFile(node, "slow"));
+    }
+
+    public void restoreSyncs(NodeAddress node) throws IOException {
+        Files.delete(getControlFile(node, "slow"));
+    }
+
+    private Path getControlFile(NodeAddress node, String extension) {
+        return directory.resolve(".%s-%d.%s".formatted(node.host(), node.port(), extension));
+    }
+
+    /** The dynamic linker only warns about a missing library, which would leave the clocks silently correct. */
+    private static void checkFaketime() throws IOException, InterruptedException {
+        String output =
+                Commands.run("env", "LD_PRELOAD=" + FAKETIME_LIBRARY, "FAKETIME=2001-06-01 00:00:00", "date", "+%Y");
+        if (!output.strip().equals("2001")) {
+            throw new IllegalStateException("clock faults need the package libfaketime: " + output.strip());
+        }
+    }
+
+    private static String compileSlowSync(Path directory) throws IOException, InterruptedException {
+        String library = directory.resolve("slow_sync.so").toString();
+        try (InputStream source = Objects.requireNonNull(PreloadedFaults.class.getResourceAsStream("slow_sync.c"))) {
+            Commands.runWithInput(
+                    List.of("cc", "-shared", "-fPIC", "-o", library, "-x", "c", "-"),
+                    new String(source.readAllBytes(), StandardCharsets.UTF_8));
+        }
+        return library;
+    }
+}

@@ -1,0 +1,149 @@
+package dev.tessaline.bench.faults;
+
+import dev.tessaline.bench.cluster.Commands;
+import dev.tessaline.bench.cluster.NodeHosts;
+import dev.tessaline.bench.cluster.NodeProcess;
+import dev.tessaline.core.ring.NodeAddress;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Gives each node a network namespace of its own, routed through the namespace of this process, which drops packets by
+ * policy routing rules. Packets vanish silently, as in a real partition, and clients in this process reach every node.
+ * All namespaces belong to a new user namespace, so root is not needed and the machine's own network is never changed.
+ * Confined to the thread that controls the cluster.
+ */
+public final class PrivateNetwork implements NodeHosts, AutoCloseable {
+    private static final String MARKER_VARIABLE = "TESSALINE_BENCH_PRIVATE_NETWORK";
+    private static final String ROUTER_ADDRESS = "10.213.0.1";
+    private static final int HOSTS_PER_SUBNET = 250;
+    private static final int CLIENT_PORT = 7379;
+
+    /** Which packets between two groups of nodes are lost. */
+    public enum Loss {
+        BOTH_WAYS,
+        /** Only packets from the first group to the second. */
+        ONE_WAY,
+        /** Only datagrams, in both directions: gossip and heartbeats fail while replication works. */
+        DATAGRAMS
+    }
+
+    /** A partition in force. */
+    public record Partition(List<String> rules) {}
+
+    private final List<Process> namespaceHolders = new ArrayList<>();
+    private final String clusterSecret = UUID.randomUUID().toString();
+    private int partitionCount;
+
+    PrivateNetwork() throws IOException, InterruptedException {
+        if (!isEntered()) {
+            throw new IllegalStateException("partitions need a process that PrivateNetwork.runInside started");
+        }
+        Commands.run("ip", "link", "set", "lo", "up");
+        Files.writeString(Path.of("/proc/sys/net/ipv4/ip_forward"), "1");
+        // Reverse path filtering would turn a one-way loss into a loss in both directions.
+        Files.writeString(Path.of("/proc/sys/net/ipv4/conf/all/rp_filter"), "0");
+        Files.writeString(Path.of("/proc/sys/net/ipv4/conf/default/rp_filter"), "0");
+    }
+
+    /** Returns whether this process was started by {@link #runInside}. */
+    public static boolean isEntered() {
+        return System.getenv(MARKER_VARIABLE) != null;
+    }
+
+    /** Runs {@code tessaline bench ARGUMENTS} in new user and network namespaces, and returns its exit code. */
+    public static int runInside(List<String> arguments) throws IOException, InterruptedException {
+        List<String> command =
+                new ArrayList<>(List.of("unshare", "--map-root-user", "--net", Commands.getLauncher(), "bench"));
+        command.addAll(arguments);
+        ProcessBuilder builder = new ProcessBuilder(command).inheritIO();
+        builder.environment().put(MARKER_VARIABLE, "1");
+        Process process = builder.start();
+        Runtime.getRuntime().addShutdownHook(new Thread(process::destroy));
+        return process.waitFor();
+    }
+
+    @Override
+    public Host createHost(int nodeIndex) throws IOException, InterruptedException {
+        String address = "10.213.%d.%d".formatted(1 + nodeIndex / HOSTS_PER_SUBNET, 1 + nodeIndex % HOSTS_PER_SUBNET);
+        String link = "veth" + nodeIndex;
+        long holderPid = startNamespaceHolder();
+        List<String> enterNamespace = List.of("nsenter", "--net", "--target", Long.toString(holderPid));
+        runIpCommands(
+                List.of(),
+                List.of(
+                        "link add %s type veth peer name eth0 netns %d".formatted(link, holderPid),
+                        "address add %s peer %s dev %s".formatted(ROUTER_ADDRESS, address, link),
+                        "link set %s up".formatted(link)));
+        runIpCommands(
+                enterNamespace,
+                List.of(
+                        "address add %s peer %s dev eth0".formatted(address, ROUTER_ADDRESS),
+                        "link set lo up",
+                        "link set eth0 up",
+                        "route add default via " + ROUTER_ADDRESS));
+        return new Host(
+                new NodeAddress(address, CLIENT_PORT),
+                enterNamespace,
+                List.of("--listen", address, "--insecure", "--cluster-secret", clusterSecret));
+    }
+
+    /** Starts to drop packets between two groups. Partitions may overlap. */
+    public Partition createPartition(List<NodeProcess> firstGroup, List<NodeProcess> secondGroup, Loss loss)
+            throws IOException, InterruptedException {
+        // A priority per partition keeps the equal rules of overlapping partitions apart.
+        String suffix = " priority " + ++partitionCount + (loss == Loss.DATAGRAMS ? " ipproto 17" : "") + " blackhole";
+        List<String> rules = new ArrayList<>();
+        for (NodeProcess first : firstGroup) {
+            for (NodeProcess second : secondGroup) {
+                rules.add(formatSelector(first, second) + suffix);
+                if (loss != Loss.ONE_WAY) {
+                    rules.add(formatSelector(second, first) + suffix);
+                }
+            }
+        }
+        runIpCommands(List.of(), rules.stream().map("rule add "::concat).toList());
+        return new Partition(rules);
+    }
+
+    public void healPartition(Partition partition) throws IOException, InterruptedException {
+        runIpCommands(
+                List.of(),
+                partition.rules().stream().map("rule delete "::concat).toList());
+    }
+
+    @Override
+    public void close() {
+        namespaceHolders.forEach(Process::destroy);
+    }
+
+    /** Starts a process that keeps a namespace alive across node restarts, and ends when this process does. */
+    private long startNamespaceHolder() throws IOException {
+        Process holder = Commands.createBuilder(List.of("unshare", "--net", "sh", "-c", "echo ready; exec cat"))
+                .start();
+        namespaceHolders.add(holder);
+        String line = holder.inputReader().readLine();
+        if (!"ready".equals(line)) {
+            throw new IOException("cannot create a network namespace: " + line);
+        }
+        return holder.pid();
+    }
+
+    private static String formatSelector(NodeProcess source, NodeProcess destination) {
+        return "from " + source.getAddress().host() + " to "
+                + destination.getAddress().host();
+    }
+
+    private static void runIpCommands(List<String> prefix, List<String> ipCommands)
+            throws IOException, InterruptedException {
+        Commands.runWithInput(
+                Stream.concat(prefix.stream(), Stream.of("ip", "-batch", "-")).toList(),
+                ipCommands.stream().map(line -> line + "\n").collect(Collectors.joining()));
+    }
+}

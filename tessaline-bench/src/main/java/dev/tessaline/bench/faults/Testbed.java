@@ -1,0 +1,77 @@
+package dev.tessaline.bench.faults;
+
+import dev.tessaline.bench.cluster.ClusterSettings;
+import dev.tessaline.bench.cluster.LocalCluster;
+import dev.tessaline.bench.cluster.NodeHosts;
+import dev.tessaline.bench.cluster.NodeProcess;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.commons.io.FileUtils;
+import org.jspecify.annotations.Nullable;
+
+/** A running {@link LocalCluster} with the means to inject faults. Confined to one controlling thread. */
+public final class Testbed implements AutoCloseable {
+    private final @Nullable PrivateNetwork network;
+    private final PreloadedFaults preloadedFaults;
+    private final LocalCluster cluster;
+
+    /** Starts a cluster; {@code loopbackHosts} is used unless {@code facilities} has NETWORK. */
+    public Testbed(ClusterSettings settings, NodeHosts loopbackHosts, int nodeCount, Set<Facility> facilities)
+            throws IOException, InterruptedException {
+        network = facilities.contains(Facility.NETWORK) ? new PrivateNetwork() : null;
+        preloadedFaults =
+                new PreloadedFaults(network == null ? loopbackHosts : network, settings.directory(), facilities);
+        cluster = LocalCluster.start(settings, preloadedFaults, nodeCount);
+    }
+
+    public LocalCluster getCluster() {
+        return cluster;
+    }
+
+    public PreloadedFaults getPreloadedFaults() {
+        return preloadedFaults;
+    }
+
+    public PrivateNetwork getNetwork() {
+        return Objects.requireNonNull(network, "the testbed was started without the facility NETWORK");
+    }
+
+    public boolean hasDiskSnapshot(NodeProcess node) {
+        return Files.exists(getSnapshotDirectory(node));
+    }
+
+    /** Copies the data directory of a running node, which is paused meanwhile so that the copy is crash-consistent. */
+    public void takeDiskSnapshot(NodeProcess node) throws IOException, InterruptedException {
+        deleteDiskSnapshot(node);
+        node.pause();
+        FileUtils.copyDirectory(
+                node.getDataDirectory().toFile(), getSnapshotDirectory(node).toFile());
+        node.resume();
+    }
+
+    /** Replaces the data directory of a stopped node with its snapshot. */
+    public void restoreDiskSnapshot(NodeProcess node) throws IOException {
+        node.deleteData();
+        FileUtils.copyDirectory(
+                getSnapshotDirectory(node).toFile(), node.getDataDirectory().toFile());
+    }
+
+    public void deleteDiskSnapshot(NodeProcess node) throws IOException {
+        FileUtils.deleteDirectory(getSnapshotDirectory(node).toFile());
+    }
+
+    @Override
+    public void close() {
+        cluster.close();
+        if (network != null) {
+            network.close();
+        }
+    }
+
+    private Path getSnapshotDirectory(NodeProcess node) {
+        return cluster.getDirectory().resolve(node.getName() + ".snapshot");
+    }
+}

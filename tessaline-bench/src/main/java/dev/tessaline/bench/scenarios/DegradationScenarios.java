@@ -1,0 +1,79 @@
+package dev.tessaline.bench.scenarios;
+
+import dev.tessaline.bench.cluster.LocalCluster;
+import dev.tessaline.bench.cluster.NodeProcess;
+import dev.tessaline.bench.faults.PrivateNetwork;
+import dev.tessaline.bench.faults.Testbed;
+import dev.tessaline.core.ring.NodeAddress;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+
+/** Scenarios in which one node at a time is slow or unreachable. No request to another node may fail. */
+final class DegradationScenarios {
+    private static final Duration PAUSE_DURATION = Duration.ofSeconds(2);
+
+    private final Testbed testbed;
+    private final LocalCluster cluster;
+    private final ScenarioLoad load;
+    private final Duration timeout;
+
+    DegradationScenarios(Testbed testbed, ScenarioLoad load, Duration timeout) {
+        this.testbed = testbed;
+        this.cluster = testbed.getCluster();
+        this.load = load;
+        this.timeout = timeout;
+    }
+
+    void pauseNode() throws IOException, InterruptedException {
+        NodeProcess node = avoidFirstNode();
+        node.pause();
+        Thread.sleep(PAUSE_DURATION);
+        load.expectNoFailures("node paused");
+        node.resume();
+        awaitRecovery("node resumes");
+    }
+
+    void isolateNode() throws IOException, InterruptedException {
+        List<NodeProcess> isolated = List.of(avoidFirstNode());
+        PrivateNetwork network = testbed.getNetwork();
+        PrivateNetwork.Partition partition =
+                network.createPartition(isolated, cluster.getNodesExcept(isolated), PrivateNetwork.Loss.BOTH_WAYS);
+        load.hold();
+        load.expectNoFailures("node isolated");
+        network.healPartition(partition);
+        awaitRecovery("partition heals");
+    }
+
+    void slowDisk() throws IOException, InterruptedException {
+        NodeAddress address = avoidFirstNode().getAddress();
+        testbed.getPreloadedFaults().delaySyncs(address);
+        load.hold();
+        load.expectNoFailures("disk slow");
+        testbed.getPreloadedFaults().restoreSyncs(address);
+        awaitRecovery("disk recovers");
+    }
+
+    /** Gated on {@code /ready} alone, as the operations manual prescribes. */
+    void restartEachNode() throws IOException, InterruptedException {
+        for (NodeProcess node : cluster.getNodes()) {
+            load.avoidNodes(List.of(node));
+            node.terminate();
+            node.start();
+            node.waitUntilReady(timeout);
+            load.expectNoFailures("restart of " + node);
+        }
+        cluster.waitUntilSettled(timeout);
+    }
+
+    private NodeProcess avoidFirstNode() throws InterruptedException {
+        load.avoidNodes(List.of(cluster.getNode(0)));
+        return cluster.getNode(0);
+    }
+
+    private void awaitRecovery(String phaseName) throws IOException, InterruptedException {
+        load.hold();
+        cluster.waitUntilSettled(timeout);
+        load.expectNoFailures(phaseName);
+    }
+}

@@ -1,0 +1,90 @@
+package dev.tessaline.bench.scenarios;
+
+import dev.tessaline.bench.cluster.AdminCommand;
+import dev.tessaline.bench.cluster.LocalCluster;
+import dev.tessaline.bench.cluster.NodeProcess;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Scenarios that move data between nodes. No request to a node that stays may fail in any of them. */
+final class MembershipScenarios {
+    private static final int JOIN_COUNT = 5;
+    private static final int LEAVE_COUNT = 2;
+
+    private final LocalCluster cluster;
+    private final ScenarioLoad load;
+    private final Duration timeout;
+
+    MembershipScenarios(LocalCluster cluster, ScenarioLoad load, Duration timeout) {
+        this.cluster = cluster;
+        this.load = load;
+        this.timeout = timeout;
+    }
+
+    void joinFiveWhileTwoLeave() throws IOException, InterruptedException {
+        List<NodeProcess> leaving = chooseDepartingNodes(LEAVE_COUNT);
+        load.avoidNodes(leaving);
+        List<NodeProcess> joining = new ArrayList<>();
+        for (int index = 0; index < JOIN_COUNT; index++) {
+            joining.add(cluster.addNode(LocalCluster.RACKS.get(index % LocalCluster.RACKS.size())));
+        }
+        cluster.startStoppedNodes();
+        // A leave that began during the joiners' JVM start could finish before any join overlaps it.
+        joining.getFirst().waitUntilListening(timeout);
+        List<AdminCommand> leaves = new ArrayList<>();
+        for (NodeProcess node : leaving) {
+            leaves.add(cluster.startCommand(node, "leave"));
+        }
+        for (AdminCommand leave : leaves) {
+            leave.awaitSuccess(timeout);
+        }
+        leaving.forEach(cluster::retireNode);
+        cluster.waitUntilSettled(timeout);
+        load.expectNoFailures("five join, two leave");
+    }
+
+    void removeDeadNode() throws IOException, InterruptedException {
+        NodeProcess node = chooseDepartingNodes(1).getFirst();
+        NodeProcess contact = killAndAwaitVerdict(node);
+        cluster.retireNode(node);
+        cluster.startCommand(contact, "remove", node.getName()).awaitSuccess(timeout);
+        cluster.waitUntilSettled(timeout);
+        load.expectNoFailures("node removed");
+    }
+
+    void replaceDeadNode() throws IOException, InterruptedException {
+        NodeProcess node = cluster.getNode(0);
+        killAndAwaitVerdict(node);
+        node.deleteData();
+        load.restartAndSettle();
+        load.expectNoFailures("node replaced");
+    }
+
+    /** Returns a node that reports the killed node as DOWN. */
+    private NodeProcess killAndAwaitVerdict(NodeProcess node) throws IOException, InterruptedException {
+        NodeProcess observer = cluster.getNodesExcept(List.of(node)).getFirst();
+        load.avoidNodes(List.of(node));
+        node.kill();
+        cluster.waitUntilDown(observer, node, timeout);
+        load.expectNoFailures("node killed, until DOWN");
+        return observer;
+    }
+
+    /** Chooses nodes in different racks, none of them the last of its rack. */
+    private List<NodeProcess> chooseDepartingNodes(int count) {
+        List<NodeProcess> nodes = LocalCluster.RACKS.stream()
+                .map(cluster::getRackNodes)
+                .filter(rackNodes -> rackNodes.size() > 1)
+                .map(List::getFirst)
+                .limit(count)
+                .toList();
+        if (nodes.size() < count) {
+            throw new IllegalArgumentException(
+                    "the scenario needs %d racks with more than one node, got %d; raise --nodes"
+                            .formatted(count, nodes.size()));
+        }
+        return nodes;
+    }
+}

@@ -1,0 +1,29 @@
+package dev.tessaline.bench.scenarios;
+
+import dev.tessaline.bench.faults.Facility;
+import java.util.Set;
+
+/** A sequence of events that starts and ends with a settled cluster, so that scenarios can follow each other. */
+public enum Scenario {
+    CHURN,
+    KILL_NODE,
+    KILL_RACK,
+    TWO_REPLICAS_DOWN,
+    KILL_ALL,
+    EMPTY_DISK,
+    OLD_DISK,
+    REMOVE_NODE,
+    REPLACE_NODE,
+    PAUSE_NODE,
+    ISOLATE_NODE,
+    SLOW_DISK,
+    ROLLING_RESTART;
+
+    public Set<Facility> getFacilities() {
+        return switch (this) {
+            case ISOLATE_NODE -> Set.of(Facility.NETWORK);
+            case SLOW_DISK -> Set.of(Facility.SLOW_SYNC);
+            default -> Set.of();
+        };
+    }
+}

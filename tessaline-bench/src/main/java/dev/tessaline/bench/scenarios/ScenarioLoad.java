@@ -1,0 +1,92 @@
+package dev.tessaline.bench.scenarios;
+
+import dev.tessaline.bench.cluster.LocalCluster;
+import dev.tessaline.bench.cluster.NodeProcess;
+import dev.tessaline.bench.load.LoadGenerator;
+import dev.tessaline.bench.load.PhaseResult;
+import dev.tessaline.bench.resp.RespDriver;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The load of a scenario: where clients send it, and what each of its phases must show. */
+final class ScenarioLoad {
+    /** Lets the requests in flight to a node complete before a scenario breaks that node. */
+    private static final Duration DRAIN_DURATION = Duration.ofSeconds(1);
+
+    private final ScenarioRunner.Settings settings;
+    private final LocalCluster cluster;
+    private final RespDriver driver;
+    private final LoadGenerator generator;
+    private final List<String> problems = new ArrayList<>();
+    private List<NodeProcess> avoidedNodes = List.of();
+
+    ScenarioLoad(ScenarioRunner.Settings settings, LocalCluster cluster, RespDriver driver, LoadGenerator generator) {
+        this.settings = settings;
+        this.cluster = cluster;
+        this.driver = driver;
+        this.generator = generator;
+    }
+
+    List<String> getProblems() {
+        return List.copyOf(problems);
+    }
+
+    void start() {
+        generator.startLoad(settings.pacing());
+    }
+
+    void stop() {
+        checkNoFailures(generator.stopLoad("steady"));
+        driver.setHosts(cluster.getAddresses());
+    }
+
+    void hold() throws InterruptedException {
+        Thread.sleep(settings.holdDuration());
+    }
+
+    /** Sends all further requests to the present members other than {@code nodes}. */
+    void avoidNodes(List<NodeProcess> nodes) throws InterruptedException {
+        avoidedNodes = nodes;
+        driver.setHosts(cluster.getAddressesExcept(nodes));
+        Thread.sleep(DRAIN_DURATION);
+    }
+
+    void restartAndSettle() throws IOException, InterruptedException {
+        cluster.startStoppedNodes();
+        cluster.waitUntilSettled(settings.settleTimeout());
+    }
+
+    /** Ends a phase in which no request to a node that is not avoided may have failed. */
+    void expectNoFailures(String phaseName) {
+        checkNoFailures(generator.endPhase(phaseName));
+    }
+
+    /** Ends a phase in which requests may have failed, and waits for them so that none counts toward the next phase. */
+    PhaseResult allowFailures(String phaseName) {
+        PhaseResult phase = generator.stopLoad(phaseName);
+        start();
+        return phase;
+    }
+
+    /** Like {@link #allowFailures}, but the next phase begins only once every key has been read successfully. */
+    void allowFailuresUntilReadable(String phaseName) {
+        generator.stopLoad(phaseName);
+        generator.readBackKeys();
+        start();
+    }
+
+    void expectThat(boolean condition, String problem) {
+        if (!condition) {
+            problems.add(problem);
+        }
+    }
+
+    private void checkNoFailures(PhaseResult phase) {
+        boolean survivorFailed = phase.failures().keySet().stream()
+                .anyMatch(
+                        failure -> avoidedNodes.stream().noneMatch(node -> failure.endsWith(" " + node.getAddress())));
+        expectThat(!survivorFailed, "requests failed in phase '%s': %s".formatted(phase.name(), phase.failures()));
+    }
+}
