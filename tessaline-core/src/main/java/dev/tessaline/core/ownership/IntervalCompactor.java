@@ -38,6 +38,7 @@ final class IntervalCompactor {
         for (LocalRange range : table.getRanges()) {
             if (range.isIdle() && range.getStage() == Stage.NONE) {
                 // The descriptor of a range that moved away only redirects requests that follow a stale token map.
+                table.activateRange(range);
                 range.setRecord(RangeRecord.EMPTY);
             } else if (isSettled(range)) {
                 if (!neighbours.isEmpty() && !canCoalesce(neighbours.getLast(), range)) {
@@ -83,6 +84,7 @@ final class IntervalCompactor {
         // The reserving entry itself takes one sequence number.
         Epoch commonEpoch = new Epoch(term, sequence + 2);
         for (LocalRange range : neighbours) {
+            table.activateRange(range);
             range.advanceEntry(context.process().node(), null, commonEpoch);
             context.events()
                     .recordEvent(OwnershipEvent.EPOCH_ALIGNED, context.process().node());

@@ -4,7 +4,6 @@ import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.MembershipControl;
 import dev.tessaline.core.ring.NodeState;
 import java.time.Duration;
-import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /** Publishes NORMAL when a join is complete, and LEFT when a leave is. Confined to the control loop. */
@@ -34,12 +33,12 @@ final class LifecyclePublisher {
         if (stateBeingPublished != null) {
             return;
         }
-        Collection<LocalRange> ranges = table.getRanges();
+
         if (state == NodeState.JOINING
-                && ranges.stream().allMatch(range -> range.isVoting() || !range.isLocalTarget())) {
+                && table.getActiveRanges().stream().allMatch(range -> range.isVoting() || !range.isLocalTarget())) {
             publishTransition(state, NodeState.NORMAL);
         } else if (state == NodeState.LEAVING
-                && ranges.stream().allMatch(range -> range.isIdle() && range.getStage() == Stage.NONE)) {
+                && table.getRanges().stream().allMatch(range -> range.isIdle() && range.getStage() == Stage.NONE)) {
             // A range stays active while it has a copy, an open claim or no successor, or has this node as its target.
             publishTransition(state, NodeState.LEFT);
         }

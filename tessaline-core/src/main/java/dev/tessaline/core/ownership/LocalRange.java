@@ -14,7 +14,7 @@ final class LocalRange {
     private TokenRange tokens;
     private RangeRecord record;
     private boolean voting;
-    private @Nullable ReplicaState replicaState;
+
     private @Nullable RangeWork work;
 
     /** The node that should own the range in the local rack; {@link NodeId#NONE} until the token map is consulted. */
@@ -46,7 +46,7 @@ final class LocalRange {
         LocalRange rest = new LocalRange(context, new TokenRange(token, tokens.last()), record);
         tokens = new TokenRange(tokens.first(), token - 1);
         rest.voting = voting;
-        rest.replicaState = replicaState;
+
         rest.work = work == null ? null : new RangeWork(work);
         rest.target = target;
         rest.needsRestartEntry = needsRestartEntry;
@@ -134,14 +134,10 @@ final class LocalRange {
         work = null;
     }
 
-    ReplicaState getReplicaState() {
+    ReplicaState createReplicaState() {
         // A restarted PENDING node may have lost stores that its earlier process acknowledged.
         Role role = getRole() == Role.PENDING && !isLocalProcessPending() ? Role.NONE : getRole();
-        ReplicaState state = new ReplicaState(role, voting, getDescriptor());
-        if (replicaState == null || !replicaState.equals(state)) {
-            replicaState = state;
-        }
-        return replicaState;
+        return new ReplicaState(role, voting, getDescriptor());
     }
 
     RangeReport createReport(boolean accepted) {

@@ -83,9 +83,12 @@ final class Probe {
         return silenceNanos >= settings.maxRetryInterval().toNanos();
     }
 
-    /** Returns the uptime at which the request is due to be sent. */
-    long getSendNanos() {
-        return sendNanos;
+    /** Returns the uptime at which the request is due to be sent. No client waits for an answered poll, so it is slow. */
+    long getSendNanos(OwnershipSettings settings) {
+        boolean answeredPoll = request instanceof RangeRequest.Poll && reply != null && !awaitingReply;
+        return answeredPoll
+                ? sendNanos - retryIntervalNanos + settings.maxRetryInterval().toNanos()
+                : sendNanos;
     }
 
     void markSent(long nowNanos, OwnershipSettings settings) {

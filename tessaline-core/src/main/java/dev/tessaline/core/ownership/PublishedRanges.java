@@ -8,7 +8,7 @@ import java.util.function.Function;
 
 /**
  * The range states that data loops serve under. The control loop publishes a state only once it is durable. A state
- * instance is replaced only when it changes or its interval is coalesced, so readers may cache by identity.
+ * instance is replaced only when its range is committed or coalesced, so readers may cache by identity.
  */
 public final class PublishedRanges {
     private final List<Runnable> listeners = new ArrayList<>();

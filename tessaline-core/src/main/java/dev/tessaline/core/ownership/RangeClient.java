@@ -59,11 +59,11 @@ final class RangeClient {
         RangeWork work = range.getWork();
         work.probes.removeIf(probe -> !probe.isInUse());
         for (Probe probe : work.probes) {
-            if (nowNanos >= probe.getSendNanos()) {
+            if (nowNanos >= probe.getSendNanos(context.settings())) {
                 probe.markSent(nowNanos, context.settings());
                 queueRequest(probe.getPeer(), range, probe.getRequest(), probe.getId());
             }
-            work.wakeBy(probe.getSendNanos());
+            work.wakeBy(probe.getSendNanos(context.settings()));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tessaline.core.ownership;
 
+import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.IntervalSnapshot;
 import dev.tessaline.core.runtime.EventLog;
 import dev.tessaline.core.runtime.Metrics;
@@ -7,9 +8,10 @@ import dev.tessaline.core.store.DataPlaneBarrier;
 import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.core.store.MetadataStore;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +39,7 @@ final class RangeCommitter {
     private final PublishedRanges publishedRanges;
     private final Metrics.Counter writeFailures;
     private IntervalSnapshot<RangeRecord> durableRecords;
-    private BooleanSupplier reconciler = () -> false;
+    private Runnable reconciler = () -> {};
     private List<Runnable> queuedEffects = new ArrayList<>();
     private boolean cycleRunning;
     private boolean cycleRequested;
@@ -64,8 +66,8 @@ final class RangeCommitter {
         return durableRecords;
     }
 
-    /** Sets the first step of each cycle. It returns whether the table has changed since the previous cycle. */
-    void setReconciler(BooleanSupplier newReconciler) {
+    /** Sets the first step of each cycle. */
+    void setReconciler(Runnable newReconciler) {
         reconciler = newReconciler;
     }
 
@@ -94,21 +96,33 @@ final class RangeCommitter {
     }
 
     private void runCycle() {
-        boolean changed = reconciler.getAsBoolean();
+        reconciler.run();
         cycleRequested = false;
         List<Runnable> effects = queuedEffects;
         queuedEffects = new ArrayList<>();
-        if (!changed) {
+        List<LocalRange> changedRanges = table.getActiveRanges().stream()
+                .filter(range -> range.uncommitted)
+                .sorted(Comparator.comparingLong(range -> range.getTokens().first()))
+                .toList();
+        changedRanges.forEach(range -> range.uncommitted = false);
+        List<Interval<RangeRecord>> records = mapRanges(changedRanges, LocalRange::getRecord);
+        List<Interval<ReplicaState>> states = mapRanges(changedRanges, LocalRange::createReplicaState);
+        table.deactivateIdleRanges();
+        if (changedRanges.isEmpty()) {
             finishCycle(effects);
             return;
         }
-        IntervalSnapshot<RangeRecord> records = table.createSnapshot(LocalRange::getRecord, RangeRecord.EMPTY);
-        IntervalSnapshot<ReplicaState> states = table.createSnapshot(LocalRange::getReplicaState, ReplicaState.NONE);
         persistBatch(RangeRecordCodec.encodeChanges(durableRecords, records), () -> {
-            durableRecords = records;
-            publishedRanges.publish(states);
+            durableRecords = durableRecords.withIntervals(records);
+            publishedRanges.publish(publishedRanges.getSnapshot().withIntervals(states));
             barrier.runAfterPendingWrites(() -> finishCycle(effects));
         });
+    }
+
+    private static <V> List<Interval<V>> mapRanges(List<LocalRange> ranges, Function<LocalRange, V> mapper) {
+        return ranges.stream()
+                .map(range -> new Interval<V>(range.getTokens(), mapper.apply(range)))
+                .toList();
     }
 
     private void persistBatch(MetadataBatch batch, Runnable onDurable) {

@@ -59,8 +59,8 @@ final class RangeReconciler {
                 new RangeCleanup(context, locator, discarder));
     }
 
-    /** Reconciles the due ranges, queues their effects, and returns whether the table needs a commit. */
-    boolean reconcileRanges() {
+    /** Reconciles the due ranges and queues their effects, unless this process is not a member yet or any more. */
+    void reconcileRanges() {
         NodeState localState = lifecycle.getLocalState();
         if (localState != null && !localState.isDeparted()) {
             long nowNanos = context.getUptimeNanos();
@@ -72,23 +72,16 @@ final class RangeReconciler {
             lifecycle.publishStateIfComplete(localState);
             scheduleWake(nowNanos);
         }
-        boolean uncommitted = false;
-        for (LocalRange range : table.getRanges()) {
-            uncommitted |= range.uncommitted;
-            range.uncommitted = false;
-        }
-        table.coalesceRanges();
-        return uncommitted;
     }
 
     private void reconcileDueRanges(long nowNanos) {
-        handoffSender.countRunningHandoffs(table.getRanges());
-        for (LocalRange range : table.getRanges()) {
+        handoffSender.countRunningHandoffs(table.getActiveRanges());
+        for (LocalRange range : table.getActiveRanges()) {
             if (range.dirty || (!range.isIdle() && nowNanos >= range.getWork().getWakeNanos())) {
                 reconcileRange(range, nowNanos);
             }
         }
-        for (LocalRange range : table.getRanges()) {
+        for (LocalRange range : table.getActiveRanges()) {
             if (handoffSender.hasCapacity() && !range.isIdle() && range.getWork().awaitsHandoffCapacity) {
                 reconcileRange(range, nowNanos);
             }
@@ -129,7 +122,7 @@ final class RangeReconciler {
     }
 
     private void scheduleWake(long nowNanos) {
-        long wakeNanos = table.getRanges().stream()
+        long wakeNanos = table.getActiveRanges().stream()
                 .filter(range -> !range.isIdle())
                 .mapToLong(range -> range.getWork().getWakeNanos())
                 .min()

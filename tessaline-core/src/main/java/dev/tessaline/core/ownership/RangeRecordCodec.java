@@ -3,11 +3,13 @@ package dev.tessaline.core.ownership;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.IntervalMap;
 import dev.tessaline.core.ring.IntervalSnapshot;
+import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.core.store.MetadataStore;
 import dev.tessaline.core.wire.WireReader;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -43,17 +45,31 @@ final class RangeRecordCodec {
         });
     }
 
-    /** Returns the batch that turns the persisted {@code previous} records into {@code next}. */
-    static MetadataBatch encodeChanges(IntervalSnapshot<RangeRecord> previous, IntervalSnapshot<RangeRecord> next) {
+    /** Returns the batch that applies the ascending {@code changes} to the persisted {@code previous} records. */
+    static MetadataBatch encodeChanges(IntervalSnapshot<RangeRecord> previous, List<Interval<RangeRecord>> changes) {
+        IntervalSnapshot<RangeRecord> next = previous.withIntervals(changes);
+        RangeSet affected = RangeSet.of(changes.stream()
+                .map(change -> includeNeighbours(change.range()))
+                .toList());
         MetadataBatch batch = new MetadataBatch();
-        findMissingIntervals(previous, next).forEach(interval -> batch.delete(formatKey(interval.range())));
-        findMissingIntervals(next, previous).forEach(interval -> addRecord(batch, interval.range(), interval.value()));
+        findMissingIntervals(previous, next, affected).forEach(interval -> batch.delete(formatKey(interval.range())));
+        findMissingIntervals(next, previous, affected)
+                .forEach(interval -> addRecord(batch, interval.range(), interval.value()));
         return batch;
     }
 
+    /** A change can also shorten or absorb the intervals next to it. */
+    private static TokenRange includeNeighbours(TokenRange range) {
+        return new TokenRange(
+                Math.max(range.first(), Long.MIN_VALUE + 1) - 1, Math.min(range.last(), Long.MAX_VALUE - 1) + 1);
+    }
+
+    /** Returns the whole intervals of {@code source} that overlap {@code ranges} and are not in {@code other}. */
     private static Stream<Interval<RangeRecord>> findMissingIntervals(
-            IntervalSnapshot<RangeRecord> source, IntervalSnapshot<RangeRecord> other) {
-        return source.getIntervals(TokenRange.ALL).stream()
+            IntervalSnapshot<RangeRecord> source, IntervalSnapshot<RangeRecord> other, RangeSet ranges) {
+        return ranges.getRanges().stream()
+                .flatMap(range -> source.getIntervals(range).stream())
+                .map(clipped -> source.getInterval(clipped.range().first()))
                 .filter(interval -> !interval.value().equals(RangeRecord.EMPTY)
                         && !interval.equals(other.getInterval(interval.range().first())));
     }

@@ -1,18 +1,16 @@
 package dev.tessaline.core.ownership;
 
-import dev.tessaline.core.ring.IntervalMap;
-import dev.tessaline.core.ring.IntervalSnapshot;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class RangeTable {
     private final OwnershipContext context;
     private final NavigableMap<Long, LocalRange> rangesByFirstToken = new TreeMap<>();
+    private final Set<LocalRange> activeRanges = new LinkedHashSet<>();
 
     RangeTable(OwnershipContext context) {
         this.context = context;
@@ -30,7 +29,17 @@ final class RangeTable {
         return rangesByFirstToken.values();
     }
 
-    /** Returns ranges that cover exactly {@code tokens}: splits at both bounds, and fills gaps with empty ranges. */
+    /** Returns a live view of the ranges that a commit cycle must visit. All others are idle and committed. */
+    Collection<LocalRange> getActiveRanges() {
+        return activeRanges;
+    }
+
+    /** A range must be active before it is changed. */
+    void activateRange(LocalRange range) {
+        activeRanges.add(range);
+    }
+
+    /** Returns active ranges that cover exactly {@code tokens}: splits at both bounds, and fills the gaps. */
     List<LocalRange> splitRanges(TokenRange tokens) {
         splitAt(tokens.first());
         if (tokens.last() != Long.MAX_VALUE) {
@@ -42,6 +51,7 @@ final class RangeTable {
             parts.add(getOrCreateRange(nextToken, tokens.last()));
             nextToken = parts.getLast().getTokens().last() + 1;
         } while (nextToken != tokens.last() + 1);
+        activeRanges.addAll(parts);
         return parts;
     }
 
@@ -67,25 +77,41 @@ final class RangeTable {
         return false;
     }
 
-    /** Joins idle neighbours with equal state, and drops idle ranges without state. */
-    void coalesceRanges() {
-        LocalRange previous = null;
-        for (Iterator<LocalRange> iterator = getRanges().iterator(); iterator.hasNext(); ) {
-            LocalRange range = iterator.next();
-            boolean empty = range.isIdle() && range.getRecord().equals(RangeRecord.EMPTY);
-            if (empty || (previous != null && previous.tryAppend(range))) {
-                iterator.remove();
-            } else {
-                previous = range;
+    /** Deactivates the idle ranges: drops those without state, and joins the others with equal neighbours. */
+    void deactivateIdleRanges() {
+        for (LocalRange range :
+                getActiveRanges().stream().filter(LocalRange::isIdle).toList()) {
+            if (activeRanges.remove(range)) {
+                coalesceRange(range);
             }
         }
     }
 
-    /** Returns the result of {@code mapper} for each range, and {@code absentValue} for all other tokens. */
-    <V> IntervalSnapshot<V> createSnapshot(Function<LocalRange, V> mapper, V absentValue) {
-        IntervalMap<V> values = new IntervalMap<>(absentValue);
-        getRanges().forEach(range -> values.put(range.getTokens(), mapper.apply(range)));
-        return values.createSnapshot(Function.identity());
+    private void coalesceRange(LocalRange range) {
+        if (range.getRecord().equals(RangeRecord.EMPTY)) {
+            removeRange(range);
+            return;
+        }
+        Map.Entry<Long, LocalRange> next =
+                rangesByFirstToken.higherEntry(range.getTokens().first());
+        if (next != null && range.tryAppend(next.getValue())) {
+            removeRange(next.getValue());
+        }
+        Map.Entry<Long, LocalRange> previous =
+                rangesByFirstToken.lowerEntry(range.getTokens().first());
+        if (previous != null && previous.getValue().tryAppend(range)) {
+            removeRange(range);
+        }
+    }
+
+    private void addRange(LocalRange range) {
+        rangesByFirstToken.put(range.getTokens().first(), range);
+        activeRanges.add(range);
+    }
+
+    private void removeRange(LocalRange range) {
+        rangesByFirstToken.remove(range.getTokens().first());
+        activeRanges.remove(range);
     }
 
     private @Nullable LocalRange findRange(long token) {
@@ -96,7 +122,7 @@ final class RangeTable {
     private void splitAt(long token) {
         LocalRange range = findRange(token);
         if (range != null && range.getTokens().first() != token) {
-            rangesByFirstToken.put(token, range.splitAt(token));
+            addRange(range.splitAt(token));
         }
     }
 
@@ -106,7 +132,7 @@ final class RangeTable {
             Long nextFirstToken = rangesByFirstToken.higherKey(firstToken);
             long lastToken = nextFirstToken == null ? maxLastToken : Math.min(maxLastToken, nextFirstToken - 1);
             range = new LocalRange(context, new TokenRange(firstToken, lastToken), RangeRecord.EMPTY);
-            rangesByFirstToken.put(firstToken, range);
+            addRange(range);
         }
         return range;
     }

@@ -93,7 +93,7 @@ final class SnapshotPuller {
 
     private void cancelUnusedTransfers() {
         Map<Long, RangeTransfer.Transfer> unusedTransfers = new LinkedHashMap<>(runningTransfers);
-        table.getRanges().stream()
+        table.getActiveRanges().stream()
                 .filter(range -> !range.isIdle())
                 .flatMap(range -> range.getWork().pulls.stream())
                 .forEach(pull -> unusedTransfers.remove(pull.transferId()));

@@ -53,7 +53,7 @@ final class StatusReporter {
 
     private List<MoveStatus> listMoves() {
         List<MoveStatus> moves = new ArrayList<>();
-        for (LocalRange range : table.getRanges()) {
+        for (LocalRange range : table.getActiveRanges()) {
             RangeWork.Wait wait = range.isIdle() ? null : range.getWork().getWait();
             if (wait != null) {
                 moves.add(describeWait(range.getTokens(), wait));

@@ -27,10 +27,11 @@ final class TargetTracker {
             tokenMap.getTargetRanges(context.process().node()).getRanges().forEach(table::splitRanges);
             updateAwaitedSuccessors(localState == NodeState.LEAVING);
         }
-        table.getRanges().stream()
-                .filter(range -> mapChanged || range.target.equals(NodeId.NONE))
-                .toList()
-                .forEach(this::assignTargets);
+        (mapChanged ? table.getRanges() : table.getActiveRanges())
+                .stream()
+                        .filter(range -> mapChanged || range.target.equals(NodeId.NONE))
+                        .toList()
+                        .forEach(this::assignTargets);
     }
 
     private void assignTargets(LocalRange range) {

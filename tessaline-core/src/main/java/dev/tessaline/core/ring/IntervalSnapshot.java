@@ -48,6 +48,39 @@ public final class IntervalSnapshot<V> {
                 .toList());
     }
 
+    /** Returns a copy with {@code changes}, which are ascending and disjoint. It compares values only next to a change. */
+    public IntervalSnapshot<V> withIntervals(List<Interval<V>> changes) {
+        long[] newTokens = new long[firstTokens.length + 2 * changes.size()];
+        List<V> newValues = new ArrayList<>(newTokens.length);
+        long nextToken = Long.MIN_VALUE;
+        for (Interval<V> change : changes) {
+            if (change.range().first() != nextToken) {
+                copyIntervals(new TokenRange(nextToken, change.range().first() - 1), newTokens, newValues);
+            }
+            appendInterval(change.range().first(), change.value(), newTokens, newValues);
+            nextToken = change.range().last() + 1;
+        }
+        if (changes.isEmpty() || changes.getLast().range().last() != Long.MAX_VALUE) {
+            copyIntervals(new TokenRange(nextToken, Long.MAX_VALUE), newTokens, newValues);
+        }
+        return new IntervalSnapshot<>(Arrays.copyOf(newTokens, newValues.size()), newValues);
+    }
+
+    private void copyIntervals(TokenRange range, long[] newTokens, List<V> newValues) {
+        int firstIndex = findFloorIndex(firstTokens, range.first());
+        int lastIndex = findFloorIndex(firstTokens, range.last());
+        appendInterval(range.first(), values.get(firstIndex), newTokens, newValues);
+        System.arraycopy(firstTokens, firstIndex + 1, newTokens, newValues.size(), lastIndex - firstIndex);
+        newValues.addAll(values.subList(firstIndex + 1, lastIndex + 1));
+    }
+
+    private static <V> void appendInterval(long firstToken, V value, long[] newTokens, List<V> newValues) {
+        if (newValues.isEmpty() || !newValues.getLast().equals(value)) {
+            newTokens[newValues.size()] = firstToken;
+            newValues.add(value);
+        }
+    }
+
     private Interval<V> clipInterval(int index, TokenRange bounds) {
         long last = index + 1 < firstTokens.length ? firstTokens[index + 1] - 1 : Long.MAX_VALUE;
         return new Interval<>(

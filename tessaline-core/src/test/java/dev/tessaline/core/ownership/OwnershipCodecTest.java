@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.IntervalMap;
 import dev.tessaline.core.ring.IntervalSnapshot;
+import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.MetadataBatch;
@@ -42,14 +43,23 @@ class OwnershipCodecTest {
         RandomValues values = new RandomValues(seed);
         MemoryMetadataStore store = new MemoryMetadataStore();
         IntervalMap<RangeRecord> expected = new IntervalMap<>(RangeRecord.EMPTY);
+        List<RangeRecord> records = List.of(RangeRecord.EMPTY, values.nextRecord(), values.nextRecord());
         for (int step = 0; step < 30; step++) {
-            expected.put(values.nextRange(), values.nextInt(3) == 0 ? RangeRecord.EMPTY : values.nextRecord());
-            IntervalSnapshot<RangeRecord> next = expected.createSnapshot(Function.identity());
-            store.write(RangeRecordCodec.encodeChanges(RangeRecordCodec.loadRecords(store), next), _ -> {});
+            List<Interval<RangeRecord>> changes =
+                    RangeSet.of(List.of(values.nextRange(), values.nextRange())).getRanges().stream()
+                            .flatMap(range -> expected.getIntervals(range).stream())
+                            .map(part -> new Interval<>(part.range(), records.get(values.nextInt(records.size()))))
+                            .toList();
+            changes.forEach(change -> expected.put(change.range(), change.value()));
+            IntervalSnapshot<RangeRecord> previous = RangeRecordCodec.loadRecords(store);
+            store.write(RangeRecordCodec.encodeChanges(previous, changes), _ -> {});
 
             IntervalSnapshot<RangeRecord> loaded = RangeRecordCodec.loadRecords(store);
             assertThat(loaded.getIntervals(TokenRange.ALL)).isEqualTo(expected.getIntervals(TokenRange.ALL));
-            assertThat(RangeRecordCodec.encodeChanges(loaded, next).isEmpty()).isTrue();
+            assertThat(previous.withIntervals(changes).getIntervals(TokenRange.ALL))
+                    .isEqualTo(expected.getIntervals(TokenRange.ALL));
+            assertThat(RangeRecordCodec.encodeChanges(loaded, changes).isEmpty())
+                    .isTrue();
         }
     }
 

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What the protocol costs in bytes and in virtual time, with the product's 256 tokens per node. */
@@ -45,6 +46,7 @@ class OwnershipCostTest {
     }
 
     @Test
+    @Tag("slow")
     void fiveJoinsAndTwoLeavesStreamLittleMoreThanWhatChangesOwner() {
         checkStreamedBytes("5 joins and 2 leaves", () -> {
             Stream.of("a5", "a6", "b5", "b6", "c5").forEach(cluster::join);
