@@ -115,7 +115,7 @@ final class ChangePull {
         }
         FetchRequest request =
                 new FetchRequest(keys, context.settings().streaming().chunkBytes());
-        session.runThrottled(permit -> session.call(CopyProtocol.FETCH, request, reply -> {
+        session.runThrottled(permit -> session.callUntilServed(CopyProtocol.FETCH, request, reply -> {
             List<Key> remainder = keys.subList(Math.min(reply.keyCount(), keys.size()), keys.size());
             session.mergeRecords(reply.batch(), permit, () -> fetchRecords(remainder, onDurable));
         }));

@@ -17,14 +17,14 @@ import org.jspecify.annotations.Nullable;
 final class CopyProtocol {
     static final RpcMethod<RangeSet, Description> DESCRIBE =
             new RpcMethod<>(112, Lane.BULK, RangeSet::decode, Description::decode);
-    static final RpcMethod<ChunkRequest, Chunk> READ_CHUNK =
-            new RpcMethod<>(113, Lane.BULK, ChunkRequest::decode, Chunk::decode);
-    static final RpcMethod<BlockHashes, CompareReply> COMPARE =
-            new RpcMethod<>(114, Lane.BULK, BlockHashes::decode, CompareReply::decode);
+    static final RpcMethod<ChunkRequest, ThrottledReply<Chunk>> READ_CHUNK =
+            new RpcMethod<>(113, Lane.BULK, ChunkRequest::decode, ThrottledReply.createDecoder(Chunk::decode));
+    static final RpcMethod<BlockHashes, ThrottledReply<CompareReply>> COMPARE =
+            new RpcMethod<>(114, Lane.BULK, BlockHashes::decode, ThrottledReply.createDecoder(CompareReply::decode));
     static final RpcMethod<ChangesRequest, ChangesReply> READ_CHANGES =
             new RpcMethod<>(115, Lane.BULK, ChangesRequest::decode, ChangesReply::decode);
-    static final RpcMethod<FetchRequest, FetchReply> FETCH =
-            new RpcMethod<>(116, Lane.BULK, FetchRequest::decode, FetchReply::decode);
+    static final RpcMethod<FetchRequest, ThrottledReply<FetchReply>> FETCH =
+            new RpcMethod<>(116, Lane.BULK, FetchRequest::decode, ThrottledReply.createDecoder(FetchReply::decode));
     static final RpcMethod<Probe, ProbeReply> PROBE =
             new RpcMethod<>(117, Lane.DATAGRAM, Probe::decode, ProbeReply::decode);
 

@@ -95,7 +95,8 @@ final class PeerFollower {
         comparing = true;
         session.requestDescription(
                 RangeSet.EMPTY,
-                description -> new RangePull(context, session, 1, new ComparisonSlice(session, description.head()))
+                description -> new RangePull(
+                                context, session, 1, new ComparisonSlice(session, uncovered, description.head()))
                         .start(uncovered, RangeSet.EMPTY));
     }
 
@@ -115,8 +116,10 @@ final class PeerFollower {
         private final PeerSession session;
         private final ChangeCursor head;
         private final long deadlineNanos;
+        private RangeSet remainingRanges;
 
-        ComparisonSlice(PeerSession session, ChangeCursor head) {
+        ComparisonSlice(PeerSession session, RangeSet ranges, ChangeCursor head) {
+            this.remainingRanges = ranges;
             this.session = session;
             this.head = head;
             this.deadlineNanos = context.getTimeNanos()
@@ -130,8 +133,8 @@ final class PeerFollower {
         @Override
         public void onPulled(RangeSet ranges) {
             context.cursors().putCursor(peer, ranges, head);
-            if (context.getTimeNanos() - deadlineNanos >= 0
-                    || findUncoveredRanges(session).isEmpty()) {
+            remainingRanges = remainingRanges.subtract(ranges);
+            if (remainingRanges.isEmpty() || context.getTimeNanos() - deadlineNanos >= 0) {
                 finishPoll(session);
             }
         }

@@ -25,6 +25,7 @@ final class PeerSession implements LocalCopy.Writer {
     private final NodeId peer;
     private final RangeSet ranges;
     private final Duration timeout;
+    private final boolean retry;
     private final Consumer<Exception> onFailure;
     private final Set<Throttle.Permit> permits = new LinkedHashSet<>();
     private @Nullable Long peerProcessId;
@@ -45,6 +46,7 @@ final class PeerSession implements LocalCopy.Writer {
                 .streaming()
                 .requestTimeout()
                 .multipliedBy(1L << Math.min(failureCount, MAX_TIMEOUT_DOUBLINGS));
+        this.retry = failureCount > 0;
         this.onFailure = onFailure;
     }
 
@@ -61,9 +63,9 @@ final class PeerSession implements LocalCopy.Writer {
         return mergedBytes;
     }
 
-    /** Returns when a step last left the throttle or got its reply, or {@code defaultNanos} if none has. */
+    /** Returns the time of the latest reply, or {@code defaultNanos}. Waiting for the throttle counts too, unless in a retry. */
     long getLastProgressNanos(long defaultNanos) {
-        if (open && throttledStepCount > 0) {
+        if (open && !retry && throttledStepCount > 0) {
             return context.getTimeNanos();
         }
         return lastProgressNanos != null ? lastProgressNanos : defaultNanos;
@@ -77,6 +79,18 @@ final class PeerSession implements LocalCopy.Writer {
         call(method, request, timeout, reply -> {
             lastProgressNanos = context.getTimeNanos();
             onReply.accept(reply);
+        });
+    }
+
+    /** Like {@link #call}, and repeats the request for as long as the peer's throttle defers it. */
+    <Q extends Encodable, R extends Encodable> void callUntilServed(
+            RpcMethod<Q, ThrottledReply<R>> method, Q request, Consumer<R> onResult) {
+        call(method, request, reply -> {
+            if (reply.result() != null) {
+                onResult.accept(reply.result());
+            } else {
+                callUntilServed(method, request, onResult);
+            }
         });
     }
 
@@ -95,7 +109,9 @@ final class PeerSession implements LocalCopy.Writer {
         context.receiveThrottle().submit(permit -> {
             throttledStepCount--;
             if (open) {
-                lastProgressNanos = context.getTimeNanos();
+                if (!retry) {
+                    lastProgressNanos = context.getTimeNanos();
+                }
                 permits.removeIf(Throttle.Permit::isReleased);
                 permits.add(permit);
                 step.accept(permit);

@@ -94,7 +94,7 @@ final class RangePull {
     }
 
     private void requestComparison(RangeSet ranges, BlockHashes hashes, long scanBytes, Throttle.Permit permit) {
-        session.call(CopyProtocol.COMPARE, hashes, reply -> {
+        session.callUntilServed(CopyProtocol.COMPARE, hashes, reply -> {
             permit.release(scanBytes);
             listener.checkSource(reply.states());
             RangeSet compared =
@@ -115,7 +115,7 @@ final class RangePull {
         ChunkRequest request = new ChunkRequest(
                 new ScanPosition(requested, position.afterKey()),
                 context.settings().streaming().chunkBytes());
-        session.call(CopyProtocol.READ_CHUNK, request, chunk -> {
+        session.callUntilServed(CopyProtocol.READ_CHUNK, request, chunk -> {
             listener.checkSource(chunk.states());
             ScanPosition next = getNextPosition(position, requested, chunk);
             session.mergeRecords(chunk.batch(), permit, () -> {

@@ -1,6 +1,7 @@
 package dev.tessaline.core.repair;
 
 import dev.tessaline.core.messaging.Rpc;
+import dev.tessaline.core.messaging.RpcMethod;
 import dev.tessaline.core.ownership.ReplicaState;
 import dev.tessaline.core.repair.CopyProtocol.Chunk;
 import dev.tessaline.core.repair.CopyProtocol.ChunkRequest;
@@ -18,6 +19,7 @@ import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Page;
 import dev.tessaline.core.store.RecordHeader;
+import dev.tessaline.core.wire.Encodable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -33,6 +35,11 @@ final class RecordSource {
     private final SharedRanges sharedRanges;
     private final Throttle sendThrottle;
     private final RepairSettings.Streaming settings;
+
+    @FunctionalInterface
+    private interface ThrottledRead<Q, R> {
+        void run(Q request, Throttle.Permit permit, Consumer<R> reply);
+    }
 
     RecordSource(RepairContext context, SharedRanges sharedRanges, Throttle sendThrottle) {
         this.context = context;
@@ -52,14 +59,9 @@ final class RecordSource {
         rpc.register(
                 CopyProtocol.READ_CHANGES,
                 (_, request, reply) -> context.feed().readChanges(request, Callback.of(reply, _ -> {})));
-        rpc.register(
-                CopyProtocol.READ_CHUNK,
-                (_, request, reply) -> enqueueRead(permit -> readChunk(request, permit, reply)));
-        rpc.register(
-                CopyProtocol.COMPARE,
-                (_, hashes, reply) -> enqueueRead(permit -> compareBlocks(hashes, permit, reply)));
-        rpc.register(
-                CopyProtocol.FETCH, (_, request, reply) -> enqueueRead(permit -> fetchRecords(request, permit, reply)));
+        registerThrottled(CopyProtocol.READ_CHUNK, this::readChunk);
+        registerThrottled(CopyProtocol.COMPARE, this::compareBlocks);
+        registerThrottled(CopyProtocol.FETCH, this::fetchRecords);
     }
 
     private ProbeReply answerProbe(NodeId peer, Probe probe) {
@@ -69,10 +71,16 @@ final class RecordSource {
                 : ProbeReply.UNKNOWN;
     }
 
-    private void enqueueRead(Consumer<Throttle.Permit> read) {
-        if (sendThrottle.getWaitingCount() < MAX_WAITING_REQUESTS) {
-            sendThrottle.submit(read);
-        }
+    private <Q extends Encodable, R extends Encodable> void registerThrottled(
+            RpcMethod<Q, ThrottledReply<R>> method, ThrottledRead<Q, R> read) {
+        context.rpc().register(method, (_, request, reply) -> {
+            if (sendThrottle.getWaitingCount() < MAX_WAITING_REQUESTS) {
+                sendThrottle.submit(
+                        permit -> read.run(request, permit, result -> reply.accept(new ThrottledReply<>(result))),
+                        settings.requestTimeout().dividedBy(2),
+                        () -> reply.accept(new ThrottledReply<>(null)));
+            }
+        });
     }
 
     private void readChunk(ChunkRequest request, Throttle.Permit permit, Consumer<Chunk> reply) {

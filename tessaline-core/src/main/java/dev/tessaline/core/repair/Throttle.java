@@ -55,6 +55,16 @@ final class Throttle {
         scheduleDispatch();
     }
 
+    /** Like {@link #submit(Consumer)}, but runs {@code onTimeout} instead if the task has not started within {@code timeout}. */
+    void submit(Consumer<Permit> task, Duration timeout, Runnable onTimeout) {
+        submit(task);
+        environment.loop().schedule(timeout, () -> {
+            if (waitingTasks.remove(task)) {
+                onTimeout.run();
+            }
+        });
+    }
+
     int getWaitingCount() {
         return waitingTasks.size();
     }
@@ -74,8 +84,10 @@ final class Throttle {
 
     private void dispatchTask() {
         dispatchScheduled = false;
-        runningCount++;
-        waitingTasks.remove().accept(new Permit());
-        scheduleDispatch();
+        if (!waitingTasks.isEmpty()) {
+            runningCount++;
+            waitingTasks.remove().accept(new Permit());
+            scheduleDispatch();
+        }
     }
 }

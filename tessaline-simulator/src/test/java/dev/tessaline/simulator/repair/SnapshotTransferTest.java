@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.ownership.ReplicaState;
 import dev.tessaline.core.ownership.Role;
+import dev.tessaline.core.repair.RepairSettings;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -83,6 +85,29 @@ class SnapshotTransferTest {
         double seconds = (double) cluster.simulation.getScheduler().getTimeNanos() / 1e9;
         assertThat((double) receiver.getCount("streaming_received_bytes") / seconds)
                 .isBetween(800_000.0, 1_050_000.0);
+    }
+
+    @Test
+    void anOverloadedSourceSendsNothingInVain() {
+        RepairOnlyCluster slowCluster = new RepairOnlyCluster(
+                1,
+                new RepairSettings(
+                        new RepairSettings.Streaming(8192, 128, 4, 8192, Duration.ofSeconds(1)),
+                        SETTINGS.polling(),
+                        SETTINGS.purging()));
+        Replica slowSource = slowCluster.addReplica();
+        slowSource.setState(TokenRange.ALL, createState(Role.OWNER, false));
+        slowCluster.writeValues(IntStream.range(0, 300), slowSource);
+        List<Replica> receivers =
+                Stream.generate(slowCluster::addReplica).limit(20).toList();
+
+        receivers.stream()
+                .map(replica -> replica.startTransfer(slowSource, RangeSet.ALL))
+                .toList()
+                .forEach(TransferResult::waitForMergedRanges);
+
+        assertThat(slowSource.getCount("streaming_sent_bytes"))
+                .isEqualTo(receivers.size() * receivers.getFirst().getCount("streaming_received_bytes"));
     }
 
     @Test
