@@ -156,20 +156,25 @@ final class NodeLifecycle {
                         chooseStartMode(local, findings.progress())));
     }
 
-    /** Runs {@code action} unless the member has departed or is running elsewhere. */
+    /**
+     * Runs {@code action} unless the member has departed or is running elsewhere. A member that left without any peer
+     * learning of it starts once more, to gossip that.
+     */
     private void checkPredecessors(List<Member> members, Member known, Consumer<PredecessorCheck.Findings> action) {
-        predecessorCheck.run(members, known, findings -> {
-            if (findings.member().state().isDeparted()) {
-                stopAsDeparted(findings.member());
-            } else if (findings.running()) {
-                stop(
+        predecessorCheck.run(
+                members,
+                known,
+                findings -> {
+                    if (findings.departureKnown() || findings.member().state() == NodeState.REMOVED) {
+                        stopAsDeparted(findings.member());
+                    } else {
+                        action.accept(findings);
+                    }
+                },
+                address -> stop(
                         StopReason.REJECTED,
                         "name %s belongs to a live member at %s; choose another --name, or stop that node first"
-                                .formatted(known.name(), findings.member().address()));
-            } else {
-                action.accept(findings);
-            }
-        });
+                                .formatted(known.name(), address)));
     }
 
     private Member createLocalState(Member member, long generation) {
@@ -229,6 +234,7 @@ final class NodeLifecycle {
                     .scheduleRepeatedly(PROGRESS_PERSIST_INTERVAL, () -> peerProgress.persistChanges(membership));
             started = true;
             listener.onStart();
+            stopIfDeparted();
         });
     }
 

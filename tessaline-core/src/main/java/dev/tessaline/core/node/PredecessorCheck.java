@@ -4,8 +4,10 @@ import dev.tessaline.core.node.NodeMessages.Hello;
 import dev.tessaline.core.node.NodeMessages.ProgressReport;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.wire.Empty;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -31,9 +33,9 @@ final class PredecessorCheck {
      *
      * @param member the latest state of the node
      * @param progress the highest progress of any of its processes
-     * @param running whether another process answers as the node at that state's address
+     * @param departureKnown whether a peer knows that the node has departed
      */
-    record Findings(Member member, Progress progress, boolean running) {}
+    record Findings(Member member, Progress progress, boolean departureKnown) {}
 
     PredecessorCheck(ControlContext context, PeerProgressTable peerProgress, ClusterView view) {
         this.context = context;
@@ -48,25 +50,39 @@ final class PredecessorCheck {
         return other != null && RECENCY.compare(other, member) > 0 ? other : member;
     }
 
-    /** Asks {@code members} about this node, whose latest known state is {@code known}. */
-    void run(List<Member> members, Member known, Consumer<Findings> onComplete) {
+    /**
+     * Asks {@code members} about this node, whose latest known state is {@code known}. If another process answers as the
+     * node, its address goes to {@code onRunningElsewhere}; otherwise the findings go to {@code onComplete}.
+     */
+    void run(
+            List<Member> members,
+            Member known,
+            Consumer<Findings> onComplete,
+            Consumer<NodeAddress> onRunningElsewhere) {
         List<Member> peers = members.stream()
                 .filter(member -> !member.state().isDeparted() && !member.id().equals(known.id()))
                 .toList();
         context.createPoll(NodeMessages.GET_PROGRESS, POLL_TIMEOUT).collectReplies(peers, Empty.INSTANCE, reports -> {
-            Member latest = known;
-            Progress highest = Progress.NONE;
-            for (ProgressReport report : reports.values()) {
-                latest = selectLatest(latest, report.member());
-                highest = highest.max(report.progress());
-            }
-            probeAddress(latest, highest.max(new Progress(latest.generation(), 0)), HELLO_ATTEMPT_COUNT, onComplete);
+            Findings findings = combineReports(known, reports.values());
+            probeAddress(findings.member(), HELLO_ATTEMPT_COUNT, () -> onComplete.accept(findings), onRunningElsewhere);
         });
     }
 
-    private void probeAddress(Member member, Progress progress, int attemptCount, Consumer<Findings> onComplete) {
+    private static Findings combineReports(Member known, Collection<ProgressReport> reports) {
+        Member latest = known;
+        Progress highest = Progress.NONE;
+        boolean departureKnown = false;
+        for (ProgressReport report : reports) {
+            latest = selectLatest(latest, report.member());
+            highest = highest.max(report.progress());
+            departureKnown |= report.member() != null && report.member().state().isDeparted();
+        }
+        return new Findings(latest, highest.max(new Progress(latest.generation(), 0)), departureKnown);
+    }
+
+    private void probeAddress(Member member, int attemptCount, Runnable onAbsent, Consumer<NodeAddress> onRunning) {
         if (attemptCount == 0 || member.address().equals(context.settings().address())) {
-            onComplete.accept(new Findings(member, progress, false));
+            onAbsent.run();
             return;
         }
         context.rpc()
@@ -75,12 +91,15 @@ final class PredecessorCheck {
                         member.address(),
                         new Hello(null),
                         HELLO_TIMEOUT,
-                        (stamp, _) -> onComplete.accept(new Findings(
-                                member,
-                                progress,
-                                stamp.nodeId().equals(member.id())
-                                        && stamp.processId()
-                                                != context.localProcess().getProcessId())),
-                        () -> probeAddress(member, progress, attemptCount - 1, onComplete));
+                        (stamp, _) -> {
+                            if (stamp.nodeId().equals(member.id())
+                                    && stamp.processId()
+                                            != context.localProcess().getProcessId()) {
+                                onRunning.accept(member.address());
+                            } else {
+                                onAbsent.run();
+                            }
+                        },
+                        () -> probeAddress(member, attemptCount - 1, onAbsent, onRunning));
     }
 }
