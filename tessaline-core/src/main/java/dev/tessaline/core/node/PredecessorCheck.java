@@ -7,6 +7,7 @@ import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.wire.Empty;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -62,8 +63,25 @@ final class PredecessorCheck {
         List<Member> peers = members.stream()
                 .filter(member -> !member.state().isDeparted() && !member.id().equals(known.id()))
                 .toList();
-        context.createPoll(NodeMessages.GET_PROGRESS, POLL_TIMEOUT).collectReplies(peers, Empty.INSTANCE, reports -> {
-            Findings findings = combineReports(known, reports.values());
+        // Seeds are the only way to reach members whose addresses have changed.
+        List<ProgressReport> reports = new ArrayList<>();
+        for (NodeAddress seed : context.settings().seeds()) {
+            context.rpc()
+                    .call(
+                            NodeMessages.GET_PROGRESS,
+                            seed,
+                            Empty.INSTANCE,
+                            POLL_TIMEOUT,
+                            (stamp, report) -> {
+                                if (!stamp.nodeId().equals(known.id())) {
+                                    reports.add(report);
+                                }
+                            },
+                            () -> {});
+        }
+        context.createPoll(NodeMessages.GET_PROGRESS, POLL_TIMEOUT).collectReplies(peers, Empty.INSTANCE, replies -> {
+            reports.addAll(replies.values());
+            Findings findings = combineReports(known, reports);
             probeAddress(findings.member(), HELLO_ATTEMPT_COUNT, () -> onComplete.accept(findings), onRunningElsewhere);
         });
     }

@@ -1,0 +1,91 @@
+package dev.tessaline.simulator.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tessaline.core.node.AdminException;
+import dev.tessaline.core.node.ClusterStatus;
+import dev.tessaline.core.node.NodeListener.StopReason;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.NodeState;
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenMap;
+import dev.tessaline.simulator.cluster.SimulatedCluster;
+import dev.tessaline.simulator.disk.SimulatedDisk;
+import org.junit.jupiter.api.Test;
+
+class NodeLifecycleTest {
+    private final SimulatedCluster cluster = SimulatedCluster.create(1, 6);
+
+    @Test
+    void wipedNodeKeepsItsIdentityUnderAHigherGeneration() {
+        SimulatedNode node = cluster.getNode("b2");
+        node.restart();
+        cluster.awaitSettled();
+        Member before = node.getMember();
+
+        node.restartWithDisk(SimulatedDisk::wipe);
+        cluster.awaitSettled();
+
+        assertThat(node.getMember().id()).isEqualTo(before.id());
+        assertThat(node.getMember().tokens()).isEqualTo(before.tokens());
+        assertThat(node.getMember().generation()).isEqualTo(3);
+    }
+
+    @Test
+    void removedNodeStopsAndItsNameJoinsAgainWithANewId() {
+        SimulatedNode node = cluster.getNode("b2");
+        NodeId removedId = node.getId();
+        node.crash();
+        cluster.remove("a1", "b2");
+        cluster.awaitSettled();
+
+        node.start();
+        cluster.runUntil("b2 stops", () -> !node.isRunning());
+        assertThat(node.getStopReason()).isEqualTo(StopReason.REMOVED);
+
+        node.restartWithDisk(SimulatedDisk::wipe);
+        cluster.awaitSettled();
+        assertThat(node.getId()).isNotIn(removedId, NodeId.NONE);
+    }
+
+    @Test
+    void refusesToRemoveUpNodeOrToEmptyARack() {
+        assertThatThrownBy(() -> cluster.getNode("a1").getAdmin().planRemoval("b1"))
+                .hasMessageContaining("b1 is UP");
+        assertThatThrownBy(() -> cluster.getNode("a1").getAdmin().planRemoval("b9"))
+                .hasMessageContaining("no member is named 'b9'");
+
+        cluster.leave("c2");
+        cluster.awaitSettled();
+        assertThatThrownBy(() -> cluster.leave("c1")).hasMessageContaining("c1 is the last node of rack c");
+    }
+
+    @Test
+    void dryRunReportsTheLeaversShareAndMovesNothing() throws AdminException {
+        SimulatedNode node = cluster.getNode("a2");
+        double ownership = node.getView().getTokenMap().getOwnership(node.getId());
+
+        assertThat(node.getAdmin().planLeave()).singleElement().satisfies(move -> {
+            assertThat(move.targetName()).isEqualTo("a1");
+            assertThat(move.ringFraction()).isBetween(ownership - 1e-9, ownership + 1e-9);
+        });
+        assertThat(node.getMember().state()).isEqualTo(NodeState.NORMAL);
+    }
+
+    @Test
+    void statusReportsExactlyTheRangesOfDeadNodes() {
+        assertThat(cluster.getStatus("a1").underReplicatedRanges()).isEqualTo(RangeSet.EMPTY);
+        TokenMap tokenMap = cluster.getNode("a1").getView().getTokenMap();
+        RangeSet firstRanges = tokenMap.getTargetRanges(cluster.getNode("b1").getId());
+        RangeSet secondRanges = tokenMap.getTargetRanges(cluster.getNode("c2").getId());
+
+        cluster.getNode("b1").crash();
+        cluster.getNode("c2").crash();
+        ClusterStatus status = cluster.getStatus("a1");
+
+        assertThat(status.underReplicatedRanges()).isEqualTo(firstRanges.union(secondRanges));
+        assertThat(status.unavailableRanges()).isEqualTo(firstRanges.intersect(secondRanges));
+    }
+}
