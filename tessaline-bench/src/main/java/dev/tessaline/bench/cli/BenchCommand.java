@@ -9,6 +9,8 @@ import dev.tessaline.bench.report.RunOptions;
 import dev.tessaline.bench.resp.RespDriver;
 import dev.tessaline.bench.resp.RespOptions;
 import dev.tessaline.bench.resp.RespSettings;
+import dev.tessaline.bench.scale.ScaleCommand;
+import dev.tessaline.bench.scale.ScaleReportCommand;
 import dev.tessaline.core.ring.NodeAddress;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -36,6 +38,8 @@ import picocli.CommandLine.Option;
             StreamingCommand.class,
             ScenarioCommand.class,
             FaultsCommand.class,
+            ScaleCommand.class,
+            ScaleReportCommand.class,
             CheckHistoryCommand.class,
         })
 final class BenchCommand implements Callable<Integer> {

@@ -18,7 +18,14 @@ public record ClusterStatus(
             .create();
 
     /** One member, as the reporting node sees it. */
-    public record NodeStatus(String name, String rack, String address, String state, String liveness, long generation) {
+    public record NodeStatus(
+            String name,
+            String rack,
+            String address,
+            String state,
+            String liveness,
+            long generation,
+            double ownership) {
         public boolean isNormalAndUp() {
             return state.equals("NORMAL") && liveness.equals("UP");
         }

@@ -1,0 +1,198 @@
+package dev.tessaline.bench.scale;
+
+import dev.tessaline.bench.scale.HostReport.NodeReport;
+import dev.tessaline.bench.scale.HostReport.Occurrences;
+import dev.tessaline.core.ring.Member;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
+
+/** Computes the figures of one step from the reports of all hosts. NaN means that the awaited event did not happen. */
+final class StepFigures {
+    private static final String DOWN_TEXT = " is DOWN";
+    private static final String UP_TEXT = " is UP";
+    private static final String STATE_TEXT = " in generation ";
+
+    private final List<HostReport> reports;
+    private final List<NodeReport> nodes;
+    private final Set<String> steadyNames;
+    private final Map<String, Occurrences> events = new HashMap<>();
+    private final Map<String, Double> figures = new LinkedHashMap<>();
+
+    private StepFigures(List<HostReport> reports) {
+        this.reports = reports;
+        this.nodes = reports.stream().flatMap(report -> report.nodes().stream()).toList();
+        this.steadyNames =
+                nodes.stream().filter(NodeReport::steady).map(NodeReport::name).collect(Collectors.toSet());
+        reports.forEach(
+                report -> report.events().forEach((text, seen) -> events.merge(text, seen, Occurrences::merge)));
+    }
+
+    /** Returns the figures by name. {@code dataBytes} is the size of one copy of the stored records. */
+    static Map<String, Double> compute(List<HostReport> reports, double dataBytes) {
+        StepFigures step = new StepFigures(reports);
+        switch (Step.parse(reports.getFirst().step()).kind()) {
+            case START -> step.addStartFigures();
+            case IDLE -> step.addResourceFigures();
+            case JOIN_5_LEAVE_2 -> step.addChangeFigures(5, 2, dataBytes);
+            case JOIN_50_LEAVE_20 -> step.addChangeFigures(50, 20, dataBytes);
+            case CRASH, RACK_RESTART -> step.addCrashFigures();
+            case CRASH_LOOP, LOSS, INBOUND_CUT, OUTBOUND_CUT, PAUSES -> step.addDisturbanceFigures();
+            case RACK_PARTITION, HALVES_PARTITION, ONE_WAY_PARTITION -> step.addPartitionFigures();
+        }
+        step.addFinalState();
+        return step.figures;
+    }
+
+    private void addStartFigures() {
+        addReadyTime(HostReport.LAUNCHED);
+        figures.put(
+                "down_verdicts",
+                mapNodes(node -> node.getValue(Metric.DOWN_VERDICTS)).sum());
+    }
+
+    private void addResourceFigures() {
+        addMeanAndMax(
+                "membership_payload_bytes_per_second",
+                node -> node.getRate(Metric.GOSSIP_BYTES) + node.getRate(Metric.HEARTBEAT_BYTES));
+        addMeanAndMax("sent_bytes_per_second", node -> node.getRate(Metric.SENT_BYTES));
+        addMeanAndMax("cpu_percent", node -> node.getRate(Metric.CPU_MILLIS) / 10);
+        addMeanAndMax("resident_mb", node -> node.getValue(Metric.RESIDENT_KIB) * 1024 / 1e6);
+        addMeanAndMax("threads", node -> node.getValue(Metric.THREADS));
+        addMeanAndMax("connections", node -> node.getValue(Metric.CONNECTIONS));
+        addMeanAndMax("intervals", node -> node.getValue(Metric.INTERVALS));
+    }
+
+    private void addChangeFigures(int joinCount, int leaveCount, double dataBytes) {
+        addReadyTime(HostReport.LAUNCHED);
+        addDisturbanceFigures();
+        figures.put(
+                "slowest_propagation_seconds",
+                selectEvents(STATE_TEXT)
+                        .mapToDouble(seen -> (seen.lastMillis() - seen.firstMillis()) / 1000.0)
+                        .max()
+                        .orElse(Double.NaN));
+        // Shares are even, so each joiner and each leaver moves the mean share of a node.
+        double finalCount = reports.getFirst().memberCount();
+        double movedShare = joinCount / finalCount + leaveCount / (finalCount - joinCount + leaveCount);
+        figures.put(
+                "streamed_over_moved",
+                sumIncreases(Metric.STREAMED_BYTES) / (movedShare * Member.RACK_COUNT * dataBytes));
+        figures.put(
+                "fullest_over_mean",
+                reports.stream().mapToDouble(HostReport::ownershipRatio).max().orElseThrow());
+    }
+
+    private void addCrashFigures() {
+        addTimeUntilLast(
+                "detection_seconds", getMarks(HostReport.KILLED).min().orElse(Double.NaN), selectEvents(DOWN_TEXT));
+        figures.put(
+                "missing_verdicts",
+                selectEvents(DOWN_TEXT)
+                        .mapToDouble(seen -> Math.max(0, steadyNames.size() - seen.count()))
+                        .sum());
+        addReadyTime(HostReport.LAUNCHED);
+        addDisturbanceFigures();
+    }
+
+    private void addDisturbanceFigures() {
+        figures.put("nodes_marked_down", (double) selectEvents(DOWN_TEXT).count());
+        figures.put("healthy_nodes_marked_down", (double) steadyNames.stream()
+                .filter(name -> events.containsKey(name + DOWN_TEXT))
+                .count());
+        figures.put("ownership_events", sumIncreases(Metric.OWNERSHIP_EVENTS));
+        figures.put("streamed_bytes", sumIncreases(Metric.STREAMED_BYTES));
+        addMeanAndMax("gossip_bytes_per_second", node -> node.getRate(Metric.GOSSIP_BYTES));
+    }
+
+    private void addPartitionFigures() {
+        double healedMillis = getMarks(HostReport.HEALED).min().orElse(Double.NaN);
+        List<Occurrences> changes = selectEvents(STATE_TEXT)
+                .filter(seen -> (double) seen.firstMillis() < healedMillis)
+                .toList();
+        figures.put("changes_during_partition", (double) changes.size());
+        addTimeUntilLast("agreement_seconds", healedMillis, changes.stream());
+        addTimeUntilLast("all_up_seconds", healedMillis, selectEvents(UP_TEXT));
+        figures.put("nodes_marked_down_after_healing", (double) selectEvents(DOWN_TEXT)
+                .filter(seen -> (double) seen.lastMillis() > healedMillis)
+                .count());
+        addReadyTime(HostReport.HEALED);
+    }
+
+    /** Adds what must be true after every step. */
+    private void addFinalState() {
+        figures.put("final_token_maps", (double)
+                nodes.stream().map(NodeReport::tokenMapDigest).distinct().count());
+        figures.put(
+                "final_unready_nodes",
+                reports.getFirst().memberCount()
+                        - mapNodes(node -> node.getValue(Metric.READY)).sum());
+        figures.put(
+                "final_down_nodes",
+                mapNodes(node -> node.getValue(Metric.MEMBERS_DOWN)).max().orElseThrow());
+        figures.put(
+                "final_gossip_entries",
+                mapNodes(node -> node.getValue(Metric.MEMBERS)).max().orElseThrow());
+        figures.put("final_outdated_views", countOutdatedViews());
+    }
+
+    /** Counts how often a steady node has not logged the last state or generation of a member. */
+    private double countOutdatedViews() {
+        Map<String, Occurrences> lastChangeByName = new HashMap<>();
+        events.forEach((text, seen) -> {
+            if (text.contains(STATE_TEXT)) {
+                lastChangeByName.merge(
+                        text.substring(0, text.indexOf(' ')),
+                        seen,
+                        (first, second) -> first.firstMillis() > second.firstMillis() ? first : second);
+            }
+        });
+        return lastChangeByName.values().stream()
+                .mapToDouble(seen -> steadyNames.size() - seen.count())
+                .sum();
+    }
+
+    private void addReadyTime(String startMark) {
+        boolean allReady = getMarks(HostReport.READY).count() == reports.size();
+        double readyMillis = allReady ? getMarks(HostReport.READY).max().orElseThrow() : Double.NaN;
+        figures.put("ready_seconds", (readyMillis - getMarks(startMark).max().orElse(Double.NaN)) / 1000);
+    }
+
+    private void addTimeUntilLast(String name, double fromMillis, Stream<Occurrences> selected) {
+        figures.put(
+                name,
+                (selected.mapToDouble(seen -> (double) seen.lastMillis()).max().orElse(Double.NaN) - fromMillis)
+                        / 1000);
+    }
+
+    private void addMeanAndMax(String name, ToDoubleFunction<NodeReport> value) {
+        figures.put("mean_" + name, mapNodes(value).average().orElseThrow());
+        figures.put("max_" + name, mapNodes(value).max().orElseThrow());
+    }
+
+    private Stream<Occurrences> selectEvents(String text) {
+        return events.entrySet().stream()
+                .filter(event -> event.getKey().contains(text))
+                .map(Map.Entry::getValue);
+    }
+
+    private DoubleStream getMarks(String name) {
+        return reports.stream()
+                .flatMap(report -> Stream.ofNullable(report.marks().get(name)))
+                .mapToDouble(Long::doubleValue);
+    }
+
+    private double sumIncreases(Metric metric) {
+        return mapNodes(node -> node.getIncrease(metric)).sum();
+    }
+
+    private DoubleStream mapNodes(ToDoubleFunction<NodeReport> value) {
+        return nodes.stream().mapToDouble(value);
+    }
+}
