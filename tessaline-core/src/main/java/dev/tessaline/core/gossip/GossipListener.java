@@ -1,5 +1,6 @@
 package dev.tessaline.core.gossip;
 
+import dev.tessaline.core.ring.NodeId;
 import org.jspecify.annotations.Nullable;
 
 /** Receives what a {@link Gossiper} learns, on the control loop. */
@@ -12,4 +13,7 @@ public interface GossipListener {
 
     /** Reports the arrival of any gossip message. */
     void onContact();
+
+    /** Returns whether the table's version of member {@code id} is on disk. */
+    boolean isSaved(NodeId id);
 }

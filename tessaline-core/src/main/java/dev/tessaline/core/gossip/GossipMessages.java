@@ -127,4 +127,36 @@ final class GossipMessages {
             writer.writeList(deltas);
         }
     }
+
+    /** Asks for a {@link Receipt}. It is not part of an exchange. */
+    record ReceiptRequest() implements Message {
+        static final int TYPE = 21;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void encode(WireWriter writer) {}
+    }
+
+    /** Tells the receiver which version of its member the sender has on disk. */
+    record Receipt(Digest digest) implements Message {
+        static final int TYPE = 22;
+
+        static Receipt decode(WireReader reader) {
+            return new Receipt(Digest.decode(reader));
+        }
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void encode(WireWriter writer) {
+            digest.encode(writer);
+        }
+    }
 }

@@ -3,6 +3,8 @@ package dev.tessaline.core.gossip;
 import dev.tessaline.core.gossip.GossipMessages.BucketHashes;
 import dev.tessaline.core.gossip.GossipMessages.Deltas;
 import dev.tessaline.core.gossip.GossipMessages.Digests;
+import dev.tessaline.core.gossip.GossipMessages.Receipt;
+import dev.tessaline.core.gossip.GossipMessages.ReceiptRequest;
 import dev.tessaline.core.gossip.GossipMessages.Request;
 import dev.tessaline.core.gossip.GossipMessages.RootHash;
 import dev.tessaline.core.messaging.Lane;
@@ -77,6 +79,8 @@ public final class Gossiper {
         dispatcher.register(Digests.TYPE, Digests::decode, createHandler(reconciler::answerDigests));
         dispatcher.register(Request.TYPE, Request::decode, createHandler(reconciler::answerRequest));
         dispatcher.register(Deltas.TYPE, Deltas::decode, (_, message) -> applyDeltas(message));
+        dispatcher.register(ReceiptRequest.TYPE, (sender, _) -> sendReceipt(sender));
+        dispatcher.register(Receipt.TYPE, Receipt::decode, (_, receipt) -> handleReceipt(receipt));
         scheduleRound(Duration.ofNanos(
                 environment.random().nextLong(settings.idleInterval().toNanos())));
         GossipEntry stored = table.findEntry(localId);
@@ -112,7 +116,7 @@ public final class Gossiper {
         pushEntryToPeers(localId, STOP_PUSH_COUNT);
     }
 
-    /** Runs {@code callback} once a peer has shown that it holds the present version of the local member. */
+    /** Runs {@code callback} once a peer has the present version of the local member on disk. */
     public void confirmLocalMember(Runnable callback) {
         confirmationCallbacks.add(callback);
         activateRounds();
@@ -164,12 +168,22 @@ public final class Gossiper {
             mergeEntry(peerCopy);
         }
         Member local = table.getEntry(localId).member();
-        if (peerCopy.member().equals(local)) {
+        if (!local.state().isDeparted() && isSuperseded(local, peerCopy.member())) {
+            listener.onSuperseded(peerCopy.member().generation());
+        }
+    }
+
+    private void sendReceipt(Sender sender) {
+        if (listener.isSaved(sender.getNodeId())) {
+            sender.reply(new CountedMessage(new Receipt(table.getDigest(sender.getNodeId())), sentBytes));
+        }
+    }
+
+    private void handleReceipt(Receipt receipt) {
+        if (receipt.digest().hasSameMember(table.getDigest(localId))) {
             List<Runnable> callbacks = List.copyOf(confirmationCallbacks);
             confirmationCallbacks.clear();
             callbacks.forEach(Runnable::run);
-        } else if (!local.state().isDeparted() && isSuperseded(local, peerCopy.member())) {
-            listener.onSuperseded(peerCopy.member().generation());
         }
     }
 
@@ -211,7 +225,7 @@ public final class Gossiper {
     private void openExchange(Member peer) {
         send(peer, new RootHash(table.getRootHash()));
         if (!confirmationCallbacks.isEmpty()) {
-            send(peer, new Request(List.of(Digest.createUnknown(localId))));
+            send(peer, new ReceiptRequest());
         }
     }
 

@@ -59,6 +59,10 @@ final class MemberStore {
         scheduleFlush();
     }
 
+    boolean isSaved(NodeId id) {
+        return !unsavedMembers.containsKey(id);
+    }
+
     void saveNow(Collection<Member> members, Completion onDurable) {
         MetadataBatch batch = new MetadataBatch();
         addMembers(batch, members);

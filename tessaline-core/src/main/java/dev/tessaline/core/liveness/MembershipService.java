@@ -132,7 +132,7 @@ public final class MembershipService implements ClusterView, MembershipControl {
         }
     }
 
-    /** Runs {@code callback} once a peer holds this node's present state, so that the state outlives this process. */
+    /** Runs {@code callback} once a peer has saved this node's present state, so that the state outlives this process. */
     public void confirmLocalState(Runnable callback) {
         getProtocols().gossiper().confirmLocalMember(callback);
     }
@@ -251,6 +251,11 @@ public final class MembershipService implements ClusterView, MembershipControl {
         @Override
         public void onContact() {
             getProtocols().detector().recordContact();
+        }
+
+        @Override
+        public boolean isSaved(NodeId id) {
+            return store.isSaved(id);
         }
     }
 }

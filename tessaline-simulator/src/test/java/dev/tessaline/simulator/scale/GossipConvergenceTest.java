@@ -114,7 +114,7 @@ class GossipConvergenceTest {
     }
 
     @Test
-    void departureIsConfirmedOnlyOnceAPeerHoldsIt() {
+    void departureIsConfirmedOnlyOnceAPeerHasSavedIt() {
         AtomicInteger confirmationCount = new AtomicInteger();
         network.partition(List.of(subject.getHost()));
         subject.getService()
@@ -127,6 +127,9 @@ class GossipConvergenceTest {
         network.heal();
         simulation.runUntil("the confirmation", Duration.ofSeconds(5), () -> confirmationCount.get() == 1);
         subject.crash();
+        others.forEach(MembershipNode::crash);
+        simulation.runFor(Duration.ofSeconds(1));
+        others.forEach(MembershipNode::restart);
 
         cluster.waitUntilAll(
                 others, "the departure", view -> view.getMember(subject.getId()).state() == NodeState.LEFT);
