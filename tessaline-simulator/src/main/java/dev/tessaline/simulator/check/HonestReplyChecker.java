@@ -2,8 +2,6 @@ package dev.tessaline.simulator.check;
 
 import dev.tessaline.core.runtime.EventLoop;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /** Checks {@link Check#P3_HONEST_REPLY}, apart from refused writes, which the history checker covers. */
@@ -32,9 +30,7 @@ public final class HonestReplyChecker {
     }
 
     static void checkQuorumExists(KeyLedger ledger) {
-        List<Vote> quorumMembers = new ArrayList<>();
-        Vote.forEachQuorum(ledger.getVotes(), (first, _) -> quorumMembers.add(first));
-        if (quorumMembers.isEmpty()) {
+        if (ledger.getQuorums().isEmpty()) {
             throw new CheckFailure(
                     Check.P3_HONEST_REPLY,
                     "a request for key %s succeeded without a quorum among %s"

@@ -18,12 +18,15 @@ final class KeyLedger {
     private final Map<SimulatedNode, Version> highestStoredVersions = new HashMap<>();
     private Version completedVersion = NO_VERSION;
     private Version highestPurgeableVersion = NO_VERSION;
+    private Version highestTombstoneVersion = NO_VERSION;
     private List<Vote> votes;
+    private List<Quorum> quorums;
     private long voteChangeCount;
 
     KeyLedger(Key key, NodeRegistry nodes) {
         this.key = key;
         this.votes = Vote.collectVotes(nodes, key.getToken());
+        this.quorums = Quorum.findQuorums(votes);
     }
 
     /** Reads the votes again if that of {@code changedNode} differs, and returns whether it does. */
@@ -32,12 +35,16 @@ final class KeyLedger {
             return false;
         }
         votes = Vote.collectVotes(nodes, key.getToken());
+        quorums = Quorum.findQuorums(votes);
         voteChangeCount++;
         return true;
     }
 
     void recordStore(SimulatedNode node, VersionedValue value) {
         highestStoredVersions.merge(node, value.version(), KeyLedger::selectHigher);
+        if (value.isTombstone()) {
+            highestTombstoneVersion = selectHigher(highestTombstoneVersion, value.version());
+        }
         if (value.isTombstone() || value.expiresAtMillis() != VersionedValue.NO_EXPIRY) {
             highestPurgeableVersion = selectHigher(highestPurgeableVersion, value.version());
         }
@@ -61,6 +68,11 @@ final class KeyLedger {
         return highestPurgeableVersion.compareTo(completedVersion) >= 0;
     }
 
+    /** Returns whether the latest completed operation is a delete. */
+    boolean isDeleted() {
+        return highestTombstoneVersion.equals(completedVersion);
+    }
+
     Key getKey() {
         return key;
     }
@@ -71,6 +83,10 @@ final class KeyLedger {
 
     List<Vote> getVotes() {
         return votes;
+    }
+
+    List<Quorum> getQuorums() {
+        return quorums;
     }
 
     long getVoteChangeCount() {

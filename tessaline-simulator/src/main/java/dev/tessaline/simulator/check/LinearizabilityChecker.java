@@ -40,12 +40,13 @@ public final class LinearizabilityChecker {
         }
     }
 
-    /** Ends every history and checks it. */
+    /** Ends, checks and forgets every history. */
     public void finishHistories() {
         histories.forEach((key, history) -> {
             history.checker.finish();
             checkKey(key);
         });
+        histories.clear();
     }
 
     private static Check getBrokenPromise(Violation.Kind kind) {

@@ -45,13 +45,22 @@ public final class LostStoreChecker implements NodeObserver {
             addMarker(node);
             votes = Vote.collectVotes(nodes, token);
             addMarker(node);
-            Vote.forEachQuorum(votes, this::checkQueryQuorum);
+            Quorum.findQuorums(votes).forEach(this::checkQueryQuorum);
         }
     }
 
     @Override
     public void onRecordsErased(SimulatedNode node) {
-        Vote.forEachQuorum(votes, this::checkQueryQuorum);
+        if (node.getState(token).voting()) {
+            Quorum.findQuorums(votes).stream()
+                    .filter(quorum -> quorum.includes(node))
+                    .forEach(this::checkQueryQuorum);
+        }
+    }
+
+    @Override
+    public void onDataLossAccepted() {
+        markers.clear();
     }
 
     private void addMarker(SimulatedNode node) {
@@ -70,23 +79,23 @@ public final class LostStoreChecker implements NodeObserver {
         }
     }
 
-    private void checkQueryQuorum(Vote first, Vote second) {
+    private void checkQueryQuorum(Quorum query) {
         // A store that the other nodes apply at this instant is absent from the quorum too.
         List<Vote> absent = new ArrayList<>(votes);
-        absent.removeAll(List.of(first, second));
+        absent.removeIf(vote -> query.includes(vote.node()));
         for (Marker marker : markers) {
-            if (first.node().getStoredValue(marker.key) == null && second.node().getStoredValue(marker.key) == null) {
+            if (query.readLatest(marker.key) == null) {
                 absent.add(marker.vote);
             }
         }
-        List<Vote> storingOwners =
-                absent.stream().filter(owner -> isStoredByRack(owner, absent)).toList();
-        Vote.forEachQuorum(storingOwners, (firstStore, secondStore) -> {
+        List<Quorum> stores = Quorum.findQuorums(
+                absent.stream().filter(owner -> isStoredByRack(owner, absent)).toList());
+        if (!stores.isEmpty()) {
             throw new CheckFailure(
                     Check.LOST_STORE,
-                    "token %d: a store acknowledged by%n  %s%n  %s%nis absent from the query quorum%n  %s%n  %s"
-                            .formatted(token, firstStore, secondStore, first, second));
-        });
+                    "token %d: a store acknowledged by%s%nis absent from the query quorum%s"
+                            .formatted(token, stores.getFirst(), query));
+        }
     }
 
     private static boolean isStoredByRack(Vote owner, List<Vote> stores) {

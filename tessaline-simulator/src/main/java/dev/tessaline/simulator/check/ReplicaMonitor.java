@@ -25,8 +25,8 @@ public final class ReplicaMonitor implements NodeObserver {
         return new Request(ledgers.computeIfAbsent(key, this::createLedger));
     }
 
-    /** Forgets what clients have been told, because an operator has accepted the loss of data. */
-    public void forgetCompletions() {
+    @Override
+    public void onDataLossAccepted() {
         ledgers.clear();
     }
 

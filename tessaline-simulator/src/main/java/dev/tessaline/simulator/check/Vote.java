@@ -9,7 +9,6 @@ import dev.tessaline.simulator.node.NodeRegistry;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
 
 /** The state with which a node would answer a request for one token at one instant. */
 record Vote(SimulatedNode node, NodeId nodeId, ReplicaState state) {
@@ -38,24 +37,12 @@ record Vote(SimulatedNode node, NodeId nodeId, ReplicaState state) {
         return !state.acceptsStores();
     }
 
-    /** Passes each pair of consistent voting owners of different racks to {@code action}. */
-    static void forEachQuorum(List<Vote> votes, BiConsumer<Vote, Vote> action) {
-        for (Vote first : votes) {
-            for (Vote second : votes) {
-                if (first.node.getRack() < second.node.getRack()
-                        && first.countsWith(second)
-                        && second.countsWith(first)) {
-                    action.accept(first, second);
-                }
-            }
-        }
-    }
-
     Entry getEntry() {
         return state.descriptor().getEntry(node.getRack());
     }
 
-    private boolean countsWith(Vote other) {
+    /** Returns whether this is a voting owner whose entry {@code other} neither supersedes nor fences. */
+    boolean countsWith(Vote other) {
         Entry entry = getEntry();
         RangeDescriptor descriptor = other.state.descriptor();
         Entry known = descriptor.getEntry(node.getRack());

@@ -107,12 +107,7 @@ public final class CheckedClient {
         return call;
     }
 
-    /** Stops requiring that earlier writes survive. Their keys must not be used again through this client. */
-    public void acceptDataLoss() {
-        monitor.forgetCompletions();
-    }
-
-    /** Ends and checks the histories. No request may follow. */
+    /** Ends and checks the histories. Their keys must not be used again. */
     public void finishHistories() {
         histories.finishHistories();
     }

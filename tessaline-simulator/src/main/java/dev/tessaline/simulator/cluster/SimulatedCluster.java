@@ -22,6 +22,7 @@ import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.environment.SimulatedNetwork;
 import dev.tessaline.simulator.environment.Simulation;
 import dev.tessaline.simulator.node.ClusterSettings;
+import dev.tessaline.simulator.node.NodeObserver;
 import dev.tessaline.simulator.node.NodeRegistry;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
@@ -180,9 +181,10 @@ public final class SimulatedCluster {
         nodes.addObserver(new LostStoreChecker(nodes, token));
     }
 
-    /** Stops checking the keys used so far, as a scenario must before it destroys two of their replicas. */
+    /** Ends the checks of the keys used so far, which must not be used again. Two racks may then be damaged. */
     public void acceptDataLoss() {
-        client.acceptDataLoss();
+        client.finishHistories();
+        nodes.notifyObservers(NodeObserver::onDataLossAccepted);
         usedKeys.clear();
     }
 

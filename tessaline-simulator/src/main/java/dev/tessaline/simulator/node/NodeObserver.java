@@ -16,4 +16,7 @@ public interface NodeObserver {
 
     /** {@code batch} has become durable, and the node does not know it yet. */
     default void onMetadataStored(SimulatedNode node, MetadataBatch batch) {}
+
+    /** The scenario is about to exceed the limits on damage, so earlier writes need not survive. */
+    default void onDataLossAccepted() {}
 }

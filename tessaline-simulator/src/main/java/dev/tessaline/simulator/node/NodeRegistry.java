@@ -93,7 +93,7 @@ public final class NodeRegistry {
                 .toList();
     }
 
-    void notifyObservers(Consumer<NodeObserver> notification) {
+    public void notifyObservers(Consumer<NodeObserver> notification) {
         observers.forEach(notification);
     }
 }

@@ -26,7 +26,7 @@ final class DiskDamage {
     private final NetworkFaults networkFaults;
     private final Map<NodeId, List<Snapshot>> snapshots = new HashMap<>();
 
-    private record Snapshot(Duration time, DiskImage image) {}
+    record Snapshot(Duration time, DiskImage image) {}
 
     DiskDamage(FaultContext context, DamageLimit limit, NetworkFaults networkFaults) {
         this.context = context;
@@ -108,7 +108,8 @@ final class DiskDamage {
     }
 
     /** Prefers recent snapshots, whose epochs are the likeliest to be reused. */
-    private @Nullable Snapshot drawSnapshot(SimulatedNode node) {
+    @Nullable
+    Snapshot drawSnapshot(SimulatedNode node) {
         List<Snapshot> candidates = snapshots.get(node.getId());
         if (candidates == null) {
             return null;

@@ -1,7 +1,10 @@
 package dev.tessaline.simulator.schedule;
 
+import dev.tessaline.core.node.AdminException;
+import dev.tessaline.core.node.NodeAdmin;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.node.NodeRegistry;
+import dev.tessaline.simulator.node.SimulatedNode;
 import dev.tessaline.simulator.time.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,6 +49,26 @@ final class FaultContext {
         while (!activeFaults.isEmpty()) {
             activeFaults.getFirst().end();
         }
+    }
+
+    /** A call of an operator's command. */
+    @FunctionalInterface
+    interface AdminCall {
+        void run(NodeAdmin admin) throws AdminException;
+    }
+
+    /** Gives a command to {@code node} without waiting for its effect, and returns whether it was accepted. */
+    boolean tryCommand(SimulatedNode node, String description, AdminCall call) {
+        if (!node.isMember()) {
+            return false;
+        }
+        try {
+            call.run(node.getAdmin());
+        } catch (AdminException refusal) {
+            return false;
+        }
+        log("%s at %s".formatted(description, node));
+        return true;
     }
 
     void log(String message) {

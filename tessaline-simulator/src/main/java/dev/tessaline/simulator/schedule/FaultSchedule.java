@@ -57,6 +57,10 @@ final class FaultSchedule implements NodeObserver {
         operator.superviseCluster();
     }
 
+    DiskDamage getDiskDamage() {
+        return disks;
+    }
+
     @Override
     public void onRangesChanged(SimulatedNode node) {
         lastSteppedNode = node;

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 /** One random run: creates a cluster, injects faults under load, stops them, and requires a full recovery. */
 public final class SeedRun {
     private static final int WATCHED_TOKEN_COUNT = 4;
+    private static final double DISASTER_PROBABILITY = 0.1;
 
     private final long seed;
     private final FaultContext context;
@@ -55,13 +56,18 @@ public final class SeedRun {
             cluster.watchToken(context.random.generator().nextLong());
         }
         Workload workload = cluster.startWorkload(context.parameters.workload());
-        new FaultSchedule(context).injectFaults(kind -> counts.merge("fault " + kind, 1L, Long::sum));
+        FaultSchedule schedule = new FaultSchedule(context);
+        schedule.injectFaults(kind -> counts.merge("fault " + kind, 1L, Long::sum));
         // Later writes would repair what the faults left behind, and so hide a replica that does not converge.
         context.scheduler.schedule(context.random.drawMillis(1, 5000), workload::stopSending);
         cluster.getLiveness().awaitTokenMapAgreement();
         cluster.verifyFinalState();
         counts.put("requests successful", workload.getSuccessCount());
         counts.put("requests failed", workload.getFailureCount());
+        if (context.random.drawBoolean(DISASTER_PROBABILITY)) {
+            new DisasterRecovery(context, schedule.getDiskDamage()).damageAndRecover();
+            counts.put("recoveries of two or three racks", 1L);
+        }
     }
 
     private void hashPacket(Packet packet) {

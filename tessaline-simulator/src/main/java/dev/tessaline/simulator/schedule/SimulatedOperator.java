@@ -1,7 +1,5 @@
 package dev.tessaline.simulator.schedule;
 
-import dev.tessaline.core.node.AdminException;
-import dev.tessaline.core.node.NodeAdmin;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.simulator.node.NodeRegistry;
@@ -23,11 +21,6 @@ final class SimulatedOperator {
     private final NetworkFaults networkFaults;
     /** The nodes that were ever asked to leave, or chosen for removal. */
     private final Set<SimulatedNode> departingNodes = new HashSet<>();
-
-    @FunctionalInterface
-    private interface AdminCall {
-        void run(NodeAdmin admin) throws AdminException;
-    }
 
     SimulatedOperator(FaultContext context, DamageLimit limit, NetworkFaults networkFaults) {
         this.context = context;
@@ -127,30 +120,17 @@ final class SimulatedOperator {
     private boolean tryRemoval(SimulatedNode node) {
         List<SimulatedNode> members = nodes.getRunningMembers();
         return !members.isEmpty()
-                && runCommand(
+                && context.tryCommand(
                         context.random.drawElement(members),
                         "remove " + node,
                         admin -> admin.removeMember(node.getName(), _ -> {}));
     }
 
-    private boolean runDepartureCommand(SimulatedNode node, String description, AdminCall call) {
-        boolean accepted = runCommand(node, description, call);
+    private boolean runDepartureCommand(SimulatedNode node, String description, FaultContext.AdminCall call) {
+        boolean accepted = context.tryCommand(node, description, call);
         if (accepted) {
             departingNodes.add(node);
         }
         return accepted;
-    }
-
-    private boolean runCommand(SimulatedNode node, String description, AdminCall call) {
-        if (!node.isMember()) {
-            return false;
-        }
-        try {
-            call.run(node.getAdmin());
-        } catch (AdminException refusal) {
-            return false;
-        }
-        context.log("%s at %s".formatted(description, node));
-        return true;
     }
 }

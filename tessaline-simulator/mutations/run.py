@@ -1,0 +1,90 @@
+#!/usr/bin/env python3
+"""Breaks protocol rules one at a time, and checks that the simulator catches each.
+
+A mutation is applied to a temporary copy of a source file, whose classes then shadow the built ones.
+The exit code is 0 only if every mutation is caught, at a seed that passes without it.
+"""
+
+import argparse
+import os
+import re
+import subprocess
+import sys
+import tempfile
+import tomllib
+from pathlib import Path
+
+SCRIPT_DIRECTORY = Path(__file__).resolve().parent
+PROJECT_DIRECTORY = SCRIPT_DIRECTORY.parent.parent
+SOURCE_DIRECTORY = PROJECT_DIRECTORY / "tessaline-core/src/main/java/dev/tessaline/core"
+SIMULATOR_JAR = PROJECT_DIRECTORY / "tessaline-simulator/target/tessaline-simulator.jar"
+FAILURE_PATTERN = re.compile(r"^seed (\d+) failed (\w+):", re.MULTILINE)
+
+
+def parse_arguments(mutations):
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", help="the mutations to run (default: all)")
+    parser.add_argument("--count", type=int, default=20000, help="the most seeds per mutation (default: 20000)")
+    arguments = parser.parse_args()
+    for name in arguments.names:
+        if name not in mutations:
+            parser.error(f"name must be one of {', '.join(mutations)}; got {name}")
+    if "JAVA_HOME" not in os.environ:
+        parser.error("JAVA_HOME must be set to a JDK 25")
+    return arguments
+
+
+def get_jdk_tool(name):
+    return Path(os.environ["JAVA_HOME"], "bin", name)
+
+
+def mutate_source(name, mutation):
+    """Returns the mutated text of the source file. The match ignores whitespace, so it survives reformatting."""
+    pattern = r"\s*".join(map(re.escape, re.findall(r"\w+|\S", mutation["original"])))
+    source = (SOURCE_DIRECTORY / mutation["file"]).read_text()
+    mutated_source, match_count = re.subn(pattern, lambda _: mutation["replacement"], source)
+    if match_count != 1:
+        sys.exit(f"mutation {name}: expected 1 match of 'original' in {mutation['file']}, got {match_count}")
+    return mutated_source
+
+
+def find_first_failure(class_path, first_seed, seed_count):
+    """Returns the lowest failed seed and the name of its check, or None."""
+    command = [get_jdk_tool("java"), "-Xmx4g", "-XX:+UseParallelGC", "-cp", class_path,
+               "dev.tessaline.simulator.cli.Main", f"--seed={first_seed}", f"--count={seed_count}", "--max-failures=1"]
+    result = subprocess.run(command, stdout=subprocess.PIPE, text=True)
+    failures = [(int(seed), check) for seed, check in FAILURE_PATTERN.findall(result.stdout)]
+    if not failures:
+        result.check_returncode()
+    return min(failures, default=None)
+
+
+def run_mutation(file_name, mutated_source, seed_count):
+    with tempfile.TemporaryDirectory() as scratch_directory:
+        source_path = Path(scratch_directory, file_name)
+        source_path.write_text(mutated_source)
+        subprocess.run([get_jdk_tool("javac"), "-cp", SIMULATOR_JAR, "-d", scratch_directory, source_path], check=True)
+        failure = find_first_failure(f"{scratch_directory}{os.pathsep}{SIMULATOR_JAR}", 1, seed_count)
+    if failure and find_first_failure(SIMULATOR_JAR, failure[0], 1):
+        sys.exit(f"seed {failure[0]} fails without a mutation")
+    return failure
+
+
+def main():
+    mutations = tomllib.loads((SCRIPT_DIRECTORY / "mutations.toml").read_text())
+    arguments = parse_arguments(mutations)
+    sources = {name: mutate_source(name, mutations[name]) for name in arguments.names or mutations}
+    # The launcher builds the simulator if the sources have changed.
+    subprocess.run([PROJECT_DIRECTORY / "bin/tessaline", "simulate"], stdout=subprocess.DEVNULL, check=True)
+    print("| Mutation | Broken rule | Caught by | First seed |\n|---|---|---|---|")
+    survivor_count = 0
+    for name, source in sources.items():
+        failure = run_mutation(Path(mutations[name]["file"]).name, source, arguments.count)
+        seed, check = failure or (f"none of {arguments.count}", "SURVIVED")
+        print(f"| `{name}` | {mutations[name]['rule']} | `{check}` | {seed} |", flush=True)
+        survivor_count += failure is None
+    return 1 if survivor_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,90 @@
+package dev.tessaline.simulator.schedule;
+
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.simulator.check.Check;
+import dev.tessaline.simulator.check.CheckFailure;
+import dev.tessaline.simulator.cluster.SimulatedCluster;
+import dev.tessaline.simulator.node.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The optional last phase of a run. It damages two or three racks at once, which exceeds the product's limits, and
+ * requires that {@code recover} brings every range back, with each record that an undamaged rack held.
+ */
+final class DisasterRecovery {
+    private static final Duration RECOVER_INTERVAL = Duration.ofSeconds(15);
+    private static final String NEW_KEY = "after-recovery";
+
+    private final FaultContext context;
+    private final SimulatedCluster cluster;
+    private final DiskDamage disks;
+
+    DisasterRecovery(FaultContext context, DiskDamage disks) {
+        this.context = context;
+        this.cluster = context.cluster;
+        this.disks = disks;
+    }
+
+    void damageAndRecover() {
+        cluster.getLiveness().awaitReplicasConverged();
+
+        // An index of RACK_COUNT spares no rack.
+        List<SimulatedNode> sparedNodes = context.nodes.getActiveNodes(context.random.drawInt(0, Member.RACK_COUNT));
+        Map<Key, VersionedValue> sparedRecords = new TreeMap<>();
+        sparedNodes.forEach(
+                node -> sparedRecords.putAll(node.getDisk().getImage().getRecords()));
+        double wipeProbability = context.random.drawElement(List.of(0.0, 0.5, 1.0));
+        List<SimulatedNode> damagedNodes = context.nodes.getActiveNodes().stream()
+                .filter(node -> !sparedNodes.contains(node))
+                .toList();
+        damagedNodes.forEach(SimulatedNode::crash);
+        cluster.acceptDataLoss();
+        for (SimulatedNode node : damagedNodes) {
+            damageDisk(node, !sparedNodes.isEmpty(), wipeProbability);
+            node.start();
+        }
+        context.scheduler.schedule(context.random.drawMillis(500, 15_000), this::repeatRecover);
+        cluster.awaitSettled();
+        cluster.getLiveness().awaitReplicasConverged();
+        sparedRecords.forEach(this::checkRecordSurvives);
+        if (!cluster.set(damagedNodes.getFirst().getName(), NEW_KEY).isSuccessful()) {
+            throw new CheckFailure(Check.AVAILABILITY, "a write failed after the recovery");
+        }
+        cluster.verifyFinalState();
+    }
+
+    /** Without a spared rack the copies must be recent, or they would name members that no longer exist. */
+    private void damageDisk(SimulatedNode node, boolean hasSparedRack, double wipeProbability) {
+        if (hasSparedRack && context.random.drawBoolean(wipeProbability)) {
+            context.log("disaster: wipe the disk of " + node);
+            node.getDisk().wipe();
+            return;
+        }
+        DiskDamage.Snapshot snapshot = hasSparedRack ? disks.drawSnapshot(node) : null;
+        context.log("disaster: restore the copy of %s to the disk of %s"
+                .formatted(snapshot == null ? "now" : snapshot.time(), node));
+        node.getDisk().restoreCopy(snapshot == null ? node.getDisk().getImage() : snapshot.image());
+    }
+
+    private void repeatRecover() {
+        List<SimulatedNode> members = context.nodes.getRunningMembers();
+        if (!members.isEmpty()) {
+            context.tryCommand(
+                    context.random.drawElement(members), "recover", admin -> admin.recoverUnavailableRanges(_ -> {}));
+        }
+        context.scheduler.schedule(RECOVER_INTERVAL, this::repeatRecover);
+    }
+
+    private void checkRecordSurvives(Key key, VersionedValue value) {
+        if (context.nodes.getRunningMembers().stream().noneMatch(node -> value.equals(node.getStoredValue(key)))) {
+            throw new CheckFailure(
+                    Check.P1_DURABLE_WRITE,
+                    "the recovery lost %s of key %s, which an undamaged rack held".formatted(value, key));
+        }
+    }
+}

@@ -1,0 +1,221 @@
+package dev.tessaline.simulator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.tessaline.core.messaging.Lane;
+import dev.tessaline.core.messaging.Message;
+import dev.tessaline.core.messaging.MessageDispatcher;
+import dev.tessaline.core.messaging.ProcessStamp;
+import dev.tessaline.core.messaging.Sender;
+import dev.tessaline.core.replication.KeyValueService;
+import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.wire.Encodable;
+import dev.tessaline.core.wire.WireFormatException;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.core.wire.WireWriter;
+import dev.tessaline.simulator.disk.SimulatedDisk;
+import dev.tessaline.simulator.environment.Packet;
+import dev.tessaline.simulator.environment.SimulatedLoop;
+import dev.tessaline.simulator.environment.SimulatedProcess;
+import dev.tessaline.simulator.node.ClusterSettings;
+import dev.tessaline.simulator.node.SimulatedNode;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Delivers mutated copies of real messages to the handlers of a working cluster. A copy arrives just before its
+ * original, so a mutated reply finds its call still pending. A mutation that decodes is a lie by a trusted peer, so the
+ * cluster may then misbehave, but nothing other than a {@link WireFormatException} may be thrown, at once or later.
+ */
+class MessageFuzzTest {
+    private static final int SEED_COUNT = Integer.getInteger("fuzz.seedCount", 16);
+    private static final int TYPE_COUNT = 256;
+    private static final int MUTATIONS_PER_MESSAGE = 4;
+    private static final int ALWAYS_MUTATED_MESSAGE_COUNT = 40;
+    private static final Duration STEP_DURATION = Duration.ofSeconds(3);
+    private static final List<Encodable> EXTREME_FIELDS = LongStream.of(
+                    0, -1, Integer.MAX_VALUE, Long.MAX_VALUE, Long.MIN_VALUE)
+            .boxed()
+            .flatMap(value ->
+                    Stream.<Encodable>of(writer -> writer.writeLong(value), writer -> writer.writeVarLong(value)))
+            .toList();
+
+    private final Set<Integer> fuzzedTypes = new TreeSet<>();
+    private long rejectedCount;
+
+    @Test
+    void mutatedMessagesRaiseOnlyFormatErrors() {
+        Map<List<StackTraceElement>, String> failuresByOrigin = new LinkedHashMap<>();
+        for (int seed = 1; seed <= SEED_COUNT; seed++) {
+            Throwable failure = catchThrowable(new FuzzRun(seed)::runScenario);
+            if (failure != null) {
+                failuresByOrigin.putIfAbsent(findOrigin(failure), "seed %d: %s%n".formatted(seed, failure));
+            }
+        }
+        assertThat(failuresByOrigin).isEmpty();
+        assertThat(fuzzedTypes).containsAll(findRegisteredTypes());
+        assertThat(rejectedCount).isPositive();
+    }
+
+    private static Set<Integer> findRegisteredTypes() {
+        List<SimulatedLoop> loops = SimulatedCluster.create(1, 3)
+                .getNode("a1")
+                .getHost()
+                .getProcess()
+                .getLoops();
+        return IntStream.range(0, TYPE_COUNT)
+                .filter(type -> loops.stream()
+                        .anyMatch(loop -> catchThrowable(() -> loop.dispatcher().register(type, (_, _) -> {})) != null))
+                .boxed()
+                .collect(Collectors.toSet());
+    }
+
+    private static List<StackTraceElement> findOrigin(Throwable failure) {
+        return Stream.of(failure.getStackTrace())
+                .filter(frame -> frame.getClassName().startsWith("dev.tessaline"))
+                .limit(3)
+                .toList();
+    }
+
+    private record DiscardingSender(ProcessStamp stamp) implements Sender {
+        @Override
+        public ProcessStamp getStamp() {
+            return stamp;
+        }
+
+        @Override
+        public void reply(Message message) {
+            message.encode(new WireWriter());
+        }
+    }
+
+    private final class FuzzRun {
+        private final SimulatedCluster cluster;
+        private final RandomGenerator random;
+        private final Map<Integer, Packet> lastRequests = new TreeMap<>();
+        private final int[] messageCounts = new int[TYPE_COUNT];
+        /** Only some types are mutated in a run, so that the cluster lives long enough to send the others. */
+        private final BitSet mutatedTypes = new BitSet();
+
+        FuzzRun(long seed) {
+            cluster = new SimulatedCluster(seed, ClusterSettings.DEFAULT);
+            random = cluster.getSimulation().createRandom();
+        }
+
+        void runScenario() {
+            cluster.getNetwork().addSendListener(this::observePacket);
+            cluster.initialize(4);
+            IntStream.range(0, TYPE_COUNT).forEach(type -> mutatedTypes.set(type, random.nextInt(4) == 0));
+            runStep(() -> cluster.join("b2"));
+            runStep(() -> cluster.getNode("c1").crash());
+            runStep(() -> cluster.getNode("c1").start());
+            runStep(() -> cluster.getNode("a2").restartWithDisk(SimulatedDisk::wipe));
+            runStep(() -> cluster.getNodes().getRunningMembers().forEach(this::requestRecovery));
+            cluster.runFor(Duration.ofSeconds(90));
+            for (Packet request : List.copyOf(lastRequests.values())) {
+                IntStream.range(0, ALWAYS_MUTATED_MESSAGE_COUNT).forEach(_ -> deliverMutations(request));
+            }
+            cluster.runFor(STEP_DURATION);
+        }
+
+        private void runStep(Runnable command) {
+            command.run();
+            for (SimulatedNode node : cluster.getNodes().getRunningMembers()) {
+                KeyValueService service = node.getNode().getCoordinator(0);
+                for (int index = 0; index < 5; index++) {
+                    service.set(drawKey(), new byte[8], VersionedValue.NO_EXPIRY, ignoreResult());
+                    service.setNewer(drawKey(), index, new byte[8], VersionedValue.NO_EXPIRY, ignoreResult());
+                    service.delete(drawKey(), ignoreResult());
+                    service.get(drawKey(), ignoreResult());
+                    service.scan(random.nextLong(), 5, ignoreResult());
+                }
+            }
+            cluster.runFor(STEP_DURATION);
+        }
+
+        private void requestRecovery(SimulatedNode node) {
+            assertThatCode(() -> node.getAdmin().recoverUnavailableRanges(_ -> {}))
+                    .doesNotThrowAnyException();
+        }
+
+        private void observePacket(Packet packet) {
+            if (!packet.isReply()) {
+                lastRequests.put(packet.type(), packet);
+            }
+            int type = packet.type() == 0 ? packet.requestType() : packet.type();
+            if (mutatedTypes.get(type) && random.nextInt(++messageCounts[type]) < ALWAYS_MUTATED_MESSAGE_COUNT) {
+                deliverMutations(packet);
+            }
+        }
+
+        private void deliverMutations(Packet packet) {
+            if (!packet.destination().isRunning()) {
+                return;
+            }
+            SimulatedProcess process = packet.destination().getProcess();
+            for (SimulatedLoop loop :
+                    packet.lane() == Lane.DATA ? process.getDataLoops() : List.of(process.getControlLoop())) {
+                for (int index = 0; index < MUTATIONS_PER_MESSAGE; index++) {
+                    loop.eventLoop().execute(() -> dispatchMutation(loop.dispatcher(), packet));
+                }
+            }
+        }
+
+        private void dispatchMutation(MessageDispatcher dispatcher, Packet packet) {
+            fuzzedTypes.add(packet.type());
+            try {
+                dispatcher.dispatch(
+                        new DiscardingSender(packet.stamp()),
+                        packet.type(),
+                        new WireReader(mutatePayload(packet.payload())));
+            } catch (WireFormatException expected) {
+                rejectedCount++;
+            }
+        }
+
+        /** Replaces a random slice of {@code payload} with random bytes, a flipped bit or an extreme number. */
+        private byte[] mutatePayload(byte[] payload) {
+            int offset = random.nextInt(payload.length + 1);
+            byte[] replacement = new byte[random.nextInt(4)];
+            random.nextBytes(replacement);
+            if (random.nextInt(3) == 0) {
+                replacement = EXTREME_FIELDS
+                        .get(random.nextInt(EXTREME_FIELDS.size()))
+                        .toBytes();
+            } else if (offset < payload.length && random.nextBoolean()) {
+                replacement = new byte[] {(byte) (payload[offset] ^ (1 << random.nextInt(Byte.SIZE)))};
+            }
+            List<Integer> sliceLengths = List.of(replacement.length, replacement.length, 0, 1, payload.length);
+            int resumeOffset = Math.min(payload.length, offset + sliceLengths.get(random.nextInt(sliceLengths.size())));
+            WireWriter writer = new WireWriter();
+            writer.writeRaw(payload, 0, offset);
+            writer.writeRaw(replacement, 0, replacement.length);
+            writer.writeRaw(payload, resumeOffset, payload.length - resumeOffset);
+            return writer.toByteArray();
+        }
+
+        private Key drawKey() {
+            return Key.of("key-" + random.nextInt(100));
+        }
+
+        private static <T> Callback<T> ignoreResult() {
+            return Callback.of(_ -> {}, _ -> {});
+        }
+    }
+}

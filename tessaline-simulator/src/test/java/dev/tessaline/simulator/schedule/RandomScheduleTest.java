@@ -1,0 +1,55 @@
+package dev.tessaline.simulator.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.simulator.cluster.ClusterTracer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RandomScheduleTest {
+    private static final int SEED_COUNT = 300;
+
+    @Test
+    void fixedSeedsPassEveryCheckAndInjectEveryKindOfFault() {
+        List<SeedResult> results = LongStream.rangeClosed(1, SEED_COUNT)
+                .parallel()
+                .mapToObj(seed -> new SeedRun(seed).execute())
+                .toList();
+
+        assertThat(results.stream().filter(result -> result.failure() != null).map(SeedResult::describeFailure))
+                .isEmpty();
+        assertThat(results.stream()
+                        .flatMap(result -> result.counts().keySet().stream())
+                        .distinct())
+                .containsAll(Stream.of(FaultKind.values())
+                        .map(kind -> "fault " + kind)
+                        .toList());
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void oneSeedGivesOneTrace(long seed) {
+        List<String> firstTrace = new ArrayList<>();
+        List<String> secondTrace = new ArrayList<>();
+        long traceHash = runTraced(seed, firstTrace).traceHash();
+
+        assertThat(runTraced(seed, secondTrace).traceHash()).isEqualTo(traceHash);
+        assertThat(secondTrace).isNotEmpty().isEqualTo(firstTrace);
+        assertThat(new SeedRun(seed).execute().traceHash())
+                .as("without tracing")
+                .isEqualTo(traceHash);
+        assertThat(new SeedRun(seed + 1).execute().traceHash()).isNotEqualTo(traceHash);
+    }
+
+    private static SeedResult runTraced(long seed, List<String> trace) {
+        SeedRun run = new SeedRun(seed);
+        new ClusterTracer(run.getCluster(), TokenRange.ALL, trace::add).traceMessages();
+        return run.execute();
+    }
+}
