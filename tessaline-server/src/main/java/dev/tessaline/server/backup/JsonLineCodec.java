@@ -66,7 +66,7 @@ final class JsonLineCodec {
             fields = readFields(line);
         } catch (IOException | IllegalStateException failure) {
             throw new IllegalArgumentException(
-                    "expected one complete JSON object per line, such as {\"key\":\"k\",\"value\":\"v\"}", failure);
+                    "expected one valid JSON object per line, such as {\"key\":\"k\",\"value\":\"v\"}", failure);
         }
         return new BackupRecord(
                 decodeBytes(fields, KEY, Key.MAX_BYTES),
@@ -113,7 +113,7 @@ final class JsonLineCodec {
         String base64Text = fields.get(fieldName + BASE64_SUFFIX);
         byte[] bytes;
         if (text != null && base64Text == null) {
-            bytes = encodeText(fieldName, text);
+            bytes = text.getBytes(UTF_8);
         } else if (text == null && base64Text != null) {
             bytes = decodeBase64(fieldName + BASE64_SUFFIX, base64Text);
         } else {
@@ -123,15 +123,6 @@ final class JsonLineCodec {
         if (bytes.length > maxBytes) {
             throw new IllegalArgumentException(
                     "%s must be at most %d bytes, got %d".formatted(fieldName, maxBytes, bytes.length));
-        }
-        return bytes;
-    }
-
-    private static byte[] encodeText(String fieldName, String text) {
-        byte[] bytes = text.getBytes(UTF_8);
-        if (!new String(bytes, UTF_8).equals(text)) {
-            throw new IllegalArgumentException("field '%s' has an unpaired surrogate; use '%s' for binary data"
-                    .formatted(fieldName, fieldName + BASE64_SUFFIX));
         }
         return bytes;
     }

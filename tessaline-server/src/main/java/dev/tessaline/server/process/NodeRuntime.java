@@ -86,6 +86,7 @@ final class NodeRuntime {
                 new AdminService(node.getAdmin(), loops.getControlLoop()),
                 clientTls);
         httpRoutes = new HttpRoutes(node.getAdmin(), loops.getControlLoop(), metrics);
+        ProcessMetrics.monitorLoopDelay(metrics, loops);
         ProcessMetrics.registerGauges(metrics, options.getDataDirectory());
     }
 

@@ -1,12 +1,33 @@
 package dev.tessaline.server.process;
 
+import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.runtime.Metrics;
+import dev.tessaline.server.transport.EventLoops;
 import java.io.File;
 import java.nio.file.Path;
+import java.time.Duration;
 
 /** The resource use of the node's process. */
 final class ProcessMetrics {
+    private static final Duration LOOP_PROBE_INTERVAL = Duration.ofSeconds(1);
+
     private ProcessMetrics() {}
+
+    /** Samples how late a timer fires on each loop, which is how long a request waits for that thread. */
+    static void monitorLoopDelay(Metrics metrics, EventLoops loops) {
+        String name = "event_loop_delay_seconds";
+        String help = "Lateness of a timer, sampled once per second on each event loop.";
+        scheduleProbe(loops.getControlLoop(), metrics.registerTimer(name, help, "loop", "control"));
+        loops.getDataLoops().forEach(loop -> scheduleProbe(loop, metrics.registerTimer(name, help, "loop", "data")));
+    }
+
+    private static void scheduleProbe(EventLoop loop, Metrics.Timer delays) {
+        long dueTimeNanos = System.nanoTime() + LOOP_PROBE_INTERVAL.toNanos();
+        loop.schedule(LOOP_PROBE_INTERVAL, () -> {
+            delays.recordNanos(System.nanoTime() - dueTimeNanos);
+            scheduleProbe(loop, delays);
+        });
+    }
 
     static void registerGauges(Metrics metrics, Path dataDirectory) {
         Runtime runtime = Runtime.getRuntime();

@@ -1,0 +1,82 @@
+# Example Prometheus alert rules. They expect one scrape job named "tessaline" over the nodes' HTTP ports.
+groups:
+  - name: tessaline
+    rules:
+      - alert: TessalineRequestsWithoutMajority
+        expr: sum(rate(tessaline_client_errors_total{code=~"NOQUORUM|UNCERTAIN"}[1m])) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Requests fail for lack of a majority. Run `tessaline status` and restart the nodes that are down.
+
+      - alert: TessalineNodeDown
+        expr: up{job="tessaline"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down. Its ranges have two replicas until it is restarted, replaced or removed."
+
+      - alert: TessalineNodeNotReady
+        expr: tessaline_ready == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not vote on all its ranges. `tessaline status` shows its moves."
+
+      - alert: TessalineMoveBlocked
+        expr: tessaline_ownership_blocked_moves > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has blocked moves. `tessaline status` names the range, peer and cause."
+
+      - alert: TessalineLivenessFlapping
+        expr: quantile(0.5, increase(tessaline_down_verdicts_total[15m])) > 10
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Nodes are repeatedly marked DOWN. Unless a rolling restart is running, check the network and the hosts.
+
+      - alert: TessalineLatencyHigh
+        expr: >
+          histogram_quantile(0.99,
+            sum by (le, command) (rate(tessaline_client_request_seconds_bucket{command=~"get|set|setnewer"}[5m]))) > 0.025
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 latency of {{ $labels.command }} is {{ $value | humanizeDuration }}."
+
+      - alert: TessalineOverloaded
+        expr: rate(tessaline_client_errors_total{code="TRYAGAIN"}[5m]) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} sheds load. Spread the clients or add nodes."
+
+      - alert: TessalineRepairLagging
+        expr: tessaline_repair_lag_seconds > 900
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not caught up with a peer for {{ $value | humanizeDuration }}."
+
+      - alert: TessalineStorageFailing
+        expr: rate(tessaline_replica_storage_failures_total[5m]) + rate(tessaline_ownership_metadata_write_failures_total[5m]) > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} fails or refuses operations. Check its log and free space."
+
+      - alert: TessalineDiskSpaceLow
+        expr: tessaline_disk_free_bytes / tessaline_disk_size_bytes < 0.2
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free."
+
+      - alert: TessalinePeersRejected
+        expr: rate(tessaline_peer_rejections_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} rejects peer traffic. A node may have the wrong cluster secret or certificate."

@@ -1,0 +1,86 @@
+// Checks the status page in Chromium. StatusPageIT runs it against a healthy cluster.
+// Usage: node status-page.js URL SCREENSHOT_DIRECTORY      The browser is $CHROMIUM, or chromium on PATH.
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { after, test } from "node:test";
+import { chromium } from "playwright-core";
+
+const [url, screenshotDirectory] = process.argv.slice(2);
+const liveStatus = await (await fetch(`${url}status`)).json();
+const browser = await chromium.launch({
+  executablePath: process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
+  args: ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update", "--disable-sync"],
+});
+after(() => browser.close());
+
+// Opens the page; if `status` is given, it replaces the node's own /status.
+async function openPage({ status, ...options } = {}) {
+  const page = await browser.newPage({ viewport: { width: 1280, height: 800 }, ...options });
+  page.on("pageerror", assert.fail);
+  if (status) await page.route("**/status", (route) => route.fulfill({ json: status }));
+  await page.goto(url);
+  await page.getByText("as seen by").waitFor();
+  return page;
+}
+
+const saveScreenshot = (page, name) => page.screenshot({ path: `${screenshotDirectory}/status-page-${name}.png`, fullPage: true });
+
+function createLargeStatus() {
+  const nodes = Array.from({ length: 1000 }, (_, index) => {
+    const state = index % 199 === 7 ? "JOINING" : index % 499 === 11 ? "LEAVING" : "NORMAL";
+    const liveness = index % 331 === 100 ? "DOWN" : "UP";
+    return {
+      ...liveStatus.nodes[0],
+      name: `node-${index + 1}`,
+      rack: `rack-${"abc"[index % 3]}`,
+      address: `host-${index + 1}.example.com:7379`,
+      state,
+      liveness,
+      ready: liveness === "UP" && state !== "JOINING",
+      ownership: 0.003,
+      move_count: state === "NORMAL" ? 0 : 200,
+    };
+  });
+  const moves = Array.from({ length: 100 }, (_, index) => ({
+    node: "node-12", kind: "HANDOFF", range: "00f3a1c09b7e2d45-00f41b22e0c8a913", peer: "node-101",
+    age_seconds: 140 - index, blocked: index === 0, cause: index === 0 ? "<b>node-101</b> does not answer" : "queued",
+  }));
+  return { ...liveStatus, nodes, moves, unavailable_ranges: 4, unavailable_fraction: 0.000027, under_replicated_ranges: 761 };
+}
+
+test("shows a healthy cluster and its request rate", async () => {
+  const page = await openPage();
+  assert.equal(await page.textContent("#verdict"), "All keys are available");
+  assert.equal(await page.locator("#racks .panel").count(), 3);
+  assert.equal(await page.locator("#node-table tbody tr").count(), liveStatus.nodes.length);
+  await page.getByText(/Reads per second \(peak [1-9]/).waitFor();
+  await page.getByText(/Writes per second \(peak [1-9]/).waitFor();
+  await saveScreenshot(page, "healthy");
+});
+
+test("puts the problems of 1,000 nodes first, and shows markup as text", async () => {
+  const page = await openPage({ status: createLargeStatus() });
+  assert.equal(await page.textContent("#verdict"), "0.0027% of keys are unavailable");
+  assert.equal(await page.locator(".tile").count(), 1000);
+  const ring = await page.locator("#racks").boundingBox();
+  assert.ok(ring.y + ring.height <= page.viewportSize().height, "the ring must fit in the first screen");
+  assert.match(await page.locator("#node-table tbody tr").first().textContent(), /^node-101.*DOWN/);
+  assert.match(await page.locator("#move-table tbody tr").first().textContent(), /Blocked: <b>node-101<\/b>/);
+  await saveScreenshot(page, "1000-nodes");
+  await page.getByRole("button", { name: /^node-777:/ }).click();
+  assert.deepEqual(await page.locator("#node-table td:first-child").allTextContents(), ["node-777"]);
+});
+
+test("fits a narrow screen", async () => {
+  const page = await openPage({ viewport: { width: 390, height: 800 }, colorScheme: "dark" });
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
+  await saveScreenshot(page, "narrow");
+});
+
+test("reports an unreachable node and recovers", async () => {
+  const page = await openPage();
+  await page.route("**/status", (route) => route.abort());
+  await page.getByText("This node is unreachable").waitFor();
+  await page.unrouteAll();
+  await page.getByText("All keys are available").waitFor();
+});

@@ -1,0 +1,100 @@
+package dev.tessaline.bench.operations;
+
+import static dev.tessaline.bench.operations.ProgramResult.runProgram;
+import static dev.tessaline.bench.operations.ProgramResult.runTessaline;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
+import dev.tessaline.bench.cluster.Commands;
+import dev.tessaline.bench.cluster.NodeHttp;
+import dev.tessaline.core.ring.NodeAddress;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a new user does first. */
+class DemoIT {
+    @TempDir
+    Path directory;
+
+    @Test
+    void servesClientsAndKeepsDataAcrossRuns() throws Exception {
+        List<ProcessHandle> nodes;
+        try (DemoProcess demo = DemoProcess.start(Commands.getLauncher(), directory)) {
+            nodes = demo.process().children().toList();
+            assertThat(runTessaline("set", "@vehicle 1", "{\"speed\":52}", demo.formatHostFlag())
+                            .assertSuccess())
+                    .isEqualTo("OK");
+            checkStatusDocument(demo);
+            checkJavaClients(demo.address());
+            runTessaline("demo", "--port", demo.address().port()).assertFailure(1, "choose another --port");
+        }
+        assertThat(nodes).hasSize(3).noneMatch(ProcessHandle::isAlive);
+
+        try (DemoProcess demo = DemoProcess.start(Commands.getLauncher(), directory)) {
+            String host = demo.formatHostFlag();
+            assertThat(runTessaline("get", "@vehicle 1", host).assertSuccess()).isEqualTo("{\"speed\":52}");
+            assertThat(runTessaline("locate", "@vehicle 1", host).assertSuccess())
+                    .contains("rack-a", "rack-b", "rack-c");
+            assertThat(runTessaline("del", "@vehicle 1", "absent", host).assertSuccess())
+                    .isEqualTo("1");
+            runTessaline("get", "@vehicle 1", host).assertFailure(1, "does not exist");
+        }
+    }
+
+    @Test
+    @Tag("slow")
+    void releaseArchiveRunsTheFleetExampleOutsideTheCheckout() throws Exception {
+        String releaseName = runTessaline("--version").assertSuccess().replace(' ', '-');
+        runProgram("tar", "-xzf", "../tessaline-server/target/" + releaseName + ".tar.gz", "-C", directory)
+                .assertSuccess();
+        Path release = directory.resolve(releaseName);
+        Path launcherLink = Files.createSymbolicLink(directory.resolve("tessaline"), release.resolve("bin/tessaline"));
+
+        assertThat(release.resolve("packaging/tessaline.service")).isRegularFile();
+        try (DemoProcess demo = DemoProcess.start(launcherLink.toString(), directory)) {
+            Path java = Path.of(System.getProperty("java.home"), "bin", "java");
+            assertThat(runProgram(
+                                    java,
+                                    "-cp",
+                                    release + "/lib/*",
+                                    release.resolve("examples/FleetTracker.java"),
+                                    demo.address())
+                            .assertSuccess())
+                    .contains("All 500 vehicles have their latest state");
+        }
+    }
+
+    private static void checkStatusDocument(DemoProcess demo) throws Exception {
+        JsonObject status = JsonParser.parseString(
+                        runTessaline("status", "--json", demo.formatHostFlag()).assertSuccess())
+                .getAsJsonObject();
+
+        assertThat(status.keySet())
+                .contains("token_map_digest", "pending_ranges_digest", "unavailable_ranges", "under_replicated_ranges");
+        assertThat(status.getAsJsonArray("nodes"))
+                .hasSize(3)
+                .allSatisfy(node -> assertThat(node.getAsJsonObject().keySet())
+                        .contains("name", "rack", "address", "state", "liveness", "generation", "ownership"));
+        assertThat(NodeHttp.fetchBody(demo.address(), "/status").map(JsonParser::parseString))
+                .hasValue(status);
+        assertThat(NodeHttp.fetchBody(demo.address(), "/metrics").orElseThrow())
+                .contains("tessaline_ready 1")
+                .doesNotContain("vehicle");
+    }
+
+    private static void checkJavaClients(NodeAddress address) throws IOException {
+        for (StockClient.Mode mode : StockClient.Mode.values()) {
+            try (StockClient jedis = new JedisClient(address, mode);
+                    StockClient lettuce = new LettuceClient(address, mode)) {
+                jedis.checkCommands("jedis:" + mode);
+                lettuce.checkCommands("lettuce:" + mode);
+            }
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package dev.tessaline.bench.operations;
+
+import static dev.tessaline.bench.operations.ProgramResult.TIMEOUT;
+import static dev.tessaline.bench.operations.ProgramResult.runProgram;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.bench.cluster.ClusterSettings;
+import dev.tessaline.bench.cluster.LocalCluster;
+import dev.tessaline.bench.cluster.NodeHttp;
+import dev.tessaline.bench.cluster.NodeProcess;
+import dev.tessaline.bench.cluster.Polling;
+import dev.tessaline.bench.operations.StockClient.Mode;
+import dev.tessaline.core.ring.NodeAddress;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Unmodified client libraries, plain and in cluster mode, through a join and a node's death. */
+@Tag("external")
+class StockClientsIT {
+    private static final Duration NEW_NODE_DISCOVERY_LIMIT = Duration.ofMinutes(1);
+    private static final String PYTHON = System.getProperty("tessaline.python", "/usr/bin/python3");
+
+    private final List<ClientSession> sessions = new ArrayList<>();
+
+    @TempDir
+    Path directory;
+
+    @AfterEach
+    void closeClients() {
+        sessions.forEach(session -> session.getClient().close());
+    }
+
+    @Test
+    void clientsWorkThroughJoinAndDeath() throws Exception {
+        try (LocalCluster cluster = LocalCluster.start(ClusterSettings.createSmall(directory), 3)) {
+            NodeAddress address = cluster.getNode(0).getAddress();
+            connectClients(address);
+            sessions.forEach(session -> session.getClient().checkCommands(session + ":commands"));
+            checkRedisTools(address, "initial");
+
+            NodeProcess joiner = cluster.addNode("r1");
+            assertThat(ClientSession.collectErrorsDuring(sessions, () -> {
+                        joiner.start();
+                        cluster.waitUntilSettled(TIMEOUT);
+                    }))
+                    .isEmpty();
+            waitUntilClusterClientsUse(joiner);
+            checkRedisTools(address, "joined");
+
+            Map<ClientSession, String> errors = ClientSession.collectErrorsDuring(sessions, () -> {
+                cluster.getNode(1).kill();
+                cluster.waitUntilDown(cluster.getNode(0), cluster.getNode(1), TIMEOUT);
+            });
+            // A cluster client has connections to the dead node, and fails on them until it reloads its slot map.
+            assertThat(errors.keySet()).as("%s", errors).allMatch(ClientSession::isClusterClient);
+            for (ClientSession session : sessions) {
+                Polling.waitUntilPasses(TIMEOUT, session::runRound);
+                session.checkAcknowledgedKeys();
+            }
+            checkRedisTools(address, "degraded");
+        }
+    }
+
+    private void connectClients(NodeAddress address) throws IOException {
+        Map<String, List<String>> scripts = Map.of(
+                "redis-py", List.of(PYTHON, "python_client.py"),
+                "ioredis", List.of("node", "node-clients.js", "ioredis"),
+                "node-redis", List.of("node", "node-clients.js", "node-redis"));
+        for (Mode mode : Mode.values()) {
+            sessions.add(new ClientSession("jedis", mode, new JedisClient(address, mode)));
+            sessions.add(new ClientSession("lettuce", mode, new LettuceClient(address, mode)));
+            for (Map.Entry<String, List<String>> script : scripts.entrySet()) {
+                Path logFile = directory.resolve(script.getKey() + ".log");
+                sessions.add(new ClientSession(
+                        script.getKey(), mode, new ScriptClient(script.getValue(), address, mode, logFile)));
+            }
+        }
+    }
+
+    /** Runs the clients one at a time, so that each request at {@code joiner} is attributable. */
+    private void waitUntilClusterClientsUse(NodeProcess joiner) throws Exception {
+        List<ClientSession> remaining = new ArrayList<>(
+                sessions.stream().filter(ClientSession::isClusterClient).toList());
+        Polling.waitUntilPasses(NEW_NODE_DISCOVERY_LIMIT, () -> {
+            for (ClientSession session : List.copyOf(remaining)) {
+                List<String> countsBefore = fetchSetCounts(joiner);
+                assertThat(session.runRound()).isEmpty();
+                if (!fetchSetCounts(joiner).equals(countsBefore)) {
+                    remaining.remove(session);
+                }
+            }
+            return remaining.isEmpty() ? Optional.empty() : Optional.of(remaining + " do not use the new node");
+        });
+    }
+
+    private static List<String> fetchSetCounts(NodeProcess node) throws InterruptedException {
+        return NodeHttp.fetchBody(node.getAddress(), "/metrics")
+                .orElseThrow()
+                .lines()
+                .filter(line -> line.startsWith("tessaline_client_request_seconds_count{command=\"set\"}"))
+                .toList();
+    }
+
+    private static void checkRedisTools(NodeAddress address, String value) throws Exception {
+        assertThat(runProgram("redis-cli", "-c", "-p", address.port(), "SET", "redis-cli", value)
+                        .assertSuccess())
+                .isEqualTo("OK");
+        assertThat(runProgram("redis-cli", "-3", "-p", address.port(), "GET", "redis-cli")
+                        .assertSuccess())
+                .isEqualTo(value);
+        for (String modeFlag : List.of("-q", "--cluster")) {
+            ProgramResult result = runProgram(
+                    "redis-benchmark",
+                    modeFlag,
+                    "-p",
+                    address.port(),
+                    "-t",
+                    "set,get",
+                    "-n",
+                    1000,
+                    "-r",
+                    1000,
+                    "-c",
+                    8,
+                    "--csv");
+            assertThat(result.assertSuccess() + result.errors())
+                    .contains("\"SET\"", "\"GET\"")
+                    .doesNotContainIgnoringCase("error");
+        }
+    }
+}
