@@ -81,8 +81,10 @@ final class TombstoneSweeper {
             Interval<ReplicaState> state = context.publishedRanges()
                     .getSnapshot()
                     .getInterval(header.key().getToken());
-            if (!PurgeRound.isPurgeable(header, wallTimeMicros, settings) || !canRunRound(state.value())) {
-                retainedRecordCount++;
+            boolean blocked = !canRunRound(state.value());
+            if (blocked || !PurgeRound.isPurgeable(header, wallTimeMicros, settings)) {
+                // A young tombstone is purgeable soon, so it is no reason to delay the next sweep.
+                retainedRecordCount += blocked || !header.tombstone() ? 1 : 0;
                 continue;
             }
             Group group = groups.computeIfAbsent(
