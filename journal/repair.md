@@ -1,0 +1,50 @@
+# Repair: change cursors, with block hashes as the fallback
+
+## Problem
+
+A write needs two of three replicas, so the third can miss it, and nobody may ever read that key. Repair is also on the
+critical path of a restart: a node votes only after it has merged a snapshot from its witnesses, and a snapshot is 150 GB.
+We needed a merge that is exactly as strong as a full one and costs in proportion to what was missed.
+
+## Options, measured
+
+All four ran on the simulator's disks and network (commit a3045d3, `RepairAlternativesExperiment`; the tree and the
+hints are prototypes that the next commit removed). Three replicas hold 500,000 keys of 512 bytes. In the steady state
+they take 11,250 writes/s for 10 s, each replica within 2 ms of the others, and each pair reconciles every 400 ms. In an
+outage one replica misses 2,500 keys (0.5%, like 100,000 of 20 M). Cells are storage reads and bytes sent, summed over the
+three nodes; **simulated**.
+
+| Method | Steady state | Outage, 1 write per key | Outage, 20 writes per key |
+|---|---|---|---|
+| Hints | 0, 0 | 0, 1.4 MB | 0, 27.4 MB |
+| Hash tree, 4,096 leaves (122 keys each) | 85,382, 2.0 MB | 994,743, 20.7 MB | 994,674, 20.7 MB |
+| Hash tree, 65,536 leaves (8 keys each) | 1,618, 0.5 MB | 91,268, 5.0 MB | 91,285, 5.0 MB |
+| Hash tree, 1,048,576 leaves (0.5 keys each) | 26, 0.5 MB | 18,520, 4.7 MB | 18,584, 4.7 MB |
+| Block hashes computed on demand | not run | 2,042,197, 23.5 MB | 2,042,229, 23.5 MB |
+| Change cursors | 338,018, 31.7 MB | 17,501, 3.1 MB | 202,509, 7.5 MB |
+
+The prototypes are flattered: hints were kept in memory, and a tree's lookup of the previous version at each write is
+not counted.
+
+- **Hints** are the cheapest after a short outage, but they prove nothing. A write whose coordinator died, or whose hint was
+  dropped, is never delivered, so a restart could not count them as a merged snapshot. They also store and send every
+  overwrite, and vehicles overwrite their key twice a minute.
+- **Hash trees.** We guessed that hot keys would make nearly every leaf differ in the steady state. That was wrong for a tree
+  that each write updates: only writes in flight differ, and it sent 16 to 70 times fewer bytes than cursors. It loses on the
+  outage unless there is about one leaf per key, which is 8 bytes of memory per stored key on a node whose data does not
+  fit in memory. The tree must also be durable together with the records, or be rebuilt by a full scan at exactly the moment
+  when time matters, the restart. Its leaves do not line up with ranges, which move.
+- **Change cursors** need no memory per key, and their durable state is one position per peer. Their steady-state reads are
+  sequential reads of the log's tail. Their weakness is a bounded log: after a longer outage they need a fallback.
+
+## Decision
+
+Cursors first, and block hashes computed on demand whenever there is no valid cursor. The fallback reads everything but
+has no state that could be wrong, and the same code lets the second witness of a takeover send only what differs.
+
+Three details make a cursor as strong as a full merge:
+
+- It is valid for a stated set of ranges, and is removed before those are erased.
+- It names the opening of the source's store as well as the position, because a rolled-back disk reuses positions.
+- It is dropped when the data directory is a copy or was corrupt. A copy of a running node may have newer cursors than
+  records.

@@ -1,0 +1,43 @@
+# Purging tombstones by rounds of all three replicas
+
+## Problem
+
+A tombstone does two jobs. It beats older values that are still about, and it makes the next write choose a higher
+version. "All three replicas have it" is necessary before erasing it, but not sufficient:
+
+1. A store, a write-back or a chunk with the old value may be delayed for any length of time.
+2. The old value may be on a restored disk, or in a former owner's leftover copy.
+3. The three replicas do not erase at the same instant. A write that finds the key absent on two, from a coordinator with
+   a slow clock, would lose to the tombstone on the third.
+
+## Options
+
+None of the discarded options was built; each fell to a counterexample on paper.
+
+| Option | Why not |
+|---|---|
+| A grace period | Unsafe by construction after an outage or delay longer than the period. |
+| Never purge | Safe, but expiring keys would fill the disk. |
+| Close a timestamp: refuse new writes below it, reconcile fully, then drop every tombstone below it in compaction | Needs no key lists, but the set of old records is not closed. `SETNEWER` writes old timestamps on purpose, and a leftover copy can bring in a never-acknowledged tombstone after the others were declared complete: two replicas then purge it, and the third revives the value. |
+| Rounds over an explicit list, with a horizon and a floor per range | Chosen, after the four corrections below. |
+
+## Corrections to the first sketch
+
+The sketch had two steps (raise the horizon, then the floor), and stores that carry the highest horizon of their query.
+
+1. **The highest horizon is the wrong one.** One reply of a read is early and has the old value at horizon 0; the other is
+   late, finds the key purged, and has horizon h. The write-back would carry h and be admitted. A store now carries the
+   horizon of a reply that held the stored version.
+2. **Two steps are too few.** An aborted round raises only C's horizon to 100. C is replaced, and the new trio purges in
+   round 50. C's leftover copy now claims a horizon above that floor and still has the old value. A *promise* step comes
+   first, so a horizon of 100 anywhere implies that all three refuse every later round up to 100.
+3. **A pending node takes stores before its first chunk.** With no floor it would accept the late store, and erasing its
+   copy once the floor arrives would lose writes that it acknowledged. It now fetches the floor before it becomes pending.
+4. **An unfinished copy must not outrank a backup.** A half-filled copy has the new floor. In a recovery from old backups it
+   would have refused all their records, or caused them to be erased as outdated. Such a copy is marked partial.
+
+An outdated copy is erased whole, not key by key. Dropping only the keys that one source lacks would depend on the order in
+which two witnesses are merged, and could drop a write that only the other witness holds.
+
+Expired values are turned into tombstones by the slowest of the three clocks. By the local clock, one machine whose date is
+wrong would delete every expiring key of its ranges in the background.
