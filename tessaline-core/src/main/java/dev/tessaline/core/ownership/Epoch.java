@@ -18,7 +18,7 @@ public record Epoch(Term term, long sequence) implements Comparable<Epoch>, Enco
     }
 
     public static Epoch decode(WireReader reader) {
-        return new Epoch(Term.decode(reader), reader.readVarLong());
+        return new Epoch(Term.decode(reader), Term.readCounter(reader));
     }
 
     public boolean isAbove(Epoch other) {

@@ -39,7 +39,12 @@ final class RestartCatchUp implements RangeProcedure {
         RangeWork work = range.getWork();
         work.restartFullyRecorded = progress.isFullyRecorded() && !range.needsRestartEntry;
         if (!work.restartFullyRecorded && !awaitWitnessTimeout(range, progress)) {
-            if (!progress.isFullyRecorded()) {
+            if (progress.witnesses().size() == 1 && !allowsOneWitness(range)) {
+                work.waitFor(
+                        MoveKind.RESTART,
+                        WaitCause.BOTH_WITNESSES,
+                        progress.missingWitnesses().getFirst());
+            } else if (!progress.isFullyRecorded()) {
                 progress.waitForMissingNode(work, MoveKind.RESTART);
             }
             return;

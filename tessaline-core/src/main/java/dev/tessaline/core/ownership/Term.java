@@ -11,6 +11,8 @@ public record Term(long counter, long id) implements Comparable<Term>, Encodable
 
     public static final Term GENESIS = new Term(1, 0);
 
+    private static final long MAX_COUNTER = Long.MAX_VALUE / 3;
+
     public Term {
         if (counter < 0) {
             throw new IllegalArgumentException("counter must not be negative, got %d".formatted(counter));
@@ -18,7 +20,16 @@ public record Term(long counter, long id) implements Comparable<Term>, Encodable
     }
 
     public static Term decode(WireReader reader) {
-        return new Term(reader.readVarLong(), reader.readLong());
+        return new Term(readCounter(reader), reader.readLong());
+    }
+
+    /** Reads a term counter or a sequence number, and rejects one so large that incrementing it could overflow. */
+    static long readCounter(WireReader reader) {
+        long value = reader.readVarLong();
+        if (value > MAX_COUNTER) {
+            throw new IllegalArgumentException("counter must be at most %d, got %d".formatted(MAX_COUNTER, value));
+        }
+        return value;
     }
 
     public static Term max(Term first, Term second) {

@@ -6,6 +6,11 @@ enum WaitCause {
             true,
             "the peer does not answer as the owner in its rack; restart it, or if two racks lost the range,"
                     + " run recover --accept-data-loss"),
+    BOTH_WITNESSES(
+            true,
+            "the peer does not answer as the owner in its rack, and a copied directory or"
+                    + " --require-both-witnesses needs it; restart it, or if it lost its disk, restart this node without that flag"
+                    + " or run recover --accept-data-loss"),
     VOTING_WITNESS(true, "the peer has not caught up after its restart"),
     CLAIMANT(
             true,
