@@ -13,6 +13,8 @@ public final class LivenessChecker {
     private static final Duration SETTLE_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(30);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+    /** What several transfers and comparisons of one small record are charged. */
+    private static final int THROTTLED_BYTES_PER_RECORD = 1000;
 
     private static final Condition TOKEN_MAP =
             new Condition(Check.P5_TOKEN_MAP_AGREEMENT, MembershipConditions::findTokenMapDisagreement);
@@ -41,7 +43,7 @@ public final class LivenessChecker {
 
     /** Waits until every active node is NORMAL and UP everywhere, and exactly the targets of each range vote on it. */
     public void awaitSettled() {
-        awaitConditions(SETTLED, SETTLE_TIMEOUT);
+        awaitConditions(SETTLED, SETTLE_TIMEOUT.plus(estimateStreamingDuration()));
     }
 
     /** Waits until each record is on its three replicas and nowhere else. */
@@ -51,6 +53,16 @@ public final class LivenessChecker {
 
     public void awaitTombstonesPurged() {
         awaitConditions(List.of(PURGED), REPAIR_TIMEOUT);
+    }
+
+    /** Returns the time that the streaming throttle alone may impose. It is zero unless the rate is very low. */
+    private Duration estimateStreamingDuration() {
+        long recordCount = nodes.getActiveNodes().stream()
+                .mapToLong(node -> node.getDisk().getImage().getRecords().size())
+                .sum();
+        return Duration.ofSeconds(recordCount
+                * THROTTLED_BYTES_PER_RECORD
+                / nodes.getSettings().protocol().repair().streaming().bytesPerSecond());
     }
 
     private void awaitConditions(List<Condition> conditions, Duration timeout) {
