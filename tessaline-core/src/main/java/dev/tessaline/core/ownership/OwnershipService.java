@@ -113,13 +113,13 @@ public final class OwnershipService {
         reporter.registerGauges();
     }
 
-    private static void restoreRanges(RangeTable table, IntervalSnapshot<RangeRecord> records, StartMode mode) {
+    private void restoreRanges(RangeTable table, IntervalSnapshot<RangeRecord> records, StartMode mode) {
         for (Interval<RangeRecord> interval : records.getIntervals(TokenRange.ALL)) {
             if (interval.value().equals(RangeRecord.EMPTY)) {
                 continue;
             }
             LocalRange range = table.splitRanges(interval.range()).getFirst();
-            range.setRecord(interval.value().adjustForStart(mode));
+            range.setRecord(interval.value().adjustForStart(mode, settings.requireBothWitnesses()));
             if (mode == StartMode.FOUNDER) {
                 range.startVoting();
             } else {

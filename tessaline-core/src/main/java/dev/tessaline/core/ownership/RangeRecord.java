@@ -54,10 +54,16 @@ record RangeRecord(Stage stage, RangeDescriptor descriptor, List<Claim> ownClaim
         return new RangeRecord(stage, descriptor, ownClaims, holdsData, false);
     }
 
-    /** Returns the part of this record that a process may trust if it starts in {@code mode}. */
-    RangeRecord adjustForStart(StartMode mode) {
+    /**
+     * Returns the part of this record that a process may trust if it starts in {@code mode}.
+     *
+     * @param assumeRollback whether an intact directory may be an undetected rollback. A claim in it may then belong to a
+     *     takeover that has since finished and acknowledged stores, so the node must not answer as its maker.
+     */
+    RangeRecord adjustForStart(StartMode mode, boolean assumeRollback) {
         return switch (mode) {
-            case FOUNDER, INTACT -> this;
+            case FOUNDER, INTACT ->
+                assumeRollback ? new RangeRecord(stage, descriptor, List.of(), holdsData, copied) : this;
             case COPIED -> new RangeRecord(stage, descriptor, List.of(), holdsData, stage.getRole() != Role.NONE);
             case STALE -> new RangeRecord(Stage.NONE, descriptor, List.of(), holdsData, false);
         };

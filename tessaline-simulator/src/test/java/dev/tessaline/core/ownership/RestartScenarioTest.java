@@ -77,6 +77,19 @@ class RestartScenarioTest {
     }
 
     @Test
+    void requireBothWitnessesDisownsTheClaimsOfAnEarlierProcess() {
+        OwnershipScenario scenario =
+                new OwnershipScenario(4, createSettings(OwnershipSettings.DEFAULT.withRequireBothWitnesses(true)));
+        SimulatedNode claimant = scenario.getSuccessor(scenario.ownerA);
+
+        scenario.restartWithAbandonedClaim(claimant);
+        scenario.cluster.runUntil("the claimant has loaded its ranges", claimant::hasPublishedRanges);
+
+        assertThat(getRecord(claimant).descriptor().claims()).hasSize(1);
+        assertThat(getRecord(claimant).ownClaims()).isEmpty();
+    }
+
+    @Test
     void copiedDirectoryWaitsForBothWitnessesAcrossRestarts() {
         OwnershipScenario scenario = new OwnershipScenario(3);
         scenario.writeKey(scenario.ownerA);
