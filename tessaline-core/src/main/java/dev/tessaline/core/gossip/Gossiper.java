@@ -14,6 +14,7 @@ import dev.tessaline.core.messaging.Sender;
 import dev.tessaline.core.messaging.Transport;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.runtime.Environment;
@@ -49,6 +50,7 @@ public final class Gossiper {
     private final Metrics.Counter sentBytes;
     private final Metrics.Counter roundCount;
     private final List<Runnable> confirmationCallbacks = new ArrayList<>();
+    private List<NodeAddress> seeds = List.of();
     private Cancellable roundTimer = () -> {};
     private int remainingActiveRounds;
 
@@ -71,8 +73,9 @@ public final class Gossiper {
         this.roundCount = environment.metrics().registerCounter("gossip_rounds", "Gossip rounds started");
     }
 
-    /** Publishes {@code local} and starts sending and answering. */
-    public void start(Member local, MessageDispatcher dispatcher) {
+    /** Publishes {@code local} and starts sending and answering. {@code seeds} need not be members' addresses. */
+    public void start(Member local, List<NodeAddress> seeds, MessageDispatcher dispatcher) {
+        this.seeds = seeds;
         Reconciler reconciler = new Reconciler(table, environment.random());
         dispatcher.register(RootHash.TYPE, RootHash::decode, createHandler(reconciler::answerRootHash));
         dispatcher.register(BucketHashes.TYPE, BucketHashes::decode, createHandler(reconciler::answerBucketHashes));
@@ -89,6 +92,7 @@ public final class Gossiper {
                     .formatted(stored.member().generation(), local.generation()));
         }
         publishEntry(GossipEntry.of(local));
+        contactSeed();
     }
 
     /** Publishes a newer version of the local member. */
@@ -208,21 +212,37 @@ public final class Gossiper {
         remainingActiveRounds = Math.max(0, remainingActiveRounds - 1);
         scheduleRound(remainingActiveRounds > 0 ? settings.activeInterval() : settings.idleInterval());
         roundCount.increment();
+        // Each seed gets about one extra exchange per round of the whole cluster, unless nodes have lost all contact.
+        if (!contactPeers() || environment.random().nextInt(view.getMembers().size()) < seeds.size()) {
+            contactSeed();
+        }
+    }
+
+    /** Opens an exchange with an UP peer and with the first DOWN one drawn. Returns whether it found the former. */
+    private boolean contactPeers() {
         List<Member> members = view.getMembers();
         boolean triedDownPeer = false;
         for (int draw = 0; draw < MAX_PEER_DRAWS; draw++) {
             Member peer = members.get(environment.random().nextInt(members.size()));
             if (isPeer(peer) && view.isUp(peer.id())) {
-                openExchange(peer);
-                return;
+                openExchange(peer.address());
+                return true;
             } else if (isPeer(peer) && !triedDownPeer) {
-                openExchange(peer);
+                openExchange(peer.address());
                 triedDownPeer = true;
             }
         }
+        return false;
     }
 
-    private void openExchange(Member peer) {
+    /** Seeds are the only way for members to meet again after all their addresses have changed. */
+    private void contactSeed() {
+        if (!seeds.isEmpty()) {
+            openExchange(seeds.get(environment.random().nextInt(seeds.size())));
+        }
+    }
+
+    private void openExchange(NodeAddress peer) {
         send(peer, new RootHash(table.getRootHash()));
         if (!confirmationCallbacks.isEmpty()) {
             send(peer, new ReceiptRequest());
@@ -239,14 +259,14 @@ public final class Gossiper {
     }
 
     private void pushEntry(NodeId id, Member peer) {
-        send(peer, new Deltas(List.of(Delta.compute(table.getEntry(id), Digest.createUnknown(id)))));
+        send(peer.address(), new Deltas(List.of(Delta.compute(table.getEntry(id), Digest.createUnknown(id)))));
     }
 
     private boolean isPeer(Member member) {
         return !member.state().isDeparted() && !member.id().equals(localId);
     }
 
-    private void send(Member peer, Message message) {
-        transport.send(Lane.DATAGRAM, peer.address(), new CountedMessage(message, sentBytes));
+    private void send(NodeAddress peer, Message message) {
+        transport.send(Lane.DATAGRAM, peer, new CountedMessage(message, sentBytes));
     }
 }

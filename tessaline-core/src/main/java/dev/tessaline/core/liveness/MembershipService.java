@@ -10,6 +10,7 @@ import dev.tessaline.core.messaging.Transport;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.MembershipControl;
+import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.TokenMap;
@@ -88,7 +89,7 @@ public final class MembershipService implements ClusterView, MembershipControl {
      * Starts gossip and heartbeats as {@code local}. Its generation must be durable, and above that of any other
      * process of this node in the stored table. If the table shows the node as departed, it stays so.
      */
-    public void start(Member local) {
+    public void start(Member local, List<NodeAddress> seeds) {
         loadStoredMembers();
         FailureDetector detector = new FailureDetector(settings.liveness(), environment, transport, table);
         Gossiper gossiper =
@@ -100,7 +101,7 @@ public final class MembershipService implements ClusterView, MembershipControl {
                 new LivenessTracker(settings.liveness(), environment, table, detector, local.id()));
         dispatcher.register(Heartbeat.TYPE, Heartbeat::decode, detector::handleHeartbeat);
         reporter.reportTokenMap(view.tokenMap());
-        gossiper.start(local, dispatcher);
+        gossiper.start(local, seeds, dispatcher);
         publishView();
         // A random phase keeps nodes that start together from sending their heartbeats together.
         long phaseNanos =

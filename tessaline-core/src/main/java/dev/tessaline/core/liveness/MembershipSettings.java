@@ -17,4 +17,8 @@ public record MembershipSettings(
         BiFunction<TokenMap, List<Member>, TokenMap> tokenMapUpdater) {
     public static final MembershipSettings DEFAULT =
             new MembershipSettings(GossipSettings.DEFAULT, LivenessSettings.DEFAULT, TokenMap::withMembers);
+
+    public TokenMap createTokenMap(List<Member> members) {
+        return tokenMapUpdater.apply(TokenMap.EMPTY, members);
+    }
 }

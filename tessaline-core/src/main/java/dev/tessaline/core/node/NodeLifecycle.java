@@ -210,7 +210,8 @@ final class NodeLifecycle {
             MembershipService.addMembers(batch, List.of(local));
         }
         if (mode == StartMode.FOUNDER) {
-            OwnershipService.addGenesis(batch, TokenMap.of(roster.members()), local.id());
+            OwnershipService.addGenesis(
+                    batch, context.settings().protocol().membership().createTokenMap(roster.members()), local.id());
         }
         context.persist(batch, () -> {
             applyIdentity(record);

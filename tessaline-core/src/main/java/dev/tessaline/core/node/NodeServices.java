@@ -8,6 +8,7 @@ import dev.tessaline.core.repair.RepairService;
 import dev.tessaline.core.replication.Coordinator;
 import dev.tessaline.core.replication.Replica;
 import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.store.DataPlaneBarrier;
 import dev.tessaline.core.store.DiskCondition;
@@ -16,6 +17,7 @@ import java.util.List;
 /** Constructs and connects the protocol components of a node. They stay passive until {@link #start}. */
 final class NodeServices {
     private final PublishedRanges publishedRanges = new PublishedRanges();
+    private final List<NodeAddress> seeds;
     private final MembershipService membership;
     private final RepairService repair;
     private final OwnershipService ownership;
@@ -26,6 +28,7 @@ final class NodeServices {
         ProtocolSettings settings = context.settings().protocol();
         Environment environment = control.environment();
         DataPlaneBarrier barrier = new LoopBarrier(environment.loop(), dataLoops);
+        seeds = context.settings().seeds();
         membership = new MembershipService(
                 settings.membership(), environment, control.transport(), control.dispatcher(), context.metadata());
         repair = new RepairService(
@@ -71,7 +74,7 @@ final class NodeServices {
 
     /** Starts the components, and runs {@code onDurable} once the consequences of {@code mode} are on disk. */
     void start(Member local, StartMode mode, Runnable onDurable) {
-        membership.start(local);
+        membership.start(local, seeds);
         repair.start();
         ownership.start(local, mode, onDurable);
     }

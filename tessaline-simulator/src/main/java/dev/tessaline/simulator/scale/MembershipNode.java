@@ -10,6 +10,7 @@ import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.simulator.environment.SimulatedHost;
 import dev.tessaline.simulator.environment.SimulatedLoop;
 import dev.tessaline.simulator.environment.SimulatedProcess;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +61,7 @@ final class MembershipNode {
             localProcess.setIdentity(CLUSTER_ID, id, generation + 1);
             getService().raiseGeneration(generation + 1);
         });
-        service.start(local);
+        service.start(local, List.of());
     }
 
     void publishState(NodeState state) {

@@ -10,11 +10,11 @@ import org.junit.jupiter.api.Test;
 @Tag("slow")
 class ThousandNodeTest {
     private static final long SEED = 1;
-    private static final int NODE_COUNT = 1000;
+    private static final int CLUSTER_SIZE = 1000;
 
     @Test
     void quietTrafficIsIndependentOfClusterSize() {
-        List<Measurement> measurements = ScaleScenario.QUIET.run(SEED, NODE_COUNT);
+        List<Measurement> measurements = ScaleScenario.QUIET.run(SEED, CLUSTER_SIZE);
         double smallClusterRate = ScaleScenario.QUIET.run(SEED, 100).getFirst().value();
 
         assertThat(measurements).allMatch(Measurement::isWithinLimit);
@@ -23,16 +23,16 @@ class ThousandNodeTest {
 
     @Test
     void pausesCauseNoVerdict() {
-        assertThat(ScaleScenario.PAUSES.run(SEED, NODE_COUNT)).allMatch(Measurement::isWithinLimit);
+        assertThat(ScaleScenario.PAUSES.run(SEED, CLUSTER_SIZE)).allMatch(Measurement::isWithinLimit);
     }
 
     @Test
     void pendingRangesMatchWhileFiveJoinAndTwoLeave() {
-        assertThat(ScaleScenario.JOIN_5_LEAVE_2.run(SEED, NODE_COUNT)).allMatch(Measurement::isWithinLimit);
+        assertThat(ScaleScenario.JOIN_5_LEAVE_2.run(SEED, CLUSTER_SIZE)).allMatch(Measurement::isWithinLimit);
     }
 
     @Test
     void tokenMapsAgreeAfterAPartitionHeals() {
-        assertThat(ScaleScenario.RACK_PARTITION.run(SEED, NODE_COUNT)).allMatch(Measurement::isWithinLimit);
+        assertThat(ScaleScenario.RACK_PARTITION.run(SEED, CLUSTER_SIZE)).allMatch(Measurement::isWithinLimit);
     }
 }
