@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tessaline.simulator.disk.DiskImage;
 import dev.tessaline.simulator.disk.SimulatedDisk;
 import dev.tessaline.simulator.environment.NetworkRule;
+import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
