@@ -1,5 +1,6 @@
 package dev.tessaline.bench.faults;
 
+import java.util.Locale;
 import java.util.Set;
 
 /** The faults and membership changes of {@link FaultRunner}. */
@@ -24,6 +25,12 @@ public enum FaultKind {
     REMOVE,
     /** Removes a node that is cut off from its peers but still running and receiving client requests. */
     REMOVE_LIVE;
+
+    /** Returns the command-line spelling. */
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
 
     public Set<Facility> getFacilities() {
         return switch (this) {

@@ -38,7 +38,7 @@ public final class PrivateNetwork implements NodeHosts, AutoCloseable {
     public record Partition(List<String> rules) {}
 
     private final List<Process> namespaceHolders = new ArrayList<>();
-    private final String clusterSecret = UUID.randomUUID().toString();
+
     private int partitionCount;
 
     PrivateNetwork() throws IOException, InterruptedException {
@@ -64,6 +64,7 @@ public final class PrivateNetwork implements NodeHosts, AutoCloseable {
         command.addAll(arguments);
         ProcessBuilder builder = new ProcessBuilder(command).inheritIO();
         builder.environment().put(MARKER_VARIABLE, "1");
+        builder.environment().put("TESSALINE_CLUSTER_SECRET", UUID.randomUUID().toString());
         Process process = builder.start();
         Runtime.getRuntime().addShutdownHook(new Thread(process::destroy));
         return process.waitFor();
@@ -89,9 +90,7 @@ public final class PrivateNetwork implements NodeHosts, AutoCloseable {
                         "link set eth0 up",
                         "route add default via " + ROUTER_ADDRESS));
         return new Host(
-                new NodeAddress(address, CLIENT_PORT),
-                enterNamespace,
-                List.of("--listen", address, "--insecure", "--cluster-secret", clusterSecret));
+                new NodeAddress(address, CLIENT_PORT), enterNamespace, List.of("--listen", address, "--insecure"));
     }
 
     /** Starts to drop packets between two groups. Partitions may overlap. */

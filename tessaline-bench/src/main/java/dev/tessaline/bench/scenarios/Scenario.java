@@ -1,6 +1,7 @@
 package dev.tessaline.bench.scenarios;
 
 import dev.tessaline.bench.faults.Facility;
+import java.util.Locale;
 import java.util.Set;
 
 /** A sequence of events that starts and ends with a settled cluster, so that scenarios can follow each other. */
@@ -18,6 +19,12 @@ public enum Scenario {
     ISOLATE_NODE,
     SLOW_DISK,
     ROLLING_RESTART;
+
+    /** Returns the command-line spelling. */
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
 
     public Set<Facility> getFacilities() {
         return switch (this) {
