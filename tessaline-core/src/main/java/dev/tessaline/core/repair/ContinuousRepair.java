@@ -23,6 +23,7 @@ final class ContinuousRepair {
 
     private final RepairContext context;
     private final SharedRanges sharedRanges;
+    private final TransferScheduler transfers;
     private final Map<NodeId, PeerFollower> followers = new TreeMap<>();
     private final List<PeerFollower> runningPolls = new ArrayList<>();
     private NodeId lastPolledPeer;
@@ -30,9 +31,10 @@ final class ContinuousRepair {
     private long tickCount;
     private boolean savingCursors;
 
-    ContinuousRepair(RepairContext context, SharedRanges sharedRanges) {
+    ContinuousRepair(RepairContext context, SharedRanges sharedRanges, TransferScheduler transfers) {
         this.context = context;
         this.sharedRanges = sharedRanges;
+        this.transfers = transfers;
         this.lastPolledPeer = new NodeId(context.environment().random().nextLong());
     }
 
@@ -73,15 +75,16 @@ final class ContinuousRepair {
 
     private void pollPeer(NodeId peer) {
         PeerFollower follower =
-                followers.computeIfAbsent(peer, _ -> new PeerFollower(context, peer, this::isComparing));
+                followers.computeIfAbsent(peer, _ -> new PeerFollower(context, peer, this::canStartComparison));
         if (!follower.isPolling() && context.cluster().isUp(peer)) {
             runningPolls.add(follower);
             follower.poll(sharedRanges.getRanges(peer));
         }
     }
 
-    private boolean isComparing() {
-        return runningPolls.stream().anyMatch(PeerFollower::isComparing);
+    /** Comparisons scan whole ranges, so they run one at a time and give way to transfers. */
+    private boolean canStartComparison() {
+        return !transfers.isReceiving() && runningPolls.stream().noneMatch(PeerFollower::isComparing);
     }
 
     /** A failed save is harmless: the cursors stay dirty, and an older cursor only repeats work. */

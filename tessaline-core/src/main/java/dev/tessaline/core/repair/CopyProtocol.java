@@ -30,16 +30,23 @@ final class CopyProtocol {
 
     private CopyProtocol() {}
 
-    /** The source's states of the requested ranges, and the end of its change log at that moment. */
-    record Description(List<Interval<CopyState>> states, ChangeCursor head) implements Encodable {
+    /**
+     * The source's states of the requested ranges, and the end of its change log at that moment.
+     *
+     * @param receivingTransfer whether the source is busy with a transfer, which background comparisons give way to
+     */
+    record Description(List<Interval<CopyState>> states, ChangeCursor head, boolean receivingTransfer)
+            implements Encodable {
         static Description decode(WireReader reader) {
-            return new Description(Intervals.decode(reader, CopyState::decode), ChangeCursor.decode(reader));
+            return new Description(
+                    Intervals.decode(reader, CopyState::decode), ChangeCursor.decode(reader), reader.readBoolean());
         }
 
         @Override
         public void encode(WireWriter writer) {
             Intervals.encode(writer, states);
             head.encode(writer);
+            writer.writeBoolean(receivingTransfer);
         }
     }
 

@@ -21,17 +21,17 @@ final class PeerFollower {
 
     private final RepairContext context;
     private final NodeId peer;
-    private final BooleanSupplier anyComparisonRunning;
+    private final BooleanSupplier comparisonAllowed;
     private @Nullable PeerSession currentSession;
     private boolean comparing;
     private int failureCount;
     private long pollStartNanos;
     private long upToDateNanos;
 
-    PeerFollower(RepairContext context, NodeId peer, BooleanSupplier anyComparisonRunning) {
+    PeerFollower(RepairContext context, NodeId peer, BooleanSupplier comparisonAllowed) {
         this.context = context;
         this.peer = peer;
-        this.anyComparisonRunning = anyComparisonRunning;
+        this.comparisonAllowed = comparisonAllowed;
         this.upToDateNanos = context.getTimeNanos();
     }
 
@@ -88,16 +88,19 @@ final class PeerFollower {
 
     private void compareUncoveredRanges(PeerSession session) {
         RangeSet uncovered = findUncoveredRanges(session);
-        if (uncovered.isEmpty() || anyComparisonRunning.getAsBoolean()) {
+        if (uncovered.isEmpty() || !comparisonAllowed.getAsBoolean()) {
             finishPoll(session);
             return;
         }
         comparing = true;
-        session.requestDescription(
-                RangeSet.EMPTY,
-                description -> new RangePull(
-                                context, session, 1, new ComparisonSlice(session, uncovered, description.head()))
-                        .start(uncovered, RangeSet.EMPTY));
+        session.requestDescription(RangeSet.EMPTY, description -> {
+            if (description.receivingTransfer()) {
+                finishPoll(session);
+            } else {
+                new RangePull(context, session, 1, new ComparisonSlice(session, uncovered, description.head()))
+                        .start(uncovered, RangeSet.EMPTY);
+            }
+        });
     }
 
     private RangeSet findUncoveredRanges(PeerSession session) {

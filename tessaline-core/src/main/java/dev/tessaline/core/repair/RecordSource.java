@@ -33,6 +33,7 @@ final class RecordSource {
 
     private final RepairContext context;
     private final SharedRanges sharedRanges;
+    private final TransferScheduler transfers;
     private final Throttle sendThrottle;
     private final RepairSettings.Streaming settings;
 
@@ -41,9 +42,10 @@ final class RecordSource {
         void run(Q request, Throttle.Permit permit, Consumer<R> reply);
     }
 
-    RecordSource(RepairContext context, SharedRanges sharedRanges, Throttle sendThrottle) {
+    RecordSource(RepairContext context, SharedRanges sharedRanges, TransferScheduler transfers, Throttle sendThrottle) {
         this.context = context;
         this.sharedRanges = sharedRanges;
+        this.transfers = transfers;
         this.sendThrottle = sendThrottle;
         this.settings = context.settings().streaming();
     }
@@ -53,7 +55,7 @@ final class RecordSource {
         rpc.register(
                 CopyProtocol.DESCRIBE,
                 (_, ranges, reply) -> reply.accept(new Description(
-                        captureStates().select(ranges), context.store().getChangeCursor())));
+                        captureStates().select(ranges), context.store().getChangeCursor(), transfers.isReceiving())));
         rpc.register(
                 CopyProtocol.PROBE, (sender, probe, reply) -> reply.accept(answerProbe(sender.getNodeId(), probe)));
         rpc.register(

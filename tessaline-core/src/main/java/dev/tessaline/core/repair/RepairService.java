@@ -59,10 +59,10 @@ public final class RepairService {
     /** Starts to serve peers, to follow them, and to purge. */
     public void start() {
         Throttle sendThrottle = createThrottle(context.settings().streaming(), context.environment());
-        new RecordSource(context, sharedRanges, sendThrottle).registerHandlers();
+        new RecordSource(context, sharedRanges, transfers, sendThrottle).registerHandlers();
         new PurgeParticipant(context, barrier).registerHandler();
         context.feed().detectEmptyStore();
-        new ContinuousRepair(context, sharedRanges).start();
+        new ContinuousRepair(context, sharedRanges, transfers).start();
         new TombstoneSweeper(context).scheduleSweep();
         context.environment()
                 .metrics()

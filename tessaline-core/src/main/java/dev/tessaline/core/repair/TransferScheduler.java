@@ -54,6 +54,12 @@ final class TransferScheduler implements RangeTransfer {
         });
     }
 
+    /** Returns whether a transfer is under way whose source answers. */
+    boolean isReceiving() {
+        return transfers.stream()
+                .anyMatch(transfer -> !transfer.getBlockingRanges().isEmpty());
+    }
+
     int getTransferCount() {
         return transfers.size();
     }

@@ -39,7 +39,7 @@ class RepairCodecsTest {
             BlockHashes.of(RangeSet.ALL, new Page<>(List.of(VALUE.getHeader()), true));
 
     private static final List<Sample> SAMPLES = List.of(
-            new Sample(new CopyProtocol.Description(STATES, CURSOR), CopyProtocol.Description::decode),
+            new Sample(new CopyProtocol.Description(STATES, CURSOR, true), CopyProtocol.Description::decode),
             new Sample(
                     new CopyProtocol.ChunkRequest(new ScanPosition(RangeSet.ALL, KEY), 99),
                     CopyProtocol.ChunkRequest::decode),

@@ -2,11 +2,18 @@ package dev.tessaline.simulator.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessaline.core.liveness.MembershipSettings;
+import dev.tessaline.core.node.ProtocolSettings;
+import dev.tessaline.core.ownership.OwnershipSettings;
 import dev.tessaline.core.ownership.Role;
+import dev.tessaline.core.repair.RepairSettings;
+import dev.tessaline.core.replication.ReplicationSettings;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.simulator.client.Call;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.disk.DiskImage;
 import dev.tessaline.simulator.environment.NetworkRule;
+import dev.tessaline.simulator.node.ClusterSettings;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -15,8 +22,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The ways in which a deleted key has come back in other systems, each run on whole nodes with default settings. */
+/** The ways in which a deleted key has come back in other systems, each run on whole nodes. */
 class DeletedKeyScenariosTest {
+    private static final int QUERY_TYPE = 80;
     private static final int STORE_TYPE = 81;
     private static final int READ_CHUNK_TYPE = 113;
     private static final int PURGE_STEP_TYPE = 118;
@@ -24,7 +32,7 @@ class DeletedKeyScenariosTest {
     private static final List<String> KEYS =
             IntStream.range(0, 12).mapToObj(index -> "key" + index).toList();
 
-    private final SimulatedCluster cluster = SimulatedCluster.create(1, 3);
+    private SimulatedCluster cluster = SimulatedCluster.create(1, 3);
 
     @Test
     void aStoreThatArrivesAfterThePurgeIsRefused() {
@@ -130,6 +138,32 @@ class DeletedKeyScenariosTest {
         cluster.getLiveness().awaitTombstonesPurged();
         assertThat(cluster.get("c1", "key0").getValueId()).isEqualTo(valueId);
         cluster.verifyFinalState();
+    }
+
+    @Test
+    void aReadThatSpansThePurgeDoesNotWriteTheOldValueBack() {
+        RepairSettings defaults = ClusterSettings.DEFAULT.protocol().repair();
+        RepairSettings.Purging immediate =
+                new RepairSettings.Purging(Duration.ofMillis(200), Duration.ZERO, Duration.ZERO, 100);
+        cluster = SimulatedCluster.create(
+                1,
+                3,
+                ClusterSettings.DEFAULT.withProtocol(new ProtocolSettings(
+                        MembershipSettings.DEFAULT,
+                        OwnershipSettings.DEFAULT,
+                        ReplicationSettings.DEFAULT.withRequestTimeout(Duration.ofSeconds(10)),
+                        new RepairSettings(defaults.streaming(), defaults.polling(), immediate))));
+        writeKeys();
+        NetworkRule lateQueries = cluster.getNetwork()
+                .hold(packet ->
+                        packet.type() == QUERY_TYPE && packet.source().getName().equals("c1"));
+        Call read = cluster.getClient().startGet(cluster.getNode("c1"), Key.of("key0"));
+        deleteAndPurgeKeys();
+        assertThat(read.isDone()).isFalse();
+
+        lateQueries.release();
+
+        verifyKeysStayAbsent();
     }
 
     private void writeKeys() {
