@@ -31,6 +31,10 @@ class DemoIT {
                             .assertSuccess())
                     .isEqualTo("OK");
             checkStatusDocument(demo);
+            runProgram("env", "LC_ALL=C", Commands.getLauncher(), "set", "city", "Zürich", demo.formatHostFlag())
+                    .assertSuccess();
+            assertThat(runTessaline("get", "city", demo.formatHostFlag()).assertSuccess())
+                    .isEqualTo("Zürich");
             checkJavaClients(demo.address());
             runTessaline("demo", "--port", demo.address().port()).assertFailure(1, "choose another --port");
         }
@@ -45,6 +49,11 @@ class DemoIT {
                     .isEqualTo("1");
             runTessaline("get", "@vehicle 1", host).assertFailure(1, "does not exist");
         }
+    }
+
+    @Test
+    void printsUsageWithoutArguments() throws Exception {
+        assertThat(runTessaline().assertSuccess()).contains("Usage: tessaline", "demo", "bench");
     }
 
     @Test

@@ -11,6 +11,7 @@ import dev.tessaline.core.store.VersionedValue;
 import java.io.CharArrayWriter;
 import java.io.IOException;
 import java.io.StringReader;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
@@ -85,7 +86,7 @@ final class JsonLineCodec {
             JsonToken expectedType = getFieldType(fieldName);
             if (reader.peek() == JsonToken.NULL) {
                 reader.nextNull();
-            } else if (reader.peek() != expectedType) {
+            } else if (reader.peek() != expectedType && reader.peek() != JsonToken.STRING) {
                 throw new IllegalArgumentException("field '%s' must be a JSON %s"
                         .formatted(fieldName, expectedType.name().toLowerCase(Locale.ROOT)));
             } else if (fields.put(fieldName, reader.nextString()) != null) {
@@ -143,8 +144,9 @@ final class JsonLineCodec {
         }
         long timeMillis;
         try {
-            timeMillis = Long.parseLong(text);
-        } catch (NumberFormatException _) {
+            // Data frame libraries write a column that has nulls as floating point, such as 1.8e12.
+            timeMillis = new BigDecimal(text).longValueExact();
+        } catch (NumberFormatException | ArithmeticException _) {
             timeMillis = BackupRecord.ABSENT;
         }
         if (timeMillis < 0) {

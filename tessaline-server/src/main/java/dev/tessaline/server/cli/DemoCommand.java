@@ -5,6 +5,7 @@ import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.server.admin.StatusDocument;
 import dev.tessaline.server.client.ClientSettings;
 import dev.tessaline.server.client.NodeClient;
+import dev.tessaline.server.config.ByteSizeConverter;
 import dev.tessaline.server.config.ConfigurationException;
 import dev.tessaline.server.config.NodeOptions;
 import java.io.IOException;
@@ -43,15 +44,20 @@ final class DemoCommand implements Callable<Integer> {
             description = "Client port of the first node; the others follow it. Default: ${DEFAULT-VALUE}.")
     private int firstPort;
 
-    @Option(names = "--memory", paramLabel = "SIZE", description = "Memory of each node. Default: ${DEFAULT-VALUE}.")
-    private String memory = "512m";
+    @Option(
+            names = "--memory",
+            paramLabel = "SIZE",
+            defaultValue = "512m",
+            converter = ByteSizeConverter.class,
+            description = "Memory of each node. Default: ${DEFAULT-VALUE}.")
+    private long memoryBytes;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         int existingCount = dataDirectory == null ? 0 : DemoCluster.countNodes(dataDirectory);
         int nodeCount = chooseNodeCount(existingCount);
         NodeOptions.checkRange("--port", firstPort, 1, NodeAddress.MAX_PORT - nodeCount + 1);
-        DemoCluster cluster = new DemoCluster(dataDirectory, firstPort, memory);
+        DemoCluster cluster = new DemoCluster(dataDirectory, firstPort, (memoryBytes >> 20) + "m");
         Runtime.getRuntime().addShutdownHook(new Thread(cluster::stopNodes));
         System.err.printf("Starting %d nodes in three racks...%n", nodeCount);
         cluster.startNodes(nodeCount);

@@ -26,7 +26,7 @@ final class ImportCommand extends BackupCommand {
             Importer.importRecords(settings, input, progress);
         } catch (IOException failure) {
             throw new CommandException(
-                    "cannot import %s: %s%nStopped after %s"
+                    "cannot import %s: %s; stopped after %s"
                             .formatted(file, TextFiles.describeFailure(failure), progress.formatSummary()),
                     failure);
         }

@@ -23,6 +23,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
             "`tessaline COMMAND --help` describes a command. Start with `tessaline demo`."
         })
 public final class Main {
+    /** What the JVM substitutes for a byte of an argument that it cannot decode. */
+    private static final String REPLACEMENT_CHARACTER = "\uFFFD";
+
     private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             StartCommand.class,
@@ -53,7 +56,13 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine(arguments).execute(arguments));
+        if (String.join("", arguments).contains(REPLACEMENT_CHARACTER)) {
+            System.err.println(
+                    "error: arguments must be UTF-8; for binary data use `tessaline import` or a Redis client");
+            System.exit(ExitCode.USAGE);
+        }
+        boolean commandMissing = arguments.length == 0 || arguments[0].equals("help");
+        System.exit(createCommandLine(arguments).execute(commandMissing ? new String[] {"--help"} : arguments));
     }
 
     static CommandLine createCommandLine(String... arguments) {

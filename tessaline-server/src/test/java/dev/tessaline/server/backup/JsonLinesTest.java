@@ -17,6 +17,7 @@ import net.jqwik.api.constraints.LongRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JsonLinesTest {
     private static final String VALID_LINE =
@@ -70,6 +71,14 @@ class JsonLinesTest {
                 .isInstanceOf(IOException.class)
                 .hasMessageStartingWith("line 3: ")
                 .hasMessageContaining(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1800000000000.0", "1.8e12", "\"1800000000000\""})
+    void acceptsIntegerTimeInAnyNotation(String time) throws IOException {
+        assertThat(readRecords(VALID_LINE.replace(":5", ":" + time).getBytes(UTF_8)))
+                .extracting(BackupRecord::expiresAtMillis)
+                .containsExactly(1_800_000_000_000L);
     }
 
     @Test
