@@ -44,7 +44,7 @@ public final class Coordinator implements KeyValueService {
         PeerLatencies latencies = new PeerLatencies(settings, clock);
         Router router = new Router(transport, localProcess, cluster, ranges, localReplica, latencies);
         this.rounds = new RoundTable(environment, dispatcher, router, latencies);
-        this.queue = new KeyQueue(settings, clock, this::startOperation);
+        this.queue = new KeyQueue(settings, clock, new FlowControl(settings, latencies), this::startOperation);
     }
 
     @Override

@@ -8,10 +8,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.Consumer;
 
 /**
- * Admits requests and runs those of one key in order, one batch at a time. Confined to one data loop.
+ * Runs the requests of each key in order, one batch at a time. Confined to one data loop.
  *
  * <p>Requests that arrive while their key is busy form the next batch, which costs one query and at most one store
  * however many requests it holds. So a hot key is not limited to one request per round trip. A request never joins a
@@ -21,42 +22,38 @@ final class KeyQueue {
     private final RequestException overloaded = new RequestException(RequestException.Kind.TRYAGAIN);
     private final RequestException noQuorum = new RequestException(RequestException.Kind.NOQUORUM);
     private final RequestException uncertain = new RequestException(RequestException.Kind.UNCERTAIN);
-    private final ReplicationSettings settings;
     private final Clock clock;
+    private final FlowControl flowControl;
     private final Consumer<Batch> executor;
     private final long timeoutNanos;
     private final long queryTimeoutNanos;
-    private final Map<Key, Batch> runningBatches = new HashMap<>();
-    private int pendingCount;
-    private long pendingBytes;
+    private final Map<Key, Batch> batchesByKey = new HashMap<>();
+    private final Queue<Batch> batchesAwaitingWindow = new ArrayDeque<>();
 
-    /** {@code executor} starts an operation, which ends by calling one of the batch's three final methods. */
-    KeyQueue(ReplicationSettings settings, Clock clock, Consumer<Batch> executor) {
-        this.settings = settings;
+    /** {@code executor} starts an operation, which ends by completing or failing its batch. */
+    KeyQueue(ReplicationSettings settings, Clock clock, FlowControl flowControl, Consumer<Batch> executor) {
         this.clock = clock;
+        this.flowControl = flowControl;
         this.executor = executor;
         this.timeoutNanos = settings.requestTimeout().toNanos();
         this.queryTimeoutNanos = timeoutNanos / 3 * 2;
     }
 
     void submitRequest(Key key, ClientRequest request) {
-        if (pendingCount >= settings.maxPendingRequests() || pendingBytes >= settings.maxPendingBytes()) {
+        if (!flowControl.tryAdmitRequest(key.getBytes().length + request.getValueLength())) {
             request.callback().onFailure(overloaded);
             return;
         }
-        pendingCount++;
-        pendingBytes += key.getBytes().length + request.getValueLength();
-        Batch running = runningBatches.get(key);
-        if (running == null) {
-            startBatch(new Batch(key, List.of(request), new ArrayDeque<>(0)));
+        Batch batch = new Batch(key);
+        Batch existing = batchesByKey.putIfAbsent(key, batch);
+        if (existing != null) {
+            existing.successors.add(request);
+        } else if (batchesAwaitingWindow.isEmpty() && flowControl.isWindowOpen()) {
+            batch.start(List.of(request));
         } else {
-            running.successors.add(request);
+            batch.successors.add(request);
+            batchesAwaitingWindow.add(batch);
         }
-    }
-
-    private void startBatch(Batch batch) {
-        runningBatches.put(batch.key, batch);
-        executor.accept(batch);
     }
 
     private static boolean canShareBatch(ClientRequest previous, ClientRequest next) {
@@ -67,16 +64,15 @@ final class KeyQueue {
         return (previous instanceof ClientRequest.SetNewer) == (next instanceof ClientRequest.SetNewer);
     }
 
-    /** Consecutive requests on one key: either all of them are SETNEWER, or none is. */
+    /** The running requests of one key, of which all or none are SETNEWER, and the requests that wait behind them. */
     final class Batch {
         private final Key key;
-        private final List<ClientRequest> requests;
-        private final ArrayDeque<ClientRequest> successors;
+        private final ArrayDeque<ClientRequest> successors = new ArrayDeque<>(0);
+        private List<ClientRequest> requests = List.of();
+        private int windowBytes;
 
-        private Batch(Key key, List<ClientRequest> requests, ArrayDeque<ClientRequest> successors) {
+        private Batch(Key key) {
             this.key = key;
-            this.requests = requests;
-            this.successors = successors;
         }
 
         Key getKey() {
@@ -95,13 +91,17 @@ final class KeyQueue {
             return requests.getFirst().startNanos() + queryTimeoutNanos;
         }
 
-        /** Passes each request to {@code responder}, which runs its callback, and starts the next batch. */
+        void recordReadSize(int valueBytes) {
+            flowControl.recordReadSize(valueBytes);
+        }
+
+        /** Passes each request to {@code responder}, which runs its callback. */
         void complete(Consumer<ClientRequest> responder) {
             for (ClientRequest request : requests) {
                 releaseRequest(request);
                 responder.accept(request);
             }
-            startSuccessors();
+            finish();
         }
 
         /** Fails every request after a store was sent. */
@@ -113,34 +113,53 @@ final class KeyQueue {
         /** Fails the requests whose time is up. Nothing was stored, so the others join the next batch. */
         void failBeforeStore() {
             requests.reversed().forEach(successors::addFirst);
-            startSuccessors();
+            finish();
         }
 
-        private void releaseRequest(ClientRequest request) {
-            pendingCount--;
-            pendingBytes -= key.getBytes().length + request.getValueLength();
+        private void start(List<ClientRequest> newRequests) {
+            requests = newRequests;
+            windowBytes = flowControl.acquireWindow(newRequests);
+            executor.accept(this);
         }
 
-        private void failOverdueSuccessors() {
+        private void finish() {
+            flowControl.releaseWindow(windowBytes);
+            if (retainSuccessors(queryTimeoutNanos, noQuorum)) {
+                batchesAwaitingWindow.add(this);
+            }
+            while (!batchesAwaitingWindow.isEmpty() && flowControl.isWindowOpen()) {
+                Batch next = batchesAwaitingWindow.remove();
+                // A request that has waited long for the window has too little time left for its query.
+                if (next.equals(this) || next.retainSuccessors(queryTimeoutNanos / 2, overloaded)) {
+                    next.startSuccessors();
+                }
+            }
+        }
+
+        /** Fails the successors that have waited for {@code maxWaitNanos}. Returns false and frees the key if none is left. */
+        private boolean retainSuccessors(long maxWaitNanos, RequestException failure) {
             while (!successors.isEmpty()
-                    && clock.getTimeNanos() - successors.getFirst().startNanos() >= queryTimeoutNanos) {
+                    && clock.getTimeNanos() - successors.getFirst().startNanos() >= maxWaitNanos) {
                 ClientRequest request = successors.removeFirst();
                 releaseRequest(request);
-                request.callback().onFailure(noQuorum);
+                request.callback().onFailure(failure);
             }
+            if (successors.isEmpty()) {
+                batchesByKey.remove(key);
+            }
+            return !successors.isEmpty();
         }
 
         private void startSuccessors() {
-            failOverdueSuccessors();
-            if (successors.isEmpty()) {
-                runningBatches.remove(key);
-                return;
-            }
             List<ClientRequest> next = new ArrayList<>();
             do {
                 next.add(successors.removeFirst());
             } while (!successors.isEmpty() && canShareBatch(next.getLast(), successors.getFirst()));
-            startBatch(new Batch(key, next, successors));
+            start(next);
+        }
+
+        private void releaseRequest(ClientRequest request) {
+            flowControl.releaseRequest(key.getBytes().length + request.getValueLength());
         }
     }
 }

@@ -34,6 +34,11 @@ final class QueryRound extends Round {
     }
 
     @Override
+    boolean isExpectedBody(ReplyBody body) {
+        return body instanceof ReplyBody.Found;
+    }
+
+    @Override
     void handleTimeout() {
         operation.handleQueryTimeout();
     }

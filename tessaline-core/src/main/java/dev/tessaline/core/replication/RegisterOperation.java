@@ -34,13 +34,19 @@ final class RegisterOperation extends Operation {
 
     @Override
     void start() {
-        boolean startsWithRead = batch.getRequests().getFirst() instanceof ClientRequest.Get;
-        QueryRound.start(this, startsWithRead);
+        QueryRound.start(this, startsWithRead());
+    }
+
+    private boolean startsWithRead() {
+        return batch.getRequests().getFirst() instanceof ClientRequest.Get;
     }
 
     @Override
     void handleQueryResult(QueryResult result) {
         VersionedValue latest = result.latest();
+        if (startsWithRead()) {
+            batch.recordReadSize(latest == null ? 0 : latest.getValueLength());
+        }
         boolean expired = latest != null && versions.isExpired(latest.expiresAtMillis());
         current = latest == null || latest.isTombstone() || expired ? null : latest;
         if (lastWrite != null) {

@@ -4,6 +4,7 @@ import dev.tessaline.core.ownership.Entry;
 import dev.tessaline.core.ownership.Role;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.wire.WireFormatException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,6 +62,9 @@ abstract class Round {
 
     abstract ReplicaRequest createRequest(long roundId);
 
+    /** Returns whether the successful {@code body} is of the kind that answers this round's request. */
+    abstract boolean isExpectedBody(ReplyBody body);
+
     /** Calls {@link #finish} and then reports the result if {@code replies} decide this round. */
     abstract void evaluateReplies(List<ReplicaReply> replies);
 
@@ -106,6 +110,9 @@ abstract class Round {
         Contact contact = findContact(node);
         if (finished || contact == null) {
             return;
+        }
+        if (message.body().isSuccess() && !isExpectedBody(message.body())) {
+            throw new WireFormatException("the reply of node %s does not fit its request".formatted(node));
         }
         if (contact.awaitingReply && isLatencySample() && !router.isLocal(node)) {
             table.getLatencies().recordRoundTrip(node, table.getTimeNanos() - contact.sentNanos);

@@ -45,6 +45,10 @@ final class RoundTable {
         dispatcher.register(ReplyMessage.TYPE, ReplyMessage::decode, this::handleReply);
     }
 
+    EventLoop getLoop() {
+        return loop;
+    }
+
     Router getRouter() {
         return router;
     }

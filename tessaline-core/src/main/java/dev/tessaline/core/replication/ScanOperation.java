@@ -1,6 +1,7 @@
 package dev.tessaline.core.replication;
 
 import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.VersionedValue;
@@ -34,7 +35,8 @@ final class ScanOperation {
     private final List<Key> undecidedKeys = new ArrayList<>();
     private int remainingRecordCount;
     private int pendingReadCount;
-    private @Nullable Exception readFailure;
+    private Cancellable readTimer = () -> {};
+    private boolean failed;
 
     ScanOperation(
             RoundTable rounds,
@@ -85,6 +87,9 @@ final class ScanOperation {
     }
 
     private void readUndecidedKeys(long lastToken) {
+        // Each read has a full timeout of its own, which would exceed that of the page.
+        readTimer = rounds.getLoop()
+                .schedule(Duration.ofNanos(Math.max(0, deadlineNanos - rounds.getTimeNanos())), this::reportTimeout);
         pendingReadCount = undecidedKeys.size() + 1;
         for (Key key : undecidedKeys) {
             service.get(
@@ -96,22 +101,27 @@ final class ScanOperation {
                                 }
                                 finishRead(lastToken);
                             },
-                            failure -> {
-                                readFailure = failure;
-                                finishRead(lastToken);
-                            }));
+                            this::reportFailure));
         }
         finishRead(lastToken);
     }
 
     private void finishRead(long lastToken) {
-        if (--pendingReadCount > 0) {
-            return;
-        }
-        if (readFailure == null) {
+        if (--pendingReadCount == 0 && !failed) {
+            readTimer.cancel();
             callback.onSuccess(new ScanPage(keys.stream().sorted().toList(), lastToken));
-        } else {
-            callback.onFailure(readFailure);
+        }
+    }
+
+    private void reportTimeout() {
+        reportFailure(new RequestException(RequestException.Kind.NOQUORUM));
+    }
+
+    private void reportFailure(Exception cause) {
+        if (!failed) {
+            failed = true;
+            readTimer.cancel();
+            callback.onFailure(cause);
         }
     }
 
@@ -139,8 +149,13 @@ final class ScanOperation {
         }
 
         @Override
+        boolean isExpectedBody(ReplyBody body) {
+            return body instanceof ReplyBody.Scanned scanned && scanned.lastToken() >= firstToken;
+        }
+
+        @Override
         void handleTimeout() {
-            callback.onFailure(new RequestException(RequestException.Kind.NOQUORUM));
+            reportTimeout();
         }
     }
 }

@@ -78,6 +78,11 @@ final class StoreRound extends Round {
     }
 
     @Override
+    boolean isExpectedBody(ReplyBody body) {
+        return body == ReplyBody.Status.STORED;
+    }
+
+    @Override
     void handleTimeout() {
         operation.batch.failAfterStore();
     }

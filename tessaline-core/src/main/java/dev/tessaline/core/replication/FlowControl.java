@@ -1,0 +1,72 @@
+package dev.tessaline.core.replication;
+
+import java.util.List;
+
+/**
+ * Bounds the work of one coordinator at two levels. Confined to one data loop.
+ *
+ * <p>Admission bounds memory and waiting time: beyond it, requests are refused. The window bounds the value bytes that are
+ * on the network: beyond it, admitted batches wait. Without the window, large values overflow the send queues of the
+ * transport, and resending what those drop makes the overload worse.
+ */
+final class FlowControl {
+    /** While replicas answer slowly, only this fraction of the usual number of requests is admitted. */
+    private static final int CONGESTED_LIMIT_DIVISOR = 4;
+
+    private static final int WINDOW_DIVISOR = 8;
+    private static final long MAX_WINDOW_BYTES = 8 << 20;
+    private static final int SMOOTHING_SAMPLE_COUNT = 8;
+
+    private final ReplicationSettings settings;
+    private final PeerLatencies latencies;
+    private final long windowBytes;
+    private int pendingCount;
+    private long pendingBytes;
+    private long usedWindowBytes;
+    private int meanReadBytes;
+
+    FlowControl(ReplicationSettings settings, PeerLatencies latencies) {
+        this.settings = settings;
+        this.latencies = latencies;
+        this.windowBytes = Math.clamp(settings.maxPendingBytes() / WINDOW_DIVISOR, 1, MAX_WINDOW_BYTES);
+    }
+
+    boolean tryAdmitRequest(int sizeBytes) {
+        int maxCount = settings.maxPendingRequests();
+        if (pendingCount >= maxCount
+                || pendingBytes >= settings.maxPendingBytes()
+                || (pendingCount > maxCount / CONGESTED_LIMIT_DIVISOR && latencies.isCongested())) {
+            return false;
+        }
+        pendingCount++;
+        pendingBytes += sizeBytes;
+        return true;
+    }
+
+    void releaseRequest(int sizeBytes) {
+        pendingCount--;
+        pendingBytes -= sizeBytes;
+    }
+
+    boolean isWindowOpen() {
+        return usedWindowBytes < windowBytes;
+    }
+
+    /** Takes the share of the window that a batch of {@code requests} is expected to need, and returns its size. */
+    int acquireWindow(List<ClientRequest> requests) {
+        int sizeBytes = requests.getFirst() instanceof ClientRequest.Get ? meanReadBytes : 0;
+        for (int index = 0; index < requests.size(); index++) {
+            sizeBytes = Math.max(sizeBytes, requests.get(index).getValueLength());
+        }
+        usedWindowBytes += sizeBytes;
+        return sizeBytes;
+    }
+
+    void releaseWindow(int sizeBytes) {
+        usedWindowBytes -= sizeBytes;
+    }
+
+    void recordReadSize(int valueBytes) {
+        meanReadBytes += (valueBytes - meanReadBytes) / SMOOTHING_SAMPLE_COUNT;
+    }
+}
