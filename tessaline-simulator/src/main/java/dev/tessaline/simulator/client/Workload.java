@@ -1,5 +1,6 @@
 package dev.tessaline.simulator.client;
 
+import dev.tessaline.core.ownership.RangeDescriptor;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.simulator.node.NodeRegistry;
 import dev.tessaline.simulator.node.SimulatedNode;
@@ -15,7 +16,8 @@ import java.util.stream.IntStream;
  */
 public final class Workload {
     private static final int MAX_BURST_SIZE = 4;
-    private static final long MAX_BURST_NANOS = Duration.ofMillis(8).toNanos();
+    private static final long MAX_BURST_NANOS = Duration.ofMillis(128).toNanos();
+    private static final int MAX_BURST_HALVINGS = 8;
     private static final int MAX_TIME_TO_LIVE_MILLIS = 3000;
     private static final int MAX_EVENT_AGE_MILLIS = 20_000;
     private static final int MAX_SCAN_RECORD_COUNT = 20;
@@ -43,7 +45,18 @@ public final class Workload {
     }
 
     public void start() {
-        sendBurst();
+        sendPeriodicBurst();
+    }
+
+    /** Sends an additional burst for a key whose range {@code node} sees in a handoff or a takeover, if it sees any. */
+    public void sendBurstDuringMove(SimulatedNode node) {
+        int firstIndex = random.nextInt(settings.keyCount());
+        IntStream.range(firstIndex, firstIndex + settings.keyCount())
+                .map(index -> index % settings.keyCount())
+                .filter(index -> isMoving(
+                        node.getState(registerKeys.get(index).getToken()).descriptor()))
+                .findFirst()
+                .ifPresent(this::sendBurst);
     }
 
     public void stopSending() {
@@ -70,23 +83,31 @@ public final class Workload {
         return failureCount;
     }
 
+    private static boolean isMoving(RangeDescriptor descriptor) {
+        return !descriptor.claims().isEmpty()
+                || descriptor.entries().stream().anyMatch(entry -> entry.pending() != null);
+    }
+
     private List<Key> createKeys(String prefix) {
         return IntStream.range(0, settings.keyCount())
                 .mapToObj(index -> Key.of(prefix + "-" + index))
                 .toList();
     }
 
-    private void sendBurst() {
-        if (stopped) {
-            return;
+    private void sendPeriodicBurst() {
+        if (!stopped) {
+            sendBurst(random.nextInt(1 + random.nextInt(settings.keyCount())));
+            scheduler.schedule(
+                    Duration.ofNanos((long) (settings.meanInterval().toNanos() * random.nextExponential())),
+                    this::sendPeriodicBurst);
         }
-        int keyIndex = random.nextInt(1 + random.nextInt(settings.keyCount()));
+    }
+
+    private void sendBurst(int keyIndex) {
         for (int count = 1 + random.nextInt(MAX_BURST_SIZE); count > 0; count--) {
-            scheduler.schedule(Duration.ofNanos(random.nextLong(MAX_BURST_NANOS)), () -> sendRequest(keyIndex));
+            long delayNanos = random.nextLong(MAX_BURST_NANOS >> random.nextInt(MAX_BURST_HALVINGS));
+            scheduler.schedule(Duration.ofNanos(delayNanos), () -> sendRequest(keyIndex));
         }
-        scheduler.schedule(
-                Duration.ofNanos((long) (settings.meanInterval().toNanos() * random.nextExponential())),
-                this::sendBurst);
     }
 
     private void sendRequest(int keyIndex) {

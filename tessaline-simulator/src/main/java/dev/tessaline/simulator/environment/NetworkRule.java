@@ -2,20 +2,21 @@ package dev.tessaline.simulator.environment;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
-/** Drops or holds the matching packets that are sent while it is active. */
+/** Drops, delays or holds the matching packets that are sent while it is active. */
 public final class NetworkRule {
     private final SimulatedNetwork network;
     private final Predicate<Packet> filter;
-    private final boolean holdsPackets;
+    private final BiConsumer<NetworkRule, Runnable> deliveryHandler;
     private final List<Runnable> heldDeliveries = new ArrayList<>();
     private long matchCount;
 
-    NetworkRule(SimulatedNetwork network, Predicate<Packet> filter, boolean holdsPackets) {
+    NetworkRule(SimulatedNetwork network, Predicate<Packet> filter, BiConsumer<NetworkRule, Runnable> deliveryHandler) {
         this.network = network;
         this.filter = filter;
-        this.holdsPackets = holdsPackets;
+        this.deliveryHandler = deliveryHandler;
     }
 
     /** Returns the number of packets dropped or held so far. */
@@ -45,9 +46,11 @@ public final class NetworkRule {
             return false;
         }
         matchCount++;
-        if (holdsPackets) {
-            heldDeliveries.add(delivery);
-        }
+        deliveryHandler.accept(this, delivery);
         return true;
+    }
+
+    void holdDelivery(Runnable delivery) {
+        heldDeliveries.add(delivery);
     }
 }

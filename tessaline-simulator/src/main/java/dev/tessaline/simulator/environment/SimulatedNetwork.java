@@ -4,6 +4,7 @@ import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.simulator.time.Scheduler;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -24,6 +25,7 @@ public final class SimulatedNetwork {
     private final TrafficCounter traffic = new TrafficCounter();
     // Filters and listeners may add and remove rules while a packet is being sent.
     private final List<NetworkRule> rules = new CopyOnWriteArrayList<>();
+    private final List<NetworkRule> delayRules = new CopyOnWriteArrayList<>();
     private final List<Consumer<Packet>> sendListeners = new CopyOnWriteArrayList<>();
     private NetworkConditions conditions = NetworkConditions.RELIABLE;
 
@@ -37,7 +39,7 @@ public final class SimulatedNetwork {
     }
 
     public NetworkRule drop(Predicate<Packet> filter) {
-        return addRule(new NetworkRule(this, filter, false));
+        return addRule(new NetworkRule(this, filter, (_, _) -> {}));
     }
 
     /** Drops each matching packet with the given {@code probability}. */
@@ -47,7 +49,18 @@ public final class SimulatedNetwork {
 
     /** Holds the matching packets until {@link NetworkRule#release}. */
     public NetworkRule hold(Predicate<Packet> filter) {
-        return addRule(new NetworkRule(this, filter, true));
+        return addRule(new NetworkRule(this, filter, NetworkRule::holdDelivery));
+    }
+
+    /** Delays each matching packet that is neither dropped nor held by up to {@code maxDelay} in addition. */
+    public NetworkRule delay(Predicate<Packet> filter, Duration maxDelay) {
+        NetworkRule rule = new NetworkRule(
+                this,
+                filter,
+                (_, delivery) -> scheduler.schedule(
+                        Duration.ofNanos(random.nextLong(maxDelay.toNanos())), () -> scheduleDelivery(delivery)));
+        delayRules.add(rule);
+        return rule;
     }
 
     /** Cuts {@code side} off from all other hosts, in both directions. */
@@ -72,6 +85,7 @@ public final class SimulatedNetwork {
     /** Releases every active rule. The conditions stay. */
     public void heal() {
         rules.forEach(NetworkRule::release);
+        delayRules.clear();
     }
 
     /** Reports each packet as it is sent, before any fault applies. The result removes the listener. */
@@ -98,6 +112,7 @@ public final class SimulatedNetwork {
 
     void removeRule(NetworkRule rule) {
         rules.remove(rule);
+        delayRules.remove(rule);
     }
 
     /** Runs {@code delivery} once for each copy of {@code packet} that arrives. */
@@ -105,10 +120,8 @@ public final class SimulatedNetwork {
         traffic.countPacket(packet);
         packet.source().getSentTraffic().countPacket(packet);
         sendListeners.forEach(listener -> listener.accept(packet));
-        for (NetworkRule rule : rules) {
-            if (rule.interceptPacket(packet, delivery)) {
-                return;
-            }
+        if (applyFirstMatch(rules, packet, delivery) || applyFirstMatch(delayRules, packet, delivery)) {
+            return;
         }
         if (random.nextDouble() >= conditions.lossProbability()) {
             scheduleDelivery(delivery);
@@ -134,6 +147,15 @@ public final class SimulatedNetwork {
         }
         List<SimulatedLoop> dataLoops = process.getDataLoops();
         return dataLoops.isEmpty() ? null : dataLoops.get(random.nextInt(dataLoops.size()));
+    }
+
+    private static boolean applyFirstMatch(List<NetworkRule> candidates, Packet packet, Runnable delivery) {
+        for (NetworkRule rule : candidates) {
+            if (rule.interceptPacket(packet, delivery)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private NetworkRule addRule(NetworkRule rule) {

@@ -22,6 +22,7 @@ final class DamageLimit {
     private static final int NO_RACK = -1;
 
     private final FaultContext context;
+    private final Duration maxMessageDelay;
     private final List<Duration> holdStartTimes = new ArrayList<>();
     private int damagedRack = NO_RACK;
     private Duration damageTime = Duration.ZERO;
@@ -30,6 +31,9 @@ final class DamageLimit {
 
     DamageLimit(FaultContext context) {
         this.context = context;
+        NetworkConditions network = context.parameters.network();
+        this.maxMessageDelay =
+                network.maxDelay().plus(network.maxLongDelay()).plusMillis(NetworkFaults.MAX_LANE_DELAY_MILLIS);
     }
 
     /** Records damage to {@code rack} if the limit allows it now, and returns whether it does. */
@@ -41,10 +45,10 @@ final class DamageLimit {
             // With this setting every restart counts as damage: it waits for a rack that in turn waits for it.
             context.nodes.getAllNodes().forEach(node -> node.setRequireBothWitnesses(false));
         }
-        NetworkConditions network = context.parameters.network();
+
         damagedRack = rack;
         damageTime = context.scheduler.getTime();
-        lastDeliveryTime = damageTime.plus(network.maxDelay()).plus(network.maxLongDelay());
+        lastDeliveryTime = damageTime.plus(maxMessageDelay);
         return true;
     }
 
@@ -52,12 +56,7 @@ final class DamageLimit {
     Runnable trackHeldMessages() {
         Duration startTime = context.scheduler.getTime();
         holdStartTimes.add(startTime);
-        return () -> context.scheduler.schedule(
-                context.parameters
-                        .network()
-                        .maxDelay()
-                        .plus(context.parameters.network().maxLongDelay()),
-                () -> holdStartTimes.remove(startTime));
+        return () -> context.scheduler.schedule(maxMessageDelay, () -> holdStartTimes.remove(startTime));
     }
 
     /** Records that an operator is trying to remove a node of the damaged rack. The result reports the end. */
@@ -69,13 +68,17 @@ final class DamageLimit {
         };
     }
 
+    boolean hasPendingRemoval() {
+        return pendingRemovalCount > 0;
+    }
+
     boolean hasDamagedAnyRack() {
         return damagedRack != NO_RACK;
     }
 
     private boolean isRecovered() {
         List<SimulatedNode> nodes = context.nodes.getActiveNodes();
-        return pendingRemovalCount == 0
+        return !hasPendingRemoval()
                 && context.scheduler.getTime().compareTo(lastDeliveryTime) > 0
                 && holdStartTimes.stream().allMatch(startTime -> startTime.compareTo(damageTime) > 0)
                 && nodes.stream().allMatch(DamageLimit::publishesItsState)

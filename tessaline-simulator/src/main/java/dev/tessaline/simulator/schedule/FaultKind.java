@@ -10,6 +10,8 @@ public enum FaultKind {
     CUT_ONE_WAY(2),
     CUT_LINK(3),
     LOSE_PACKETS(1),
+    /** Slows some lanes, which stretches the steps of a move relative to client requests, or the reverse. */
+    DELAY_LANES(4),
     /** Delivers a node's messages seconds late, and again later as duplicates. */
     HOLD_MESSAGES(3),
     CRASH_NODE(6),
@@ -25,7 +27,9 @@ public enum FaultKind {
     RESTORE_COPY(3),
     ROLL_BACK_DISK(3),
     CORRUPT_DISK(1),
-    JOIN(4),
+    JOIN(3),
+    /** Joins a node to each rack, so that the handoffs of one range overlap. */
+    JOIN_ALL_RACKS(1),
     LEAVE(4),
     CANCEL_MOVE(2),
     REMOVE_DEAD_NODE(2),

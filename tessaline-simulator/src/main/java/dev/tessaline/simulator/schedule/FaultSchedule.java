@@ -2,6 +2,7 @@ package dev.tessaline.simulator.schedule;
 
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.store.MetadataBatch;
+import dev.tessaline.simulator.client.Workload;
 import dev.tessaline.simulator.environment.NetworkConditions;
 import dev.tessaline.simulator.node.NodeObserver;
 import dev.tessaline.simulator.node.SimulatedNode;
@@ -18,8 +19,10 @@ import org.jspecify.annotations.Nullable;
 final class FaultSchedule implements NodeObserver {
     private static final String OWNERSHIP_KEY_PREFIX = "ownership/";
     private static final int MAX_SKIPPED_STEP_COUNT = 24;
+    private static final Duration WHOLE_RUN_DURATION = Duration.ofDays(1);
 
     private final FaultContext context;
+    private final Workload workload;
     private final NetworkFaults network;
     private final ProcessFaults processes;
     private final DiskDamage disks;
@@ -27,9 +30,10 @@ final class FaultSchedule implements NodeObserver {
     private @Nullable SimulatedNode lastSteppedNode;
     private long stepCount;
 
-    FaultSchedule(FaultContext context) {
+    FaultSchedule(FaultContext context, Workload workload) {
         DamageLimit limit = new DamageLimit(context);
         this.context = context;
+        this.workload = workload;
         this.network = new NetworkFaults(context, limit);
         this.processes = new ProcessFaults(context);
         this.disks = new DiskDamage(context, limit, network);
@@ -43,7 +47,7 @@ final class FaultSchedule implements NodeObserver {
             node.getDisk().setChangeLogCapacity(context.parameters.changeLogCapacity());
             disks.takeSnapshot(node);
         }
-        context.cluster.getNetwork().setConditions(context.parameters.network());
+        beginBackgroundFaults();
         for (int index = 0; index < context.parameters.faultCount(); index++) {
             FaultKind kind = context.random.drawElement(context.parameters.faultKinds());
             if (injectFault(kind, awaitNextTarget())) {
@@ -65,6 +69,9 @@ final class FaultSchedule implements NodeObserver {
     public void onRangesChanged(SimulatedNode node) {
         lastSteppedNode = node;
         stepCount++;
+        if (context.random.drawBoolean(0.15)) {
+            workload.sendBurstDuringMove(node);
+        }
     }
 
     @Override
@@ -72,6 +79,17 @@ final class FaultSchedule implements NodeObserver {
         if (batch.getPuts().keySet().stream().anyMatch(key -> key.startsWith(OWNERSHIP_KEY_PREFIX))) {
             onRangesChanged(node);
             disks.takeSnapshot(node);
+        }
+    }
+
+    private void beginBackgroundFaults() {
+        context.cluster.getNetwork().setConditions(context.parameters.network());
+        List<SimulatedNode> founders = context.nodes.getActiveNodes();
+        if (context.random.drawBoolean(0.3)) {
+            founders.forEach(node -> processes.skewClock(node, WHOLE_RUN_DURATION));
+        }
+        if (context.random.drawBoolean(0.4)) {
+            network.delayLanes(context.random.drawElement(founders), WHOLE_RUN_DURATION);
         }
     }
 
@@ -102,6 +120,7 @@ final class FaultSchedule implements NodeObserver {
             case CUT_ONE_WAY -> network.cutOneWay(node);
             case CUT_LINK -> network.cutLink(node);
             case LOSE_PACKETS -> network.losePackets(node);
+            case DELAY_LANES -> network.delayLanes(node, context.drawFaultDuration());
             case HOLD_MESSAGES -> network.holdMessages(node);
             case CRASH_NODE -> processes.crashNode(node);
             case CRASH_RACK -> context.nodes.getActiveNodes(node.getRack()).forEach(processes::crashNode);
@@ -109,7 +128,7 @@ final class FaultSchedule implements NodeObserver {
             case STOP_GRACEFULLY -> processes.stopGracefully(node);
             case PAUSE_PROCESS -> processes.pauseProcess(node);
             case PAUSE_LOOP -> processes.pauseLoop(node);
-            case SKEW_CLOCK -> processes.skewClock(node);
+            case SKEW_CLOCK -> processes.skewClock(node, context.drawFaultDuration());
             case SLOW_DISK -> processes.slowDisk(node);
             case FILL_DISK -> processes.fillDisk(node);
             case WIPE_DISK -> injected = disks.wipeDisk(node);
@@ -117,6 +136,7 @@ final class FaultSchedule implements NodeObserver {
             case ROLL_BACK_DISK -> injected = disks.rollBackDisk(node);
             case CORRUPT_DISK -> injected = disks.corruptDisk(node);
             case JOIN -> injected = operator.joinRack(context.random.drawInt(0, Member.RACK_COUNT - 1));
+            case JOIN_ALL_RACKS -> injected = operator.joinAllRacks();
             case LEAVE -> injected = operator.startLeave(node);
             case CANCEL_MOVE -> injected = operator.cancelMove();
             case REMOVE_DEAD_NODE -> injected = operator.removeDeadNode(node);

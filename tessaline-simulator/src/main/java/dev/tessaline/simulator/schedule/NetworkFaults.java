@@ -21,6 +21,7 @@ final class NetworkFaults {
             Set.of(Lane.CONTROL, Lane.BULK),
             Set.of(Lane.DATAGRAM, Lane.CONTROL, Lane.BULK));
     private static final double HEAVY_LOSS_PROBABILITY = 0.8;
+    static final int MAX_LANE_DELAY_MILLIS = 400;
 
     private final FaultContext context;
     private final RandomChoices random;
@@ -77,6 +78,19 @@ final class NetworkFaults {
         context.beginFault(
                 "packet loss at " + node,
                 network.drop(packet -> packet.involvesHost(node.getHost()), HEAVY_LOSS_PROBABILITY)::remove);
+    }
+
+    void delayLanes(SimulatedNode node, Duration duration) {
+        Set<Lane> lanes = EnumSet.copyOf(random.drawElement(LANE_SETS));
+        boolean everywhere = random.drawBoolean(0.5);
+        Duration maxDelay = random.drawMillis(10, MAX_LANE_DELAY_MILLIS);
+        NetworkRule rule = network.delay(
+                packet -> lanes.contains(packet.lane()) && (everywhere || packet.involvesHost(node.getHost())),
+                maxDelay);
+        context.beginFault(
+                "delay %s of %s by up to %s".formatted(lanes, everywhere ? "all nodes" : node, maxDelay),
+                duration,
+                rule::remove);
     }
 
     /** Holds a share of the messages for a time, lets later ones overtake them, and then delivers them twice. */

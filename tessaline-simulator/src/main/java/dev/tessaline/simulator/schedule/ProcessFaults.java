@@ -46,11 +46,12 @@ final class ProcessFaults {
         }
     }
 
-    void skewClock(SimulatedNode node) {
+    void skewClock(SimulatedNode node, Duration duration) {
         Duration skew = random.drawMillis(10, MAX_CLOCK_SKEW_MILLIS).multipliedBy(random.drawBoolean(0.5) ? 1 : -1);
         node.getHost().setClockSkew(skew);
         context.beginFault(
                 "skew the clock of %s by %s".formatted(node, skew),
+                duration,
                 () -> node.getHost().setClockSkew(Duration.ZERO));
     }
 

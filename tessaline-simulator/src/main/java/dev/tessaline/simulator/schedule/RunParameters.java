@@ -105,7 +105,7 @@ record RunParameters(
         Set<FaultKind> kinds = EnumSet.of(random.drawElement(List.of(FaultKind.values())));
         kinds.addAll(random.drawSubset(List.of(FaultKind.values()), random.drawElement(List.of(0.15, 0.4, 1.0))));
         if (random.drawBoolean(0.6)) {
-            kinds.addAll(List.of(FaultKind.JOIN, FaultKind.LEAVE));
+            kinds.addAll(List.of(FaultKind.JOIN, FaultKind.JOIN_ALL_RACKS, FaultKind.LEAVE));
         }
         return kinds.stream()
                 .flatMap(kind -> Collections.nCopies(kind.getWeight(), kind).stream())

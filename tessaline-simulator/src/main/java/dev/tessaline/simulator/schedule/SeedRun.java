@@ -56,7 +56,7 @@ public final class SeedRun {
             cluster.watchToken(context.random.generator().nextLong());
         }
         Workload workload = cluster.startWorkload(context.parameters.workload());
-        FaultSchedule schedule = new FaultSchedule(context);
+        FaultSchedule schedule = new FaultSchedule(context, workload);
         schedule.injectFaults(kind -> counts.merge("fault " + kind, 1L, Long::sum));
         // Later writes would repair what the faults left behind, and so hide a replica that does not converge.
         context.scheduler.schedule(context.random.drawMillis(1, 5000), workload::stopSending);

@@ -37,6 +37,14 @@ final class SimulatedOperator {
         return true;
     }
 
+    boolean joinAllRacks() {
+        boolean joined = false;
+        for (int rack = 0; rack < Member.RACK_COUNT; rack++) {
+            joined |= joinRack(rack);
+        }
+        return joined;
+    }
+
     boolean startLeave(SimulatedNode node) {
         return runDepartureCommand(node, "leave", admin -> admin.startLeave(_ -> {}));
     }
@@ -59,8 +67,7 @@ final class SimulatedOperator {
             node.stopGracefully();
         }
         node.retire();
-        repeatRemoval(
-                node, context.scheduler.getTime().plus(CONVICTION_DURATION.multipliedBy(2)), limit.trackRemoval());
+        startRemoval(node, CONVICTION_DURATION.multipliedBy(2));
         return true;
     }
 
@@ -70,7 +77,7 @@ final class SimulatedOperator {
         }
         Duration duration = CONVICTION_DURATION.plus(context.drawFaultDuration());
         networkFaults.isolateNode(node, duration);
-        repeatRemoval(node, context.scheduler.getTime().plus(duration), limit.trackRemoval());
+        startRemoval(node, duration);
         return true;
     }
 
@@ -107,6 +114,14 @@ final class SimulatedOperator {
         }
         departingNodes.add(node);
         return true;
+    }
+
+    /** The schedule often waits for the removal, so that its next faults strike the takeovers. */
+    private void startRemoval(SimulatedNode node, Duration timeout) {
+        repeatRemoval(node, context.scheduler.getTime().plus(timeout), limit.trackRemoval());
+        if (context.random.drawBoolean(0.7)) {
+            context.scheduler.runUntil(() -> !limit.hasPendingRemoval(), timeout);
+        }
     }
 
     private void repeatRemoval(SimulatedNode node, Duration deadline, Runnable onEnd) {
