@@ -148,8 +148,7 @@ class HandoffScenarioTest {
     void nextTargetDoesNotFenceAReceiverThatTheWitnessesDoNotKnowYet() {
         SimulatedNode nextTarget = scenario.getSuccessor(receiver);
         scenario.stopDescriptorExchange();
-        network.drop(matchRangeMessages(receiver)
-                .and(matchRangeMessages(scenario.ownerB).or(matchRangeMessages(scenario.ownerC))));
+        network.drop(matchRangeMessages(receiver).and(matchRangeMessages(owner).negate()));
         scenario.awaitStage(owner, Stage.GRANTING);
 
         cluster.leave(receiver.getName());
