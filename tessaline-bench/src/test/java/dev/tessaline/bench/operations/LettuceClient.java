@@ -10,7 +10,7 @@ import io.lettuce.core.SetArgs;
 import io.lettuce.core.cluster.RedisClusterClient;
 import io.lettuce.core.cluster.api.sync.RedisClusterCommands;
 import io.lettuce.core.codec.StringCodec;
-import io.lettuce.core.output.ObjectOutput;
+import io.lettuce.core.output.StatusOutput;
 import io.lettuce.core.protocol.CommandArgs;
 
 final class LettuceClient implements StockClient {
@@ -59,7 +59,7 @@ final class LettuceClient implements StockClient {
     public void setNewer(String key, long eventTimeMillis, String value) {
         commands.dispatch(
                 () -> "SETNEWER".getBytes(UTF_8),
-                new ObjectOutput<>(StringCodec.UTF8),
+                new StatusOutput<>(StringCodec.UTF8),
                 new CommandArgs<>(StringCodec.UTF8)
                         .addKey(key)
                         .add(eventTimeMillis)
