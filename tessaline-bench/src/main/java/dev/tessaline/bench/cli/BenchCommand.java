@@ -1,6 +1,7 @@
 package dev.tessaline.bench.cli;
 
 import dev.tessaline.bench.compare.CompareCommand;
+import dev.tessaline.bench.jmh.MicrobenchmarkCommand;
 import dev.tessaline.bench.load.Workload;
 import dev.tessaline.bench.load.WorkloadOptions;
 import dev.tessaline.bench.repair.CatchUpCommand;
@@ -40,6 +41,7 @@ import picocli.CommandLine.Option;
             FaultsCommand.class,
             ScaleCommand.class,
             ScaleReportCommand.class,
+            MicrobenchmarkCommand.class,
             CheckHistoryCommand.class,
         })
 final class BenchCommand implements Callable<Integer> {

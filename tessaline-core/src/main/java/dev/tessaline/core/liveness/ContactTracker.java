@@ -10,7 +10,8 @@ final class ContactTracker {
     private long lastContactNanos;
     private long steadySinceNanos;
 
-    ContactTracker(LivenessSettings settings) {
+    ContactTracker(LivenessSettings settings, long expectedFromNanos) {
+        this.lastContactNanos = expectedFromNanos;
         this.maxGapNanos = 2 * settings.heartbeatInterval().toNanos();
         this.isolationNanos = maxGapNanos + settings.pauseAllowance().toNanos();
     }

@@ -30,12 +30,15 @@ import java.util.stream.Collectors;
  */
 final class FailureDetector {
     private static final int TICKS_PER_HEARTBEAT = 2;
+    /** The nodes of a large cluster do not start at once, so their first heartbeats get more time. */
+    private static final int MEMBERS_PER_STARTUP_INTERVAL = 50;
 
     private final LivenessSettings settings;
     private final Transport transport;
     private final GossipTable table;
     private final Clock clock;
     private final long startNanos;
+    private final long startupNanos;
     private final RunningClock runningClock;
     private final ContactTracker contact;
     private final FlapDamper refutationDamper;
@@ -55,7 +58,9 @@ final class FailureDetector {
         this.startNanos = clock.getTimeNanos();
         this.runningClock =
                 new RunningClock(clock, getTickInterval().multipliedBy(5).dividedBy(4));
-        this.contact = new ContactTracker(settings);
+        this.startupNanos =
+                settings.heartbeatInterval().toNanos() * table.getEntryCount() / MEMBERS_PER_STARTUP_INTERVAL;
+        this.contact = new ContactTracker(settings, startupNanos);
         this.refutationDamper = new FlapDamper(settings);
         this.sentBytes = environment.metrics().registerCounter("heartbeat_sent_bytes", "Heartbeat payload sent");
     }
@@ -65,11 +70,12 @@ final class FailureDetector {
     }
 
     void setNeighbours(List<Member> newObservers, List<Member> subjects) {
-        long nowNanos = runningClock.getTimeNanos();
+        long expectedFromNanos = Math.max(runningClock.getTimeNanos(), startupNanos);
         observers = newObservers;
         subjectIds = subjects.stream().map(Member::id).collect(Collectors.toSet());
         for (Member subject : subjects) {
-            monitors.computeIfAbsent(subject.id(), id -> new SubjectMonitor(settings, table.getEntry(id), nowNanos));
+            monitors.computeIfAbsent(
+                    subject.id(), id -> new SubjectMonitor(settings, table.getEntry(id), expectedFromNanos));
         }
     }
 

@@ -18,12 +18,12 @@ final class SubjectMonitor {
     private boolean silent;
     private boolean accusing;
 
-    SubjectMonitor(LivenessSettings settings, GossipEntry subject, long nowNanos) {
+    SubjectMonitor(LivenessSettings settings, GossipEntry subject, long expectedFromNanos) {
         this.settings = settings;
         this.detector = new PhiAccrualDetector(settings);
         this.damper = new FlapDamper(settings);
         this.subject = subject;
-        this.lastHeardNanos = nowNanos;
+        this.lastHeardNanos = expectedFromNanos;
     }
 
     /** Returns the monitor for the subject's present entry: a new one if the subject has restarted. */

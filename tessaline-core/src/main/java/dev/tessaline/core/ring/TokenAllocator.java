@@ -5,13 +5,19 @@ import java.util.Arrays;
 /**
  * Chooses a new node's tokens so that the nodes of its rack own equal shares of the ring.
  *
- * <p>Tokens are chosen one at a time. Each candidate would take a segment from one node, its donor. The allocator
- * picks the candidate that leaves the smallest sum of squared errors, where the new node is expected to have gained its
- * share pro rata and the other nodes to hold equal parts of the rest. The result depends only on the arguments, and
- * concurrent joiners need no agreement because their candidates are hashes of their own ids. See
- * journal/token-allocation.md.
+ * <p>Tokens are chosen one at a time. Each candidate would take part of a segment from one node, its donor. A candidate
+ * is good if it keeps the new node on course for an equal share, if its donor is fuller than the mean, and if it splits a
+ * long segment evenly. The last term has the most weight: a segment passes whole to one node when its owner leaves, and
+ * concurrent joiners would all relieve the same full donor. The weights are measured in journal/token-allocation.md.
+ *
+ * <p>The result depends only on the arguments. Concurrent joiners need no agreement, because their candidates are hashes
+ * of their own ids.
  */
 public final class TokenAllocator {
+    private static final double OWN_WEIGHT = 2;
+    private static final double DONOR_WEIGHT = 0.25;
+    private static final double SPLIT_WEIGHT = 8;
+
     private final NodeId id;
     private final SortedTokens rackTokens;
     private final double[] ownerships;
@@ -51,8 +57,9 @@ public final class TokenAllocator {
             int segment = rackTokens.findCeilingIndex(token);
             double gain = computeGain(token, segment);
             double donorError = ownerships[rackTokens.getNodeIndex(segment)] - expectedDonorFraction;
-            // Half of the change in the sum of squared errors when gain moves from the donor to the new node.
-            double cost = gain * (gain + ownFraction - expectedOwnFraction - donorError);
+            double remainder = computeDistance(token, rackTokens.getToken(segment % rackTokens.size()));
+            double ownError = ownFraction - expectedOwnFraction;
+            double cost = gain * (gain + OWN_WEIGHT * ownError - DONOR_WEIGHT * donorError - SPLIT_WEIGHT * remainder);
             if (cost < lowestCost) {
                 lowestCost = cost;
                 bestChoice = choice;

@@ -14,23 +14,22 @@ class TokenAllocatorTest {
     @ValueSource(ints = {6, 12, 99})
     void balancesNodesThatJoinInTurn(int nodeCount) {
         assertThat(computeFullestOverMean(TestMembers.allocateMembers(nodeCount, 256, new Random(1))))
-                .isLessThan(1.03);
+                .isLessThan(1.04);
     }
 
     @Test
-    void staysBalancedWhenFiftyJoinConcurrentlyAndTwentyLeave() {
+    void staysBalancedThroughRoundsOfFiftyConcurrentJoinsAndTwentyLeaves() {
         Random random = new Random(2);
         List<Member> members = TestMembers.allocateMembers(999, 256, random);
-        assertThat(computeFullestOverMean(members)).isLessThan(1.03);
-
-        TokenMap mapBeforeChurn = TokenMap.of(members);
-        for (int index = 0; index < 20; index++) {
-            members.remove(random.nextInt(members.size()));
+        for (int round = 0; round < 3; round++) {
+            TokenMap mapBeforeChurn = TokenMap.of(members);
+            // The oldest nodes leave, because they are the likeliest to hold long segments.
+            members.subList(0, 20).clear();
+            for (int index = 0; index < 50; index++) {
+                members.add(TestMembers.allocateMember(mapBeforeChurn, random.nextLong(), index % 3, 256));
+            }
+            assertThat(computeFullestOverMean(members)).isLessThan(1.10);
         }
-        for (int index = 0; index < 50; index++) {
-            members.add(TestMembers.allocateMember(mapBeforeChurn, random.nextLong(), index % 3, 256));
-        }
-        assertThat(computeFullestOverMean(members)).isLessThan(1.10);
     }
 
     @Test

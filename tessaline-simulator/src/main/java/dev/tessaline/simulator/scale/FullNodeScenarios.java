@@ -41,7 +41,7 @@ final class FullNodeScenarios {
     }
 
     static SimulatedCluster createCluster(long seed, int nodeCount) {
-        ProtocolSettings defaults = ProtocolSettings.DEFAULT;
+        ProtocolSettings defaults = ClusterSettings.DEFAULT.protocol();
         ProtocolSettings protocol = new ProtocolSettings(
                 SharedTokenMaps.addTo(defaults.membership()),
                 defaults.ownership(),
