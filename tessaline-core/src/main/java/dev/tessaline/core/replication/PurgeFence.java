@@ -4,9 +4,14 @@ package dev.tessaline.core.replication;
  * Keeps a delayed store from reviving a key whose tombstone was purged. Thread-safe; both bounds are timestamps in
  * microseconds that start at 0.
  *
- * <p>A replica reads the horizon before the record, and returns it in each query reply. A write chooses a version above
- * the horizons of its query. Every store carries the highest horizon of its query, and a replica refuses it if that
- * is below the floor.
+ * <p>A replica erases tombstones only up to its floor, and every voting owner's horizon is at least every floor. The
+ * request path keeps three rules:
+ *
+ * <ul>
+ *   <li>A query reply whose horizon is below the floor of another reply is outdated.
+ *   <li>A write chooses a version above the horizons of its query.
+ *   <li>A replica refuses a store at or below its floor, unless the value was read under a horizon that reaches the floor.
+ * </ul>
  */
 public interface PurgeFence {
     /** The fence of a node that never purges. */

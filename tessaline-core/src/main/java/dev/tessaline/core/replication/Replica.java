@@ -92,7 +92,7 @@ public final class Replica {
     /** Like the range state, the horizon in a reply is the one that held while the record was read. */
     private void finishQuery(long horizon, @Nullable VersionedValue value, Attempt attempt) {
         if (horizon == purgeFence.getHorizon(attempt.token)) {
-            attempt.reply(new ReplyBody.Found(horizon, value));
+            attempt.reply(new ReplyBody.Found(horizon, purgeFence.getFloor(attempt.token), value));
         } else {
             attempt.repeatRequest();
         }

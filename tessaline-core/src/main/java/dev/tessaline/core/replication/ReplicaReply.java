@@ -22,6 +22,13 @@ record ReplicaReply(NodeId node, int rack, ReplicaState state, ReplyBody body) {
     }
 
     boolean isOutdatedBy(ReplicaReply other) {
-        return other.getDescriptor().supersedesOrFences(rack, getEntry());
+        return other.getDescriptor().supersedesOrFences(rack, getEntry()) || predatesPurgeOf(other);
+    }
+
+    /** Returns whether this reply may hold a value whose tombstone the sender of {@code other} has since erased. */
+    private boolean predatesPurgeOf(ReplicaReply other) {
+        return body instanceof ReplyBody.Found found
+                && other.body instanceof ReplyBody.Found otherFound
+                && found.horizon() < otherFound.floor();
     }
 }

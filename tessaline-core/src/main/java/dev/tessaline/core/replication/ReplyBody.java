@@ -21,7 +21,8 @@ sealed interface ReplyBody extends Encodable {
     static ReplyBody decode(WireReader reader) {
         int tag = reader.readByte();
         return switch (tag) {
-            case Found.TAG -> new Found(reader.readVarLong(), reader.readNullable(VersionedValue::decode));
+            case Found.TAG ->
+                new Found(reader.readVarLong(), reader.readVarLong(), reader.readNullable(VersionedValue::decode));
             case Status.TAG -> reader.readEnum(Status.values());
             case Scanned.TAG -> new Scanned(reader.readLong(), reader.readList(RecordHeader::decode));
             case NotOwner.TAG -> new NotOwner(reader.readList(NodeId::decode));
@@ -32,15 +33,18 @@ sealed interface ReplyBody extends Encodable {
     /**
      * Answers a query.
      *
+     * @param horizon the purge horizon while the record was read
+     * @param floor the purge floor after the record was read
      * @param value null if the key has no record; its bytes are empty if the query did not ask for them
      */
-    record Found(long horizon, @Nullable VersionedValue value) implements ReplyBody {
+    record Found(long horizon, long floor, @Nullable VersionedValue value) implements ReplyBody {
         private static final int TAG = 0;
 
         @Override
         public void encode(WireWriter writer) {
             writer.writeByte(TAG);
             writer.writeVarLong(horizon);
+            writer.writeVarLong(floor);
             writer.writeNullable(value);
         }
     }

@@ -35,7 +35,7 @@ final class ScanOperation {
     private final List<Key> undecidedKeys = new ArrayList<>();
     private int remainingRecordCount;
     private int pendingReadCount;
-    private Cancellable readTimer = () -> {};
+    private Cancellable deadlineTimer = () -> {};
     private boolean failed;
 
     ScanOperation(
@@ -54,6 +54,8 @@ final class ScanOperation {
 
     void start(long firstToken, int recordCount) {
         remainingRecordCount = Math.clamp(recordCount, 1, ReplicaRequest.Scan.MAX_RECORD_COUNT);
+        // One timer bounds the page, because its rounds and reads start at different times.
+        deadlineTimer = rounds.getLoop().schedule(Duration.ofNanos(deadlineNanos - startNanos), this::reportTimeout);
         scanRange(firstToken);
     }
 
@@ -87,9 +89,7 @@ final class ScanOperation {
     }
 
     private void readUndecidedKeys(long lastToken) {
-        // Each read has a full timeout of its own, which would exceed that of the page.
-        readTimer = rounds.getLoop()
-                .schedule(Duration.ofNanos(Math.max(0, deadlineNanos - rounds.getTimeNanos())), this::reportTimeout);
+
         pendingReadCount = undecidedKeys.size() + 1;
         for (Key key : undecidedKeys) {
             service.get(
@@ -108,7 +108,7 @@ final class ScanOperation {
 
     private void finishRead(long lastToken) {
         if (--pendingReadCount == 0 && !failed) {
-            readTimer.cancel();
+            deadlineTimer.cancel();
             callback.onSuccess(new ScanPage(keys.stream().sorted().toList(), lastToken));
         }
     }
@@ -120,7 +120,7 @@ final class ScanOperation {
     private void reportFailure(Exception cause) {
         if (!failed) {
             failed = true;
-            readTimer.cancel();
+            deadlineTimer.cancel();
             callback.onFailure(cause);
         }
     }

@@ -125,13 +125,13 @@ class QuorumRuleTest {
     void readSkipsWriteBackOnlyForEqualVersionsWithoutPendingNode() {
         VersionedValue value = new VersionedValue(new Version(5, 1), new byte[1], 0);
         VersionedValue tombstone = VersionedValue.createTombstone(value.version());
-        assertThat(combine(GENESIS, new ReplyBody.Found(0, value), new ReplyBody.Found(0, value))
+        assertThat(combine(GENESIS, new ReplyBody.Found(0, 0, value), new ReplyBody.Found(0, 0, value))
                         .storedByQuorum())
                 .isTrue();
-        assertThat(combine(HANDOFF, new ReplyBody.Found(0, value), new ReplyBody.Found(0, value))
+        assertThat(combine(HANDOFF, new ReplyBody.Found(0, 0, value), new ReplyBody.Found(0, 0, value))
                         .storedByQuorum())
                 .isFalse();
-        QueryResult expiring = combine(GENESIS, new ReplyBody.Found(0, value), new ReplyBody.Found(0, tombstone));
+        QueryResult expiring = combine(GENESIS, new ReplyBody.Found(0, 0, value), new ReplyBody.Found(0, 0, tombstone));
         assertThat(expiring.storedByQuorum()).isFalse();
         assertThat(expiring.latest()).isEqualTo(tombstone);
     }
@@ -139,9 +139,20 @@ class QuorumRuleTest {
     @Test
     void writeBackCarriesTheHorizonOfTheReplyThatHeldTheValue() {
         VersionedValue value = new VersionedValue(new Version(5, 1), new byte[1], 0);
-        QueryResult result = combine(GENESIS, new ReplyBody.Found(90, null), new ReplyBody.Found(2, value));
+        QueryResult result = combine(GENESIS, new ReplyBody.Found(90, 0, null), new ReplyBody.Found(2, 0, value));
         assertThat(result.sourceHorizon()).isEqualTo(2);
         assertThat(result.highestTimestampMicros()).isEqualTo(90);
+    }
+
+    @Test
+    void replyFromBeforeAPurgeDoesNotPairWithOneFromAfterIt() {
+        ReplicaState state = new ReplicaState(Role.OWNER, true, GENESIS);
+        VersionedValue deletedValue = new VersionedValue(new Version(5, 1), new byte[1], 0);
+        ReplicaReply early = new ReplicaReply(A, 0, state, new ReplyBody.Found(2, 2, deletedValue));
+        assertThat(hasQueryQuorum(early, new ReplicaReply(B, 1, state, new ReplyBody.Found(90, 90, null))))
+                .isFalse();
+        assertThat(hasQueryQuorum(early, new ReplicaReply(B, 1, state, new ReplyBody.Found(90, 2, null))))
+                .isTrue();
     }
 
     private static QueryResult combine(RangeDescriptor descriptor, ReplyBody.Found first, ReplyBody.Found second) {
