@@ -25,7 +25,11 @@ final class ContactTracker {
 
     /** Returns whether messages have been arriving for long enough that a live subject would have been heard. */
     boolean hasSteadyContact(long nowNanos) {
-        return nowNanos - lastContactNanos <= maxGapNanos && nowNanos - steadySinceNanos >= maxGapNanos;
+        return !isContactOverdue(nowNanos) && nowNanos - steadySinceNanos >= maxGapNanos;
+    }
+
+    boolean isContactOverdue(long nowNanos) {
+        return nowNanos - lastContactNanos > maxGapNanos;
     }
 
     boolean isIsolated(long nowNanos) {

@@ -104,7 +104,9 @@ final class FailureDetector {
         long nowNanos = runningClock.getTimeNanos();
         boolean heartbeatDue = tickCount++ % TICKS_PER_HEARTBEAT == 0;
         if (heartbeatDue) {
-            observers.forEach(observer -> transport.send(Lane.DATAGRAM, observer.address(), createHeartbeat(false)));
+            // A node may have no subject, and then hears too little to tell silence from isolation unless it asks.
+            Message heartbeat = createHeartbeat(contact.isContactOverdue(nowNanos));
+            observers.forEach(observer -> transport.send(Lane.DATAGRAM, observer.address(), heartbeat));
         }
         monitors.replaceAll((id, monitor) -> monitor.updateSubject(table.getEntry(id), nowNanos));
         monitors.values().removeIf(this::isObsolete);

@@ -22,7 +22,8 @@ final class ViewReporter {
     ViewReporter(Environment environment, Supplier<ViewSnapshot> view) {
         Metrics metrics = environment.metrics();
         this.log = environment.log();
-        this.downVerdictCount = metrics.registerCounter("down_verdicts", "Changes of a member from UP to DOWN");
+        this.downVerdictCount = metrics.registerCounter(
+                "down_verdicts", "Changes of a member from UP to DOWN, and losses of all contact");
         metrics.registerGauge(
                 "members_down",
                 "Members that this node regards as DOWN",
@@ -60,6 +61,7 @@ final class ViewReporter {
             log.info("member " + name + " is UP");
         }
         if (current.verdicts().isolated() && !previous.verdicts().isolated()) {
+            downVerdictCount.increment();
             log.warn("no member is reachable; this node regards all others as DOWN");
         } else if (previous.verdicts().isolated() && !current.verdicts().isolated()) {
             log.info("members are reachable again");
