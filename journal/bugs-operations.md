@@ -1,0 +1,9 @@
+# Bugs found by the operator tests
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| The first `demo` never became ready: each founder saw a cluster of one, and every request got NOQUORUM. | Membership loaded the member table in its constructor, before `init` had written the genesis record. | It loads the table again when it starts. |
+| `DemoIT` restarted the demo from its data directory on other ports. The nodes were still isolated after 120 s. | Members used only the addresses on disk and ignored `--seeds`. That is enough while one peer keeps its address, but not for a restore onto new machines. The test found it by accident, because it picks free ports for each run. | Gossip contacts a seed at start, and in every round while no peer is UP. |
+| With `LC_ALL=C`, `tessaline set z Zürich` printed OK and stored two U+FFFD characters in place of the `ü`. | The JVM decodes arguments by the locale. | The first fix switched to `C.UTF-8` only from `C` and `POSIX`; a UTF-8 locale that is not installed damaged the value in the same way. The launcher now always sets it, and the command refuses an argument that still cannot be decoded. |
+| `import` rejected `"expires_at_ms":1900000000000.0` and a time in quotes, as data frame and warehouse tools write them. | Times were parsed with `Long.parseLong`. | Any notation of an exact integer is accepted. |
+| `demo --memory 1x` reported ``node-1 failed: See `tessaline start --help` ``. | The demo passed the text on, and quoted the last line of the node's log. | The demo parses the size itself. |
