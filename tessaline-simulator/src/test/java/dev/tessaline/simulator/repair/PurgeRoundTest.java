@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 class PurgeRoundTest {
     private static final int LIVE_KEY_COUNT = 100;
     private static final int FETCH_TYPE = 116;
+    private static final int PURGE_STEP_TYPE = 118;
 
     private final RepairOnlyCluster cluster = new RepairOnlyCluster(1, RepairOnlyCluster.SETTINGS);
     private final Replica first = cluster.addReplica();
@@ -64,6 +65,30 @@ class PurgeRoundTest {
         cluster.simulation.runFor(Duration.ofMinutes(1));
 
         assertThat(first.getRecords()).hasSize(300);
+    }
+
+    @Test
+    void aRoundDeliversItsTombstonesAndItsFloorSurvivesACrashOfAllReplicas() {
+        cluster.simulation.getNetwork().drop(packet -> packet.requestType() != PURGE_STEP_TYPE);
+        deleteKeys();
+        waitForPurge();
+
+        for (Replica replica : List.of(first, second, third)) {
+            replica.restart();
+            assertThat(replica.service.getPurgeFence().getFloor(0)).isPositive();
+        }
+    }
+
+    @Test
+    void aCopyMadeBetweenTwoStepsInheritsTheHorizon() {
+        deleteKeys();
+        cluster.waitUntil(
+                "the horizon is raised", () -> first.service.getPurgeFence().getHorizon(0) > 0);
+
+        spare.mergeSnapshot(first);
+
+        assertThat(spare.service.getPurgeFence().getFloor(0)).isZero();
+        assertThat(spare.service.getPurgeFence().getHorizon(0)).isPositive();
     }
 
     @Test
