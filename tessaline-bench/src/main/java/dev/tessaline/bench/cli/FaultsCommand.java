@@ -42,9 +42,9 @@ final class FaultsCommand extends FaultTestCommand {
             /* coldKeyCount= */ 50_000,
             /* coldValueSizeBytes= */ 1024);
 
-    /** A short pipeline limits the uncertain writes per fault, each of which permits more histories. */
+    /** Many short pipelines keep replies from waiting for each other: a longer operation permits more histories. */
     private static final RespSettings RESP_SETTINGS =
-            new RespSettings(RespSettings.Routing.PLAIN, 1, 256, Duration.ofSeconds(10), null);
+            new RespSettings(RespSettings.Routing.PLAIN, 256, 2, Duration.ofSeconds(10), null);
 
     @Option(names = "--duration", paramLabel = "SECONDS", description = "Time after which no further fault starts.")
     int durationSeconds = 300;

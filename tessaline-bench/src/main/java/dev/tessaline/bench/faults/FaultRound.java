@@ -34,14 +34,14 @@ final class FaultRound {
     private final Departures departures;
     private final int maxNodeCount;
 
-    FaultRound(Testbed testbed, RandomGenerator random, FaultSchedule schedule, int maxNodeCount) {
+    FaultRound(Testbed testbed, RandomGenerator random, FaultSchedule schedule, int initialNodeCount) {
         this.testbed = testbed;
         this.cluster = testbed.getCluster();
         this.random = random;
         this.schedule = schedule;
-        this.targets = new FaultTargets(cluster, random);
+        this.targets = new FaultTargets(cluster, random, initialNodeCount - 1);
         this.departures = new Departures(testbed);
-        this.maxNodeCount = maxNodeCount;
+        this.maxNodeCount = initialNodeCount + MAX_JOIN_COUNT;
     }
 
     /** Starts a fault and schedules its end. Returns false if it has no eligible target. */

@@ -25,7 +25,6 @@ public final class FaultRunner {
     /** Moves of little data take only seconds, so the next fault follows a membership change closely. */
     private static final int MAX_GAP_AFTER_MOVE_MILLIS = 3_000;
 
-    private static final int MAX_ADDITIONAL_NODE_COUNT = 3;
     private static final Duration AVAILABILITY_CHECK_DURATION = Duration.ofSeconds(2);
 
     /**
@@ -46,7 +45,7 @@ public final class FaultRunner {
     private final List<FaultKind> upcomingKinds = new ArrayList<>();
     private final Map<FaultKind, Integer> faultCounts = new EnumMap<>(FaultKind.class);
     private final List<String> problems = new ArrayList<>();
-    private final int maxNodeCount;
+    private final int initialNodeCount;
 
     public FaultRunner(Settings settings, Testbed testbed, RespDriver driver, LoadGenerator generator) {
         this.settings = settings;
@@ -54,7 +53,7 @@ public final class FaultRunner {
         this.driver = driver;
         this.generator = generator;
         this.random = new SplittableRandom(settings.seed());
-        this.maxNodeCount = testbed.getCluster().getNodes().size() + MAX_ADDITIONAL_NODE_COUNT;
+        this.initialNodeCount = testbed.getCluster().getNodes().size();
     }
 
     /**
@@ -78,7 +77,7 @@ public final class FaultRunner {
     }
 
     private void runRound(double endSeconds) throws IOException, InterruptedException {
-        FaultRound round = new FaultRound(testbed, random, schedule, maxNodeCount);
+        FaultRound round = new FaultRound(testbed, random, schedule, initialNodeCount);
         for (int count = 0; count < FAULTS_PER_ROUND && shouldContinue(endSeconds); count++) {
             FaultKind kind = chooseKind();
             if (round.injectFault(kind)) {

@@ -19,10 +19,12 @@ final class FaultTargets {
     private final RandomGenerator random;
     private final List<NodeProcess> settledNodes;
     private final String damagedRack;
+    private final int minNodeCount;
     private final Set<NodeProcess> reservedNodes = new HashSet<>();
     private final Set<NodeProcess> departingNodes = new HashSet<>();
 
-    FaultTargets(LocalCluster cluster, RandomGenerator random) {
+    FaultTargets(LocalCluster cluster, RandomGenerator random, int minNodeCount) {
+        this.minNodeCount = minNodeCount;
         this.cluster = cluster;
         this.random = random;
         this.settledNodes = cluster.getNodes();
@@ -74,6 +76,7 @@ final class FaultTargets {
 
     boolean canDepart(NodeProcess node) {
         return !departingNodes.contains(node)
+                && cluster.getNodes().size() - departingNodes.size() > minNodeCount
                 && cluster.getRackNodes(node.getRack()).stream()
                         .anyMatch(other -> !other.equals(node) && isStaying(other));
     }

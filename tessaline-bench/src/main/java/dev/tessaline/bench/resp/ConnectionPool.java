@@ -44,20 +44,23 @@ final class ConnectionPool {
         if (waitingRequests.isEmpty()) {
             return;
         }
-        openMissingConnections();
-        if (connections.isEmpty()) {
+        if (System.nanoTime() - nextConnectNanos >= 0) {
+            openMissingConnections();
+        } else if (connections.stream().noneMatch(RespConnection::isReady)) {
             failWaitingRequests();
+        }
+        if (connections.size() > 1) {
+            // Replies are ordered, so a request behind a slow one would be slow too, and constrain the history less.
+            connections.forEach(connection -> sendWaitingRequests(connection, 1));
         }
         for (int count = 0; count < connections.size() && !waitingRequests.isEmpty(); count++) {
             nextIndex = (nextIndex + 1) % connections.size();
-            sendWaitingRequests(connections.get(nextIndex));
+            sendWaitingRequests(connections.get(nextIndex), settings.pipelineDepth());
         }
     }
 
-    private void sendWaitingRequests(RespConnection connection) {
-        while (connection.isReady()
-                && connection.getPendingCount() < settings.pipelineDepth()
-                && !waitingRequests.isEmpty()) {
+    private void sendWaitingRequests(RespConnection connection, int maxPendingCount) {
+        while (connection.isReady() && connection.getPendingCount() < maxPendingCount && !waitingRequests.isEmpty()) {
             Request request = waitingRequests.remove();
             request.begin(target);
             RequestCommands.sendRequest(request, connection);
@@ -66,9 +69,16 @@ final class ConnectionPool {
     }
 
     private void openMissingConnections() {
-        while (connections.size() < settings.connectionsPerThread() && System.nanoTime() - nextConnectNanos >= 0) {
+        while (connections.size() < settings.connectionsPerThread()
+                && countUnusedConnections() < waitingRequests.size()) {
             connections.add(RespConnection.open(loop, address, settings, this::flush));
         }
+    }
+
+    private long countUnusedConnections() {
+        return connections.stream()
+                .filter(connection -> !connection.isReady() || connection.getPendingCount() == 0)
+                .count();
     }
 
     private void failWaitingRequests() {

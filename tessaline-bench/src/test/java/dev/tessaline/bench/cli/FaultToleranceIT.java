@@ -1,0 +1,67 @@
+package dev.tessaline.bench.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.bench.cluster.Commands;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Short forms of the commands in docs/fault-testing.md and docs/benchmarking.md, on real processes. */
+class FaultToleranceIT {
+    private static final String SMALL_NODES = "--memory 256m --node-java-options=-XX:TieredStopAtLevel=1 --threads 1";
+    private static final String LIGHT_LOAD = "--keys 3000 --rate 300 --delete-fraction 0.1 --quiet-period 10";
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    @Test
+    void fiveNodesJoinWhileTwoLeave() throws Exception {
+        assertThat(runBench("scenario churn --nodes 5 --hold 1 " + LIGHT_LOAD))
+                .contains("five join, two leave", "exactly three nodes", " 0 violations", "Passed.");
+    }
+
+    @Test
+    void killedNodesLoseNoWrite() throws Exception {
+        assertThat(runBench("scenario kill-node kill-rack two-replicas-down kill-all --nodes 5 --hold 1 " + LIGHT_LOAD))
+                .contains("rack killed", "NOQUORUM", "all nodes restart", " 0 violations", "Passed.");
+    }
+
+    @Test
+    @Tag("slow")
+    void emptyOldAndRemovedDisksAreRebuilt() throws Exception {
+        assertThat(runBench("scenario empty-disk old-disk remove-node --nodes 4 --hold 3 " + LIGHT_LOAD))
+                .contains("empty disk catches up", "old disk catches up", "node removed", " 0 violations", "Passed.");
+    }
+
+    @Test
+    @Tag("external")
+    void mixedFaultsLeaveLinearizableRecord() throws Exception {
+        assertThat(runBench("faults --seed 1 --duration 60 --nodes 5 --cold-keys 3000 " + LIGHT_LOAD))
+                .contains("partition", " 0 violations", "Passed.");
+        assertThat(Commands.run(Commands.getLauncher(), "bench", "check-history", directory + "/history.gz"))
+                .contains("operations: linearizable");
+    }
+
+    @Test
+    void fleetBenchmarkReportsServerCpu() throws Exception {
+        Path report = directory.resolve("fleet.json");
+        assertThat(runBench("fleet --cores-per-node 0 --keys 3000 --warm-up 0 --duration 1 --concurrency 16 --json "
+                        + report))
+                .containsPattern("closed loop of 16 .* server \\d.* failed 0")
+                .contains(" 0 violations");
+        assertThat(report).content().contains("\"violation_count\": 0", "\"p99_millis\"", "\"timeline\"");
+    }
+
+    private String runBench(String arguments) throws Exception {
+        List<String> command = new ArrayList<>(List.of(Commands.getLauncher(), "bench"));
+        Collections.addAll(command, (arguments + " " + SMALL_NODES).split(" ", -1));
+        Collections.addAll(command, "--directory", directory.toString());
+        return Commands.run(command);
+    }
+}
