@@ -23,7 +23,7 @@ final class ContinuousRepair {
 
     private final RepairContext context;
     private final SharedRanges sharedRanges;
-    private final TransferScheduler transfers;
+    private final TransferManager transfers;
     private final Map<NodeId, PeerFollower> followers = new TreeMap<>();
     private final List<PeerFollower> runningPolls = new ArrayList<>();
     private NodeId lastPolledPeer;
@@ -31,7 +31,7 @@ final class ContinuousRepair {
     private long tickCount;
     private boolean savingCursors;
 
-    ContinuousRepair(RepairContext context, SharedRanges sharedRanges, TransferScheduler transfers) {
+    ContinuousRepair(RepairContext context, SharedRanges sharedRanges, TransferManager transfers) {
         this.context = context;
         this.sharedRanges = sharedRanges;
         this.transfers = transfers;

@@ -33,7 +33,7 @@ final class RecordSource {
 
     private final RepairContext context;
     private final SharedRanges sharedRanges;
-    private final TransferScheduler transfers;
+    private final TransferManager transfers;
     private final Throttle sendThrottle;
     private final RepairSettings.Streaming settings;
 
@@ -42,7 +42,7 @@ final class RecordSource {
         void run(Q request, Throttle.Permit permit, Consumer<R> reply);
     }
 
-    RecordSource(RepairContext context, SharedRanges sharedRanges, TransferScheduler transfers, Throttle sendThrottle) {
+    RecordSource(RepairContext context, SharedRanges sharedRanges, TransferManager transfers, Throttle sendThrottle) {
         this.context = context;
         this.sharedRanges = sharedRanges;
         this.transfers = transfers;

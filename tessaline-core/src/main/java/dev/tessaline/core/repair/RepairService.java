@@ -17,7 +17,7 @@ public final class RepairService {
     private final RepairContext context;
     private final DataPlaneBarrier barrier;
     private final SharedRanges sharedRanges;
-    private final TransferScheduler transfers;
+    private final TransferManager transfers;
 
     /** The storage of the node, as its control loop sees it. */
     public record Storage(
@@ -53,7 +53,7 @@ public final class RepairService {
                 createThrottle(settings.streaming(), environment));
         this.barrier = storage.barrier;
         this.sharedRanges = new SharedRanges(localProcess, publishedRanges);
-        this.transfers = new TransferScheduler(context);
+        this.transfers = new TransferManager(context);
     }
 
     /** Starts to serve peers, to follow them, and to purge. */

@@ -21,7 +21,7 @@ final class SnapshotTransfer implements RangeTransfer.Transfer, RangeTransfer.Li
     private static final int RETRY_DELAY_DIVISOR = 30;
 
     private final RepairContext context;
-    private final TransferScheduler scheduler;
+    private final TransferManager manager;
     private final NodeId source;
     private final RangeTransfer.Listener listener;
     private RangeSet unmergedRanges;
@@ -30,17 +30,17 @@ final class SnapshotTransfer implements RangeTransfer.Transfer, RangeTransfer.Li
     private long transferredBytes;
     private long lastProgressNanos;
     private int failureCount;
-    private boolean queued;
+
     private boolean cancelled;
 
     SnapshotTransfer(
             RepairContext context,
-            TransferScheduler scheduler,
+            TransferManager manager,
             NodeId source,
             RangeSet ranges,
             RangeTransfer.Listener listener) {
         this.context = context;
-        this.scheduler = scheduler;
+        this.manager = manager;
         this.source = source;
         this.listener = listener;
         this.unmergedRanges = ranges;
@@ -55,9 +55,7 @@ final class SnapshotTransfer implements RangeTransfer.Transfer, RangeTransfer.Li
 
     @Override
     public long getLastProgressNanos() {
-        if (queued) {
-            return context.getTimeNanos();
-        }
+
         return session == null ? lastProgressNanos : session.getLastProgressNanos(lastProgressNanos);
     }
 
@@ -67,26 +65,19 @@ final class SnapshotTransfer implements RangeTransfer.Transfer, RangeTransfer.Li
         if (session != null) {
             session.close();
         }
-        scheduler.removeTransfer(this);
+        manager.removeTransfer(this);
     }
 
-    /** Returns the ranges that later transfers should wait for. */
-    RangeSet getBlockingRanges() {
-        return failureCount == 0 ? unmergedRanges : RangeSet.EMPTY;
+    boolean isSourceAnswering() {
+        return failureCount == 0;
     }
 
-    void startAttemptIfIdle() {
-        if (cancelled || session != null) {
+    void startAttempt() {
+        if (cancelled || unmergedRanges.isEmpty()) {
             return;
         }
-        RangeSet blocked = scheduler.getBlockedRanges(this).intersect(unmergedRanges);
-        RangeSet ranges = unmergedRanges.subtract(SnapshotAttempt.findRangesToScan(context, source, blocked));
-        lastProgressNanos = getLastProgressNanos();
-        queued = ranges.isEmpty() && !unmergedRanges.isEmpty();
-        if (ranges.isEmpty()) {
-            return;
-        }
-        PeerSession attemptSession = new PeerSession(context, source, ranges, failureCount, this::handleOutcome);
+        PeerSession attemptSession =
+                new PeerSession(context, source, unmergedRanges, failureCount, this::handleOutcome);
         session = attemptSession;
         if (!context.localCopy().addWriter(attemptSession)) {
             context.environment().loop().schedule(getRetryDelay(), this::finishAttempt);
@@ -94,7 +85,7 @@ final class SnapshotTransfer implements RangeTransfer.Transfer, RangeTransfer.Li
         }
         // Merged parts are validated again, so that a rejection leaves no fragments of a range to report.
         attemptSession.requestDescription(
-                ranges.union(unreportedRanges.subtract(unmergedRanges)),
+                unreportedRanges,
                 description ->
                         new SnapshotAttempt(context, attemptSession, description, this, this::handleOutcome).start());
     }
@@ -117,7 +108,6 @@ final class SnapshotTransfer implements RangeTransfer.Transfer, RangeTransfer.Li
         failureCount = 0;
         unmergedRanges = unmergedRanges.subtract(ranges);
         reportMergedRanges();
-        scheduler.startIdleTransfers();
     }
 
     @Override
@@ -150,7 +140,7 @@ final class SnapshotTransfer implements RangeTransfer.Transfer, RangeTransfer.Li
 
     private void reportOutcome(RangeSet ranges, Consumer<RangeSet> outcome) {
         if (unreportedRanges.isEmpty()) {
-            scheduler.removeTransfer(this);
+            manager.removeTransfer(this);
         }
         if (!cancelled && !ranges.isEmpty()) {
             outcome.accept(ranges);
@@ -165,14 +155,13 @@ final class SnapshotTransfer implements RangeTransfer.Transfer, RangeTransfer.Li
         failureCount++;
         context.metrics().transferRetries().increment();
         context.environment().loop().schedule(getRetryDelay(), this::finishAttempt);
-        scheduler.startIdleTransfers();
     }
 
     private void finishAttempt() {
         transferredBytes = getTransferredBytes();
         lastProgressNanos = getLastProgressNanos();
         session = null;
-        startAttemptIfIdle();
+        startAttempt();
     }
 
     private Duration getRetryDelay() {

@@ -183,7 +183,7 @@ class SnapshotTransferTest {
         cluster.writeValues(IntStream.range(0, 5000), source, secondSource);
         cluster.writeValues(IntStream.range(0, 5), secondSource);
 
-        receiver.startTransfer(source, RangeSet.ALL);
+        receiver.mergeSnapshot(source);
         receiver.mergeSnapshot(secondSource);
 
         assertThat(receiver.getRecords()).isEqualTo(secondSource.getRecords());

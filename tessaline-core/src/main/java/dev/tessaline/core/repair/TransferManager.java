@@ -7,17 +7,13 @@ import dev.tessaline.core.runtime.Completion;
 import java.util.ArrayList;
 import java.util.List;
 
-/**
- * Runs the transfers of the ownership protocol. A transfer scans a token only after earlier transfers have merged it, so
- * the second witness of a takeover is compared by hashes instead of sending everything again.
- */
-final class TransferScheduler implements RangeTransfer {
+/** The transfers and erasures that the ownership protocol has asked for. */
+final class TransferManager implements RangeTransfer {
     private final RepairContext context;
     private final List<SnapshotTransfer> transfers = new ArrayList<>();
     private final List<PeerSession> preparations = new ArrayList<>();
-    private boolean startScheduled;
 
-    TransferScheduler(RepairContext context) {
+    TransferManager(RepairContext context) {
         this.context = context;
     }
 
@@ -27,7 +23,7 @@ final class TransferScheduler implements RangeTransfer {
         SnapshotTransfer transfer = new SnapshotTransfer(context, this, source, ranges, listener);
         if (!ranges.isEmpty()) {
             transfers.add(transfer);
-            startIdleTransfers();
+            transfer.startAttempt();
         }
         return transfer;
     }
@@ -56,34 +52,15 @@ final class TransferScheduler implements RangeTransfer {
 
     /** Returns whether a transfer is under way whose source answers. */
     boolean isReceiving() {
-        return transfers.stream()
-                .anyMatch(transfer -> !transfer.getBlockingRanges().isEmpty());
+        return transfers.stream().anyMatch(SnapshotTransfer::isSourceAnswering);
     }
 
     int getTransferCount() {
         return transfers.size();
     }
 
-    RangeSet getBlockedRanges(SnapshotTransfer transfer) {
-        return RangeSet.of(transfers.stream()
-                .takeWhile(earlier -> !earlier.equals(transfer))
-                .flatMap(earlier -> earlier.getBlockingRanges().getRanges().stream())
-                .toList());
-    }
-
     void removeTransfer(SnapshotTransfer transfer) {
         transfers.remove(transfer);
-        startIdleTransfers();
-    }
-
-    void startIdleTransfers() {
-        if (!startScheduled) {
-            startScheduled = true;
-            context.environment().loop().execute(() -> {
-                startScheduled = false;
-                List.copyOf(transfers).forEach(SnapshotTransfer::startAttemptIfIdle);
-            });
-        }
     }
 
     /** Only an empty copy may take over a floor, so a preparation ends when records may arrive. */
