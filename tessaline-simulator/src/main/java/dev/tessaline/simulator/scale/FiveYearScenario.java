@@ -2,7 +2,6 @@ package dev.tessaline.simulator.scale;
 
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.ring.Member;
-import dev.tessaline.core.ring.TokenChoices;
 import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.environment.Packet;
@@ -18,6 +17,9 @@ import java.util.random.RandomGenerator;
  * history except one small record per removal. Only a minute or two of the idle time between events is simulated.
  */
 final class FiveYearScenario {
+    /** Intervals and run time are proportional to the token count. */
+    private static final int TOKEN_COUNT = 16;
+
     private static final int WEEK_COUNT = 260;
     private static final int MONTH_COUNT = 60;
     private static final Duration IDLE_TIME = Duration.ofSeconds(90);
@@ -32,7 +34,7 @@ final class FiveYearScenario {
     private final int monthlyJoinCount;
 
     FiveYearScenario(long seed, int nodeCount) {
-        this.cluster = FullNodeScenarios.createCluster(seed, nodeCount);
+        this.cluster = FullNodeScenarios.createCluster(seed, nodeCount, TOKEN_COUNT);
         this.random = cluster.getSimulation().createRandom();
         this.monthlyJoinCount = Math.ceilDiv(nodeCount, 100);
     }
@@ -55,9 +57,7 @@ final class FiveYearScenario {
                 new Measurement("final_nodes", listNodes().size(), Measurement.NO_LIMIT),
                 new Measurement("initial_intervals", initialIntervalCount, Measurement.NO_LIMIT),
                 new Measurement(
-                        "final_intervals",
-                        computeMeanIntervalCount(),
-                        1.5 * NEEDED_INTERVALS_PER_TOKEN * TokenChoices.MAX_TOKEN_COUNT),
+                        "final_intervals", computeMeanIntervalCount(), 1.5 * NEEDED_INTERVALS_PER_TOKEN * TOKEN_COUNT),
                 new Measurement("removal_records", removed.size(), WEEK_COUNT),
                 new Measurement(
                         "removal_record_bytes",

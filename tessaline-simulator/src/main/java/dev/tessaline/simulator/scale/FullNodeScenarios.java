@@ -35,12 +35,12 @@ final class FullNodeScenarios {
     private final List<KeyedValue> records = new ArrayList<>();
 
     FullNodeScenarios(long seed, int nodeCount) {
-        this.cluster = createCluster(seed, nodeCount);
+        this.cluster = createCluster(seed, nodeCount, TokenChoices.MAX_TOKEN_COUNT);
         this.creationTime = cluster.getSimulation().getScheduler().getTime();
         storeRecords(nodeCount * RECORDS_PER_NODE);
     }
 
-    static SimulatedCluster createCluster(long seed, int nodeCount) {
+    static SimulatedCluster createCluster(long seed, int nodeCount, int tokenCount) {
         ProtocolSettings defaults = ClusterSettings.DEFAULT.protocol();
         ProtocolSettings protocol = new ProtocolSettings(
                 SharedTokenMaps.addTo(defaults.membership()),
@@ -50,9 +50,7 @@ final class FullNodeScenarios {
         return SimulatedCluster.create(
                 seed,
                 nodeCount,
-                ClusterSettings.DEFAULT
-                        .withTokenCount(TokenChoices.MAX_TOKEN_COUNT)
-                        .withProtocol(protocol));
+                ClusterSettings.DEFAULT.withTokenCount(tokenCount).withProtocol(protocol));
     }
 
     /** Puts records directly on their replicas' disks, so that moves have something to stream. */

@@ -32,6 +32,11 @@ class ThousandNodeTest {
     }
 
     @Test
+    void noWriteSkipsANewOwnerWhileFiveJoinAndTwoLeave() {
+        assertThat(ScaleScenario.FULL_JOIN_5_LEAVE_2.run(SEED, CLUSTER_SIZE)).allMatch(Measurement::isWithinLimit);
+    }
+
+    @Test
     void tokenMapsAgreeAfterAPartitionHeals() {
         assertThat(ScaleScenario.RACK_PARTITION.run(SEED, CLUSTER_SIZE)).allMatch(Measurement::isWithinLimit);
     }
