@@ -83,12 +83,6 @@
       <groupId>dev.tessaline</groupId>
       <artifactId>tessaline-server</artifactId>
       <scope>test</scope>
-      <exclusions>
-        <exclusion>
-          <groupId>org.slf4j</groupId>
-          <artifactId>slf4j-simple</artifactId>
-        </exclusion>
-      </exclusions>
     </dependency>
     <dependency>
       <groupId>redis.clients</groupId>

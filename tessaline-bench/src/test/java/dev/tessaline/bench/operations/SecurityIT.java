@@ -16,10 +16,12 @@ import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A cluster with every credential and both kinds of TLS, set in a config file. */
+@Tag("slow")
 class SecurityIT {
     @TempDir
     Path directory;
