@@ -36,7 +36,7 @@ final class HandoffReceiver implements RangeProcedure {
         return range.getStage() == Stage.NONE
                 && range.isLocalProcessPending()
                 && range.getWork().claim == null
-                && !context.isDeparted(range.getEntry().owner())
+                && context.clusterView().isUp(range.getEntry().owner())
                 && acceptedEpochs.getIntervals(range.getTokens()).stream()
                         .allMatch(accepted -> range.getEntry().epoch().isAbove(accepted.value()));
     }
@@ -55,7 +55,7 @@ final class HandoffReceiver implements RangeProcedure {
     private void followOwner(LocalRange range) {
         NodeId owner = range.getEntry().owner();
         RangeReport report = client.askPeer(range, owner, range.createShareRequest());
-        if (report == null && !context.isDeparted(owner)) {
+        if (report == null && !range.awaitOwnerDeparture()) {
             range.getWork().waitFor(MoveKind.HANDOFF_IN, WaitCause.OWNER, owner);
         } else if (report != null && report.getRole() == Role.OWNER) {
             if (range.getStage() == Stage.RECEIVING && range.isLocalProcessPending()) {

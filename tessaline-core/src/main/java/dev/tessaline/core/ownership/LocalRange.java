@@ -1,7 +1,9 @@
 package dev.tessaline.core.ownership;
 
+import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.TokenRange;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * control loop.
  */
 final class LocalRange {
+    /** Gossip reaches every live node within this time. */
+    private static final Duration UNKNOWN_OWNER_TIMEOUT = Duration.ofSeconds(30);
+
     private final OwnershipContext context;
     private TokenRange tokens;
     private RangeRecord record;
@@ -115,6 +120,17 @@ final class LocalRange {
 
     boolean isLocalProcessPending() {
         return context.process().equals(getEntry().pending());
+    }
+
+    /**
+     * Returns whether the owner in the local rack has departed, or is still no member after a timeout. A joiner can die
+     * as an owner before gossip has spread its membership, and no operator can remove a node that nobody knows.
+     */
+    boolean awaitOwnerDeparture() {
+        Member owner = context.clusterView().getMember(getEntry().owner());
+        return owner == null
+                ? getWork().awaitTimeout(RangeWork.Timeout.UNKNOWN_OWNER, UNKNOWN_OWNER_TIMEOUT)
+                : owner.state().isDeparted();
     }
 
     /** Returns whether the procedures have seen the present state and have nothing to do. */

@@ -32,12 +32,14 @@ final class OwnerLocator {
         if (report != null && report.getRole() == Role.OWNER) {
             return report.getEntry(rack).equals(entry) ? report : null;
         }
+        long intervalCount =
+                range.getWork().getWaitDuration().dividedBy(context.settings().maxRetryInterval());
+        if (report != null && report.getRole() == Role.PENDING && intervalCount == 0) {
+            // Between steps 3 and 4 of a handoff, the named node is about to become the owner.
+            return null;
+        }
         if (report != null || context.findPeer(entry.owner()) == null) {
-            long width = MIN_SEARCH_WIDTH
-                    + range.getWork()
-                            .getWaitDuration()
-                            .dividedBy(context.settings().maxRetryInterval());
-            searchRack(range, rack, request, (int) Math.min(width, MAX_SEARCH_WIDTH));
+            searchRack(range, rack, request, (int) Math.min(MIN_SEARCH_WIDTH + intervalCount, MAX_SEARCH_WIDTH));
         } else if (client.isSilent(range, entry.owner())) {
             searchRack(range, rack, request, MIN_SEARCH_WIDTH);
         }

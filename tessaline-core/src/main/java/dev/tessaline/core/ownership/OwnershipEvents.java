@@ -8,6 +8,7 @@ import dev.tessaline.core.runtime.Metrics;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -21,7 +22,7 @@ final class OwnershipEvents {
     private final Environment environment;
     private final ClusterView clusterView;
     private final Map<OwnershipEvent, Metrics.Counter> counters = new EnumMap<>(OwnershipEvent.class);
-    private final Map<OwnershipEvent, List<NodeId>> unloggedEvents = new EnumMap<>(OwnershipEvent.class);
+    private final Map<OwnershipEvent, List<NodeId>> unloggedEvents = new LinkedHashMap<>();
 
     OwnershipEvents(Environment environment, ClusterView clusterView) {
         this.environment = environment;

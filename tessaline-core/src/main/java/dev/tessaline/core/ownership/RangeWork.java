@@ -15,6 +15,7 @@ final class RangeWork {
         SECOND_WITNESS,
         HANDOFF_DELAY,
         PENDING_NODE,
+        UNKNOWN_OWNER,
         RECOVERY_DELAY
     }
 

@@ -36,7 +36,7 @@ final class TakeoverTrigger implements RangeProcedure {
     private boolean pollForLostOwner(LocalRange range) {
         Entry entry = range.getEntry();
         RangeReport ownerReport = locator.askOwner(range, context.rack(), new RangeRequest.Poll());
-        if (entry.isVoid() || context.isLocal(entry.owner()) || context.isDeparted(entry.owner())) {
+        if (entry.isVoid() || context.isLocal(entry.owner()) || range.awaitOwnerDeparture()) {
             return true;
         }
         // A reply with a higher entry is not seen here: merging it has replaced the entry and dropped the probe.

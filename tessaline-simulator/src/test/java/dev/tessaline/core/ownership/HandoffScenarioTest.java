@@ -175,12 +175,14 @@ class HandoffScenarioTest {
     @Test
     void leaverStaysWhileItIsPending() {
         scenario.awaitStage(receiver, Stage.RECEIVED);
-        network.drop(matchRangeMessages(owner).and(matchRangeMessages(receiver)));
+        owner.crash();
 
         cluster.leave(receiver.getName());
         cluster.runFor(LONG_WAIT);
 
         assertThat(receiver.getMember().state()).isEqualTo(NodeState.LEAVING);
+        assertThat(getRecord(receiver).stage()).isEqualTo(Stage.RECEIVED);
+        owner.start();
     }
 
     @Test

@@ -4,6 +4,7 @@ import static dev.tessaline.core.ownership.OwnershipScenario.KEY;
 import static dev.tessaline.core.ownership.OwnershipScenario.LONG_WAIT;
 import static dev.tessaline.core.ownership.OwnershipScenario.RACK_A;
 import static dev.tessaline.core.ownership.OwnershipScenario.RACK_B;
+import static dev.tessaline.core.ownership.OwnershipScenario.matchGossip;
 import static dev.tessaline.core.ownership.OwnershipScenario.matchRangeMessages;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,8 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Joins and leaves under the conditions in which other ring-based stores have lost data. */
 class MembershipChangeScenarioTest {
-    private static final int FIRST_GOSSIP_MESSAGE_TYPE = 16;
-    private static final int LAST_LIVENESS_MESSAGE_TYPE = 47;
+
     private static final WorkloadSettings WORKLOAD = new WorkloadSettings(
             10, Duration.ofMillis(20), List.of(WorkloadSettings.RequestKind.GET, WorkloadSettings.RequestKind.SET));
 
@@ -43,9 +43,7 @@ class MembershipChangeScenarioTest {
     @Test
     void coordinatorWithoutGossipDoesNotWriteToFormerOwners() {
         SimulatedNode coordinator = cluster.getNode("c2");
-        scenario.network.drop(packet -> packet.involvesHost(coordinator.getHost())
-                && packet.requestType() >= FIRST_GOSSIP_MESSAGE_TYPE
-                && packet.requestType() <= LAST_LIVENESS_MESSAGE_TYPE);
+        scenario.network.drop(matchGossip(coordinator));
         cluster.startWorkload(WORKLOAD);
         SimulatedNode joiner = cluster.join("a3");
         cluster.runUntil("a3 has joined", joiner::isReady);

@@ -43,6 +43,8 @@ final class OwnershipScenario {
 
     private static final int FIRST_NODE_MESSAGE_TYPE = 1;
     private static final int LAST_NODE_MESSAGE_TYPE = 15;
+    private static final int FIRST_GOSSIP_MESSAGE_TYPE = 16;
+    private static final int LAST_LIVENESS_MESSAGE_TYPE = 47;
     private static final int FIRST_REPAIR_MESSAGE_TYPE = 112;
 
     final SimulatedCluster cluster;
@@ -198,6 +200,13 @@ final class OwnershipScenario {
     static Predicate<Packet> matchRangeMessages(SimulatedNode node) {
         return packet ->
                 packet.requestType() == OwnershipRpc.REQUEST_RANGES.type() && packet.involvesHost(node.getHost());
+    }
+
+    /** Matches the gossip and heartbeats that {@code node} sends or receives. */
+    static Predicate<Packet> matchGossip(SimulatedNode node) {
+        return packet -> packet.involvesHost(node.getHost())
+                && packet.requestType() >= FIRST_GOSSIP_MESSAGE_TYPE
+                && packet.requestType() <= LAST_LIVENESS_MESSAGE_TYPE;
     }
 
     /** Matches the requests with which {@code receiver} pulls records. */

@@ -8,6 +8,7 @@ import static dev.tessaline.core.ownership.OwnershipScenario.TOKEN;
 import static dev.tessaline.core.ownership.OwnershipScenario.createSettings;
 import static dev.tessaline.core.ownership.OwnershipScenario.getRecord;
 import static dev.tessaline.core.ownership.OwnershipScenario.isVoting;
+import static dev.tessaline.core.ownership.OwnershipScenario.matchGossip;
 import static dev.tessaline.core.ownership.OwnershipScenario.matchRangeMessages;
 import static dev.tessaline.core.ownership.OwnershipScenario.matchRequests;
 import static dev.tessaline.core.ownership.OwnershipScenario.matchTransferRequests;
@@ -107,6 +108,24 @@ class TakeoverScenarioTest {
         scenario.awaitVoting(target);
 
         assertThat(target.getStoredValue(Key.of(KEY))).isNotNull();
+        scenario.healAndVerify();
+    }
+
+    @Test
+    void ownerThatDiedBeforeAnyoneKnewItAsAMemberIsReplaced() {
+        OwnershipScenario scenario = new OwnershipScenario(3);
+        scenario.writeKeys(scenario.ownerA);
+        scenario.network.drop(matchRequests(scenario.ownerA, RangeRequest.Kind.POLL));
+        scenario.ownerA.restartWithDisk(SimulatedDisk::wipe);
+        SimulatedNode joiner = scenario.cluster.getNodes().addNode("a2");
+        scenario.network.drop(matchGossip(joiner));
+        joiner.start();
+        scenario.cluster.runUntil("a2 has taken over", joiner::isReady);
+        scenario.cluster.runFor(Duration.ofSeconds(1));
+
+        joiner.retire();
+
+        assertThat(scenario.ownerA.getView().getMember(joiner.getId())).isNull();
         scenario.healAndVerify();
     }
 
