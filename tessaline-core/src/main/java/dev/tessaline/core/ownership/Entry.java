@@ -56,7 +56,11 @@ public record Entry(
     }
 
     /** Returns whether this entry has a higher epoch than {@code other}, or the same epoch and other contents. */
+    @SuppressWarnings("ReferenceEquality") // A shortcut for the request path, where equal entries are one instance.
     public boolean supersedes(Entry other) {
+        if (this == other) {
+            return false;
+        }
         int order = epoch.compareTo(other.epoch);
         return order > 0 || (order == 0 && !equals(other));
     }

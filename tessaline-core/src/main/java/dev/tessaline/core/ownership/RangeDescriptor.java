@@ -66,8 +66,9 @@ public record RangeDescriptor(List<Entry> entries, List<Claim> claims) implement
         return fences(rack, getEntry(rack));
     }
 
+    @SuppressWarnings("ReferenceEquality") // A shortcut for the request path, where equal descriptors are one instance.
     public RangeDescriptor merge(RangeDescriptor other) {
-        if (equals(other)) {
+        if (this == other || equals(other)) {
             return this;
         }
         List<Entry> mergedEntries = new ArrayList<>();

@@ -43,7 +43,7 @@ public final class Coordinator implements KeyValueService {
         this.versions = new Versions(environment);
         PeerLatencies latencies = new PeerLatencies(settings, clock);
         Router router = new Router(transport, localProcess, cluster, ranges, localReplica, latencies);
-        this.rounds = new RoundTable(environment, dispatcher, router, latencies);
+        this.rounds = new RoundTable(environment, dispatcher, router, latencies, localReplica.getStateCache());
         this.queue = new KeyQueue(settings, clock, new FlowControl(settings, latencies), this::startOperation);
     }
 

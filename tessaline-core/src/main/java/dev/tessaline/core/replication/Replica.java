@@ -5,6 +5,7 @@ import dev.tessaline.core.messaging.Sender;
 import dev.tessaline.core.ownership.PublishedRanges;
 import dev.tessaline.core.ownership.ReplicaState;
 import dev.tessaline.core.ring.ClusterView;
+import dev.tessaline.core.ring.IntervalSnapshot;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
@@ -33,6 +34,7 @@ public final class Replica {
     private final ClusterView cluster;
     private final PurgeFence purgeFence;
     private final Metrics.Counter storageFailures;
+    private final StateCache stateCache = new StateCache();
 
     public Replica(
             Environment environment,
@@ -52,6 +54,10 @@ public final class Replica {
         dispatcher.register(ReplicaRequest.Query.TYPE, ReplicaRequest.Query::decode, this::serveRemoteRequest);
         dispatcher.register(ReplicaRequest.Store.TYPE, ReplicaRequest.Store::decode, this::serveRemoteRequest);
         dispatcher.register(ReplicaRequest.Scan.TYPE, ReplicaRequest.Scan::decode, this::serveRemoteRequest);
+    }
+
+    StateCache getStateCache() {
+        return stateCache;
     }
 
     private void serveRemoteRequest(Sender sender, ReplicaRequest request) {
@@ -167,13 +173,14 @@ public final class Replica {
         private final ReplicaRequest request;
         private final long token;
         private final Consumer<ReplyMessage> destination;
+        private final IntervalSnapshot<ReplicaState> snapshot = ranges.getSnapshot();
         private final ReplicaState state;
 
         Attempt(ReplicaRequest request, long token, Consumer<ReplyMessage> destination) {
             this.request = request;
             this.token = token;
             this.destination = destination;
-            this.state = ranges.getState(token);
+            this.state = snapshot.get(token);
         }
 
         @Override
@@ -186,8 +193,8 @@ public final class Replica {
         }
 
         void reply(ReplyBody body) {
-            if (state.equals(ranges.getState(token))) {
-                destination.accept(new ReplyMessage(request.roundId(), state, body));
+            if (snapshot.equals(ranges.getSnapshot()) || state.equals(ranges.getState(token))) {
+                destination.accept(new ReplyMessage(request.roundId(), stateCache.encodeState(state), body));
             } else {
                 repeatRequest();
             }

@@ -1,16 +1,18 @@
 package dev.tessaline.core.replication;
 
 import dev.tessaline.core.messaging.Message;
-import dev.tessaline.core.ownership.ReplicaState;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
 
-/** A replica's answer with the range state under which it ran the request. Layout: {@code roundId:8 state body}. */
-record ReplyMessage(long roundId, ReplicaState state, ReplyBody body) implements Message {
+/**
+ * A replica's answer with the range state under which it ran the request. Layout: {@code roundId:8 stateLength:varint state
+ * body}.
+ */
+record ReplyMessage(long roundId, StateCache.EncodedState encodedState, ReplyBody body) implements Message {
     static final int TYPE = 83;
 
-    static ReplyMessage decode(WireReader reader) {
-        return new ReplyMessage(reader.readLong(), ReplicaState.decode(reader), ReplyBody.decode(reader));
+    static ReplyMessage decode(WireReader reader, StateCache states) {
+        return new ReplyMessage(reader.readLong(), states.decodeState(reader), ReplyBody.decode(reader));
     }
 
     @Override
@@ -21,7 +23,7 @@ record ReplyMessage(long roundId, ReplicaState state, ReplyBody body) implements
     @Override
     public void encode(WireWriter writer) {
         writer.writeLong(roundId);
-        state.encode(writer);
+        writer.writeBytes(encodedState.bytes());
         body.encode(writer);
     }
 }

@@ -117,7 +117,8 @@ abstract class Round {
         if (contact.awaitingReply && isLatencySample() && !router.isLocal(node)) {
             table.getLatencies().recordRoundTrip(node, table.getTimeNanos() - contact.sentNanos);
         }
-        ReplicaReply reply = new ReplicaReply(node, contact.rack, message.state(), message.body());
+        ReplicaReply reply =
+                new ReplicaReply(node, contact.rack, message.encodedState().state(), message.body());
         recordReply(contact, reply);
         evaluateReplies(replies);
         if (finished) {

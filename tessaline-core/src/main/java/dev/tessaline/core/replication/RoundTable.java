@@ -32,7 +32,12 @@ final class RoundTable {
     private long nextRoundId;
     private boolean timerScheduled;
 
-    RoundTable(Environment environment, MessageDispatcher dispatcher, Router router, PeerLatencies latencies) {
+    RoundTable(
+            Environment environment,
+            MessageDispatcher dispatcher,
+            Router router,
+            PeerLatencies latencies,
+            StateCache states) {
         this.loop = environment.loop();
         this.clock = environment.clock();
         this.router = router;
@@ -42,7 +47,7 @@ final class RoundTable {
                 .metrics()
                 .registerCounter(
                         "coordinator_hedges", "Times that a round had no quorum in time and asked further replicas.");
-        dispatcher.register(ReplyMessage.TYPE, ReplyMessage::decode, this::handleReply);
+        dispatcher.register(ReplyMessage.TYPE, reader -> ReplyMessage.decode(reader, states), this::handleReply);
     }
 
     EventLoop getLoop() {

@@ -36,6 +36,7 @@ class ReplicationCodecTest {
     private record Sample(Message message, Function<WireReader, Message> decoder) {}
 
     private static List<Sample> createSamples() {
+        StateCache states = new StateCache();
         Stream<Sample> requests = Stream.of(
                 new Sample(new ReplicaRequest.Query(-1, KEY, true), ReplicaRequest.Query::decode),
                 new Sample(new ReplicaRequest.Store(2, KEY, VALUE, 5), ReplicaRequest.Store::decode),
@@ -46,7 +47,9 @@ class ReplicationCodecTest {
                         ReplyBody.Status.BELOW_PURGE_FLOOR,
                         new ReplyBody.NotOwner(List.of(new NodeId(8))),
                         new ReplyBody.Scanned(6, List.of(new KeyedValue(KEY, VALUE).getHeader())))
-                .map(body -> new Sample(new ReplyMessage(1, STATE, body), ReplyMessage::decode));
+                .map(body -> new Sample(
+                        new ReplyMessage(1, states.encodeState(STATE), body),
+                        reader -> ReplyMessage.decode(reader, states)));
         return Stream.concat(requests, replies).toList();
     }
 
