@@ -1,11 +1,17 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.store.VersionedValue;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Reads a key's record from the owners of two racks. */
+/**
+ * Reads a key's record from the owners of two racks. Once one replica has returned a value, usually the local one, the others
+ * are told its version and return theirs only if it differs.
+ */
 final class QueryRound extends Round {
     private final Operation operation;
     private final boolean includeValue;
+    private @Nullable VersionedValue knownValue;
 
     private QueryRound(Operation operation, boolean includeValue) {
         super(operation.rounds, operation.batch.getKey().getToken(), operation.batch.getQueryDeadlineNanos());
@@ -21,7 +27,25 @@ final class QueryRound extends Round {
 
     @Override
     ReplicaRequest createRequest(long roundId) {
-        return new ReplicaRequest.Query(roundId, operation.batch.getKey(), includeValue);
+        return new ReplicaRequest.Query(
+                roundId, operation.batch.getKey(), includeValue, knownValue == null ? null : knownValue.version());
+    }
+
+    @Override
+    @Nullable
+    ReplyBody acceptBody(ReplyBody body) {
+        if (body instanceof ReplyBody.Found found) {
+            if (includeValue
+                    && knownValue == null
+                    && found.value() != null
+                    && !found.value().isTombstone()) {
+                knownValue = found.value();
+            }
+            return found;
+        }
+        return body instanceof ReplyBody.Matched matched && knownValue != null
+                ? new ReplyBody.Found(matched.horizon(), matched.floor(), knownValue)
+                : null;
     }
 
     @Override
@@ -31,11 +55,6 @@ final class QueryRound extends Round {
             finish();
             operation.handleQueryResult(QueryResult.of(pair));
         }
-    }
-
-    @Override
-    boolean isExpectedBody(ReplyBody body) {
-        return body instanceof ReplyBody.Found;
     }
 
     @Override

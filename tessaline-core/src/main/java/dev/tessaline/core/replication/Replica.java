@@ -16,6 +16,7 @@ import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.RecordStore;
 import dev.tessaline.core.store.VersionedValue;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -67,40 +68,10 @@ public final class Replica {
     /** Runs {@code request} and passes its reply to {@code destination}, possibly before returning. */
     void serveRequest(ReplicaRequest request, Consumer<ReplyMessage> destination) {
         switch (request) {
-            case ReplicaRequest.Query query ->
-                serveQuery(query, new Attempt(query, query.key().getToken(), destination));
+            case ReplicaRequest.Query query -> new QueryAttempt(query, destination).start();
             case ReplicaRequest.Store write ->
                 serveStore(write, new Attempt(write, write.key().getToken(), destination));
             case ReplicaRequest.Scan scan -> serveScan(scan, new Attempt(scan, scan.firstToken(), destination));
-        }
-    }
-
-    private void serveQuery(ReplicaRequest.Query query, Attempt attempt) {
-        if (!attempt.state.acceptsQueries()) {
-            attempt.replyNotOwner();
-            return;
-        }
-
-        long horizon = purgeFence.getHorizon(attempt.token);
-        if (query.includeValue()) {
-            store.read(
-                    query.key(),
-                    Callback.<@Nullable VersionedValue>of(
-                            value -> finishQuery(horizon, value, attempt), attempt::replyFailure));
-        } else {
-            store.readHeader(
-                    query.key(),
-                    Callback.<@Nullable RecordHeader>of(
-                            header -> finishQuery(horizon, convertHeader(header), attempt), attempt::replyFailure));
-        }
-    }
-
-    /** Like the range state, the horizon in a reply is the one that held while the record was read. */
-    private void finishQuery(long horizon, @Nullable VersionedValue value, Attempt attempt) {
-        if (horizon == purgeFence.getHorizon(attempt.token)) {
-            attempt.reply(new ReplyBody.Found(horizon, purgeFence.getFloor(attempt.token), value));
-        } else {
-            attempt.repeatRequest();
         }
     }
 
@@ -169,12 +140,12 @@ public final class Replica {
     }
 
     /** One execution of a request under one range state. */
-    private final class Attempt implements Completion {
+    private class Attempt implements Completion {
         private final ReplicaRequest request;
-        private final long token;
+        final long token;
         private final Consumer<ReplyMessage> destination;
         private final IntervalSnapshot<ReplicaState> snapshot = ranges.getSnapshot();
-        private final ReplicaState state;
+        final ReplicaState state;
 
         Attempt(ReplicaRequest request, long token, Consumer<ReplyMessage> destination) {
             this.request = request;
@@ -212,6 +183,61 @@ public final class Replica {
         void replyFailure(Exception unusedCause) {
             storageFailures.increment();
             reply(ReplyBody.Status.STORAGE_FAILED);
+        }
+    }
+
+    /** Reads only the record's header unless the coordinator needs the value. */
+    private final class QueryAttempt extends Attempt implements Callback<@Nullable RecordHeader> {
+        private final ReplicaRequest.Query query;
+        private final long horizon;
+
+        QueryAttempt(ReplicaRequest.Query query, Consumer<ReplyMessage> destination) {
+            super(query, query.key().getToken(), destination);
+            this.query = query;
+            this.horizon = purgeFence.getHorizon(token);
+        }
+
+        void start() {
+            if (!state.acceptsQueries()) {
+                replyNotOwner();
+            } else if (query.includeValue() && query.knownVersion() == null) {
+                readValue();
+            } else {
+                store.readHeader(query.key(), this);
+            }
+        }
+
+        @Override
+        public void onSuccess(@Nullable RecordHeader header) {
+            if (!query.includeValue() || header == null || header.tombstone()) {
+                replyRecord(convertHeader(header));
+            } else if (header.version().compareTo(Objects.requireNonNull(query.knownVersion())) == 0) {
+                replyUnderHorizon(new ReplyBody.Matched(horizon, purgeFence.getFloor(token)));
+            } else {
+                readValue();
+            }
+        }
+
+        @Override
+        public void onFailure(Exception cause) {
+            replyFailure(cause);
+        }
+
+        private void readValue() {
+            store.read(query.key(), Callback.<@Nullable VersionedValue>of(this::replyRecord, this::replyFailure));
+        }
+
+        private void replyRecord(@Nullable VersionedValue value) {
+            replyUnderHorizon(new ReplyBody.Found(horizon, purgeFence.getFloor(token), value));
+        }
+
+        /** Like the range state, the horizon in a reply is the one that held while the record was read. */
+        private void replyUnderHorizon(ReplyBody body) {
+            if (horizon == purgeFence.getHorizon(token)) {
+                reply(body);
+            } else {
+                repeatRequest();
+            }
         }
     }
 }

@@ -2,20 +2,31 @@ package dev.tessaline.core.replication;
 
 import dev.tessaline.core.messaging.Message;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /** What a coordinator asks of a replica. Each encoding starts with {@code roundId:8}, which the reply repeats. */
 sealed interface ReplicaRequest extends Message {
     long roundId();
 
-    /** Reads one record. Layout: {@code roundId:8 key includeValue:1}. */
-    record Query(long roundId, Key key, boolean includeValue) implements ReplicaRequest {
+    /**
+     * Reads one record. Layout: {@code roundId:8 key includeValue:1 knownVersion?}.
+     *
+     * @param knownVersion the version of a value that the coordinator already has
+     */
+    record Query(
+            long roundId,
+            Key key,
+            boolean includeValue,
+            @Nullable Version knownVersion) implements ReplicaRequest {
         static final int TYPE = 80;
 
         static Query decode(WireReader reader) {
-            return new Query(reader.readLong(), Key.decode(reader), reader.readBoolean());
+            return new Query(
+                    reader.readLong(), Key.decode(reader), reader.readBoolean(), reader.readNullable(Version::decode));
         }
 
         @Override
@@ -28,6 +39,7 @@ sealed interface ReplicaRequest extends Message {
             writer.writeLong(roundId);
             key.encode(writer);
             writer.writeBoolean(includeValue);
+            writer.writeNullable(knownVersion);
         }
     }
 

@@ -15,7 +15,7 @@ sealed interface ReplyBody extends Encodable {
 
     /** Returns whether the replica executed the request. Only such replies count in a quorum. */
     default boolean isSuccess() {
-        return this instanceof Found || this == Status.STORED || this instanceof Scanned;
+        return this instanceof Found || this instanceof Matched || this == Status.STORED || this instanceof Scanned;
     }
 
     static ReplyBody decode(WireReader reader) {
@@ -23,6 +23,7 @@ sealed interface ReplyBody extends Encodable {
         return switch (tag) {
             case Found.TAG ->
                 new Found(reader.readVarLong(), reader.readVarLong(), reader.readNullable(VersionedValue::decode));
+            case Matched.TAG -> new Matched(reader.readVarLong(), reader.readVarLong());
             case Status.TAG -> reader.readEnum(Status.values());
             case Scanned.TAG -> new Scanned(reader.readLong(), reader.readList(RecordHeader::decode));
             case NotOwner.TAG -> new NotOwner(reader.readList(NodeId::decode));
@@ -46,6 +47,18 @@ sealed interface ReplyBody extends Encodable {
             writer.writeVarLong(horizon);
             writer.writeVarLong(floor);
             writer.writeNullable(value);
+        }
+    }
+
+    /** Short for a {@link Found} with the value that the query named as known. */
+    record Matched(long horizon, long floor) implements ReplyBody {
+        private static final int TAG = 4;
+
+        @Override
+        public void encode(WireWriter writer) {
+            writer.writeByte(TAG);
+            writer.writeVarLong(horizon);
+            writer.writeVarLong(floor);
         }
     }
 

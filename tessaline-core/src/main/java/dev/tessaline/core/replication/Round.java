@@ -62,8 +62,8 @@ abstract class Round {
 
     abstract ReplicaRequest createRequest(long roundId);
 
-    /** Returns whether the successful {@code body} is of the kind that answers this round's request. */
-    abstract boolean isExpectedBody(ReplyBody body);
+    /** Returns the successful {@code body} in the form that this round evaluates, or null if it does not fit the request. */
+    abstract @Nullable ReplyBody acceptBody(ReplyBody body);
 
     /** Calls {@link #finish} and then reports the result if {@code replies} decide this round. */
     abstract void evaluateReplies(List<ReplicaReply> replies);
@@ -111,14 +111,15 @@ abstract class Round {
         if (finished || contact == null) {
             return;
         }
-        if (message.body().isSuccess() && !isExpectedBody(message.body())) {
+        ReplyBody body = message.body().isSuccess() ? acceptBody(message.body()) : message.body();
+        if (body == null) {
             throw new WireFormatException("the reply of node %s does not fit its request".formatted(node));
         }
         if (contact.awaitingReply && isLatencySample() && !router.isLocal(node)) {
             table.getLatencies().recordRoundTrip(node, table.getTimeNanos() - contact.sentNanos);
         }
         ReplicaReply reply =
-                new ReplicaReply(node, contact.rack, message.encodedState().state(), message.body());
+                new ReplicaReply(node, contact.rack, message.encodedState().state(), body);
         recordReply(contact, reply);
         evaluateReplies(replies);
         if (finished) {

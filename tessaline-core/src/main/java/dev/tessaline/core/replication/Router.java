@@ -87,8 +87,10 @@ final class Router {
                 worstPenalty = penalty;
             }
         }
-        owners.remove(worstRack);
-        return owners;
+        NodeId first = owners.get((worstRack + 1) % Member.RACK_COUNT);
+        NodeId second = owners.get((worstRack + 2) % Member.RACK_COUNT);
+        // The local replica comes first, so that the other one need not send a value that it has already returned.
+        return isLocal(second) ? List.of(second, first) : List.of(first, second);
     }
 
     private long getPenalty(NodeId node, long token) {

@@ -149,8 +149,9 @@ final class ScanOperation {
         }
 
         @Override
-        boolean isExpectedBody(ReplyBody body) {
-            return body instanceof ReplyBody.Scanned scanned && scanned.lastToken() >= firstToken;
+        @Nullable
+        ReplyBody acceptBody(ReplyBody body) {
+            return body instanceof ReplyBody.Scanned scanned && scanned.lastToken() >= firstToken ? body : null;
         }
 
         @Override

@@ -7,6 +7,7 @@ import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.store.VersionedValue;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Sends one record to all replicas of its key, and waits until a quorum has it on disk. */
 final class StoreRound extends Round {
@@ -78,8 +79,9 @@ final class StoreRound extends Round {
     }
 
     @Override
-    boolean isExpectedBody(ReplyBody body) {
-        return body == ReplyBody.Status.STORED;
+    @Nullable
+    ReplyBody acceptBody(ReplyBody body) {
+        return body == ReplyBody.Status.STORED ? body : null;
     }
 
     @Override
