@@ -11,6 +11,7 @@ import dev.tessaline.bench.resp.RespDriver;
 import dev.tessaline.bench.resp.RespOptions;
 import dev.tessaline.bench.resp.RespSettings;
 import dev.tessaline.bench.scale.ScaleCommand;
+import dev.tessaline.bench.scale.ScalePlotCommand;
 import dev.tessaline.bench.scale.ScaleReportCommand;
 import dev.tessaline.core.ring.NodeAddress;
 import java.io.IOException;
@@ -41,6 +42,7 @@ import picocli.CommandLine.Option;
             FaultsCommand.class,
             ScaleCommand.class,
             ScaleReportCommand.class,
+            ScalePlotCommand.class,
             MicrobenchmarkCommand.class,
             CheckHistoryCommand.class,
         })

@@ -20,7 +20,8 @@ import java.util.stream.Collectors;
 
 /** Samples this host's nodes before and after a step, and reduces their logs to a {@link HostReport}. */
 final class HostCollector {
-    private static final Pattern MEMBER_LINE = Pattern.compile("(\\S+) .*?: member (\\S+ is .*)");
+    private static final Pattern MEMBER_LINE =
+            Pattern.compile("(\\S+) \\w+ \\S+: (member \\S+ is .*|no member is reachable).*");
     private static final String DIGEST_TEXT = "token map digest is ";
 
     private final HostRun run;

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 /** Computes the figures of one step from the reports of all hosts. NaN means that the awaited event did not happen. */
 final class StepFigures {
     private static final String DOWN_TEXT = " is DOWN";
+    private static final String ISOLATION_TEXT = "no member is reachable";
     private static final String UP_TEXT = " is UP";
     private static final String STATE_TEXT = " in generation ";
 
@@ -104,7 +105,7 @@ final class StepFigures {
     private void addDisturbanceFigures() {
         figures.put("nodes_marked_down", (double) selectEvents(DOWN_TEXT).count());
         figures.put("healthy_nodes_marked_down", (double) steadyNames.stream()
-                .filter(name -> events.containsKey(name + DOWN_TEXT))
+                .filter(name -> events.containsKey("member " + name + DOWN_TEXT))
                 .count());
         figures.put("ownership_events", sumIncreases(Metric.OWNERSHIP_EVENTS));
         figures.put("streamed_bytes", sumIncreases(Metric.STREAMED_BYTES));
@@ -127,6 +128,9 @@ final class StepFigures {
 
     /** Adds what must be true after every step. */
     private void addFinalState() {
+        figures.put(
+                "isolated_nodes",
+                selectEvents(ISOLATION_TEXT).mapToDouble(Occurrences::count).sum());
         figures.put("final_token_maps", (double)
                 nodes.stream().map(NodeReport::tokenMapDigest).distinct().count());
         figures.put(
@@ -148,7 +152,7 @@ final class StepFigures {
         events.forEach((text, seen) -> {
             if (text.contains(STATE_TEXT)) {
                 lastChangeByName.merge(
-                        text.substring(0, text.indexOf(' ')),
+                        text.substring(0, text.indexOf(" is ")),
                         seen,
                         (first, second) -> first.firstMillis() > second.firstMillis() ? first : second);
             }
