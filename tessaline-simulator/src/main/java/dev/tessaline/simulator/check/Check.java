@@ -26,7 +26,7 @@ public enum Check {
     MEMBERSHIP_SETTLED,
     /** Once faults stop, exactly the targets of each range vote on it. */
     MOVES_FINISHED,
-    /** A settled cluster serves every request. */
+    /** No request fails in a settled cluster, during joins and leaves, or at a healthy node while one rack has faults. */
     AVAILABILITY,
     /** Once faults stop, the three replicas of each key become equal without a read. */
     REPLICA_CONVERGENCE,

@@ -47,7 +47,10 @@ final class Connections implements NodeObserver {
                     onSuccess.accept(result);
                     call.complete(Outcome.OK);
                 },
-                failure -> call.complete(getOutcome((RequestException) failure)));
+                failure -> {
+                    node.getHost().getProcess().info("request failed: " + failure.getMessage());
+                    call.complete(getOutcome((RequestException) failure));
+                });
         loop.execute(() -> {
             request.accept(node.getNode().getCoordinator(loopIndex), callback);
             HonestReplyChecker.watchDeadline(loop, requestTimeout, call::isDone);

@@ -6,7 +6,9 @@ import dev.tessaline.simulator.node.NodeRegistry;
 import dev.tessaline.simulator.node.SimulatedNode;
 import dev.tessaline.simulator.time.Scheduler;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -29,10 +31,10 @@ public final class Workload {
     private final RandomGenerator random;
     private final List<Key> registerKeys;
     private final List<Key> eventKeys;
+    private final Map<SimulatedNode, Long> failureCounts = new LinkedHashMap<>();
     private boolean stopped;
     private int openCount;
     private long successCount;
-    private long failureCount;
 
     public Workload(NodeRegistry nodes, CheckedClient client, WorkloadSettings settings) {
         this.nodes = nodes;
@@ -80,7 +82,12 @@ public final class Workload {
 
     /** Returns the number of error replies. Requests whose coordinator stopped first do not count. */
     public long getFailureCount() {
-        return failureCount;
+        return failureCounts.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    /** Returns the coordinators that have given an error reply. */
+    public List<SimulatedNode> getFailingCoordinators() {
+        return List.copyOf(failureCounts.keySet());
     }
 
     private static boolean isMoving(RangeDescriptor descriptor) {
@@ -120,8 +127,11 @@ public final class Workload {
         openCount++;
         call.addListener(() -> {
             openCount--;
-            successCount += call.isSuccessful() ? 1 : 0;
-            failureCount += !call.isSuccessful() && coordinator.isRunning() ? 1 : 0;
+            if (call.isSuccessful()) {
+                successCount++;
+            } else if (coordinator.isRunning()) {
+                failureCounts.merge(coordinator, 1L, Long::sum);
+            }
         });
     }
 

@@ -14,6 +14,7 @@ import dev.tessaline.core.store.MetadataStore;
 import dev.tessaline.core.store.Page;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.RecordStore;
+import dev.tessaline.core.store.StorageException;
 import dev.tessaline.core.store.VersionedValue;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -162,7 +163,10 @@ public final class DiskSession implements RecordStore, MetadataStore {
     }
 
     private <T extends @Nullable Object> void readLater(Supplier<T> reader, Callback<T> callback) {
-        if (random.nextBoolean()) {
+        StorageException failure = disk.drawReadFailure();
+        if (failure != null) {
+            loop.schedule(disk.drawLatency(), () -> callback.onFailure(failure));
+        } else if (random.nextBoolean()) {
             T result = reader.get();
             loop.schedule(disk.drawLatency(), () -> callback.onSuccess(result));
         } else {

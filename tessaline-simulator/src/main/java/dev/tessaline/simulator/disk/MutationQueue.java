@@ -53,8 +53,7 @@ final class MutationQueue {
     private void finishSync(int mutationCount) {
         for (int index = 0; index < mutationCount && !closed; index++) {
             Mutation mutation = unsynced.remove();
-            StorageException failure =
-                    disk.isFull() ? new StorageException("no space left on the simulated disk") : null;
+            StorageException failure = disk.drawMutationFailure();
             if (failure == null || random.nextDouble() < FAILED_MUTATION_EFFECT_PROBABILITY) {
                 mutation.effect.run();
             }

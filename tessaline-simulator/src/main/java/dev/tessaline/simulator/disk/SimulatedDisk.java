@@ -4,6 +4,7 @@ import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.DiskInspection;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.MetadataBatch;
+import dev.tessaline.core.store.StorageException;
 import dev.tessaline.simulator.time.Scheduler;
 import dev.tessaline.simulator.time.VirtualEventLoop;
 import java.time.Duration;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The disk of one host, which outlives its processes. A mutation is durable, and visible, only after a random sync
@@ -31,6 +33,7 @@ public final class SimulatedDisk {
     private long meanLatencyNanos = DEFAULT_LATENCY.toNanos();
     private int changeLogCapacity = DEFAULT_CHANGE_LOG_CAPACITY;
     private boolean full;
+    private double errorProbability;
     private long readRecordCount;
 
     public SimulatedDisk(Scheduler scheduler, RandomGenerator random) {
@@ -93,9 +96,14 @@ public final class SimulatedDisk {
         this.full = full;
     }
 
-    /** Returns whether the disk is neither full nor slowed. */
+    /** Makes each read and each mutation fail with {@code probability}. */
+    public void setErrorProbability(double probability) {
+        errorProbability = probability;
+    }
+
+    /** Returns whether the disk is not full, failing or slowed. */
     public boolean isHealthy() {
-        return !full && meanLatencyNanos <= DEFAULT_LATENCY.toNanos();
+        return !full && errorProbability == 0 && meanLatencyNanos <= DEFAULT_LATENCY.toNanos();
     }
 
     public boolean isFull() {
@@ -147,6 +155,18 @@ public final class SimulatedDisk {
 
     void countReads(int recordCount) {
         readRecordCount += recordCount;
+    }
+
+    @Nullable
+    StorageException drawReadFailure() {
+        return (errorProbability > 0 && random.nextDouble() < errorProbability)
+                ? new StorageException("simulated I/O error")
+                : null;
+    }
+
+    @Nullable
+    StorageException drawMutationFailure() {
+        return full ? new StorageException("no space left on the simulated disk") : drawReadFailure();
     }
 
     Duration drawLatency() {

@@ -23,6 +23,8 @@ public enum FaultKind {
     SKEW_CLOCK(2),
     SLOW_DISK(2),
     FILL_DISK(1),
+    /** Fails a share of all reads and mutations, as a full queue or an I/O error does. */
+    FAIL_DISK_OPERATIONS(2),
     WIPE_DISK(3),
     RESTORE_COPY(3),
     ROLL_BACK_DISK(3),

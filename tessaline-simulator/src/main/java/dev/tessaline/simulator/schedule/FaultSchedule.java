@@ -47,7 +47,9 @@ final class FaultSchedule implements NodeObserver {
             node.getDisk().setChangeLogCapacity(context.parameters.changeLogCapacity());
             disks.takeSnapshot(node);
         }
-        beginBackgroundFaults();
+        if (context.parameters.profile() == RunProfile.UNRESTRICTED) {
+            beginBackgroundFaults();
+        }
         for (int index = 0; index < context.parameters.faultCount(); index++) {
             FaultKind kind = context.random.drawElement(context.parameters.faultKinds());
             if (injectFault(kind, awaitNextTarget())) {
@@ -96,17 +98,20 @@ final class FaultSchedule implements NodeObserver {
     private SimulatedNode awaitNextTarget() {
         RandomChoices random = context.random;
         int maxGapMillis = context.parameters.maxFaultGapMillis();
+        boolean stepped = false;
         if (random.drawBoolean(0.5)) {
             context.cluster.runFor(random.drawMillis(maxGapMillis / 30.0, maxGapMillis));
         } else {
             long targetStepCount = stepCount + random.drawInt(1, MAX_SKIPPED_STEP_COUNT);
-            boolean stepped =
-                    context.scheduler.runUntil(() -> stepCount >= targetStepCount, Duration.ofMillis(maxGapMillis));
-            if (stepped && lastSteppedNode != null && !lastSteppedNode.isRetired() && random.drawBoolean(0.7)) {
-                return lastSteppedNode;
-            }
+            stepped = context.scheduler.runUntil(() -> stepCount >= targetStepCount, Duration.ofMillis(maxGapMillis));
         }
-        return random.drawElement(context.nodes.getActiveNodes());
+        List<SimulatedNode> candidates = context.nodes.getActiveNodes().stream()
+                .filter(context.parameters.profile()::allowsFaultAt)
+                .toList();
+        if (stepped && lastSteppedNode != null && candidates.contains(lastSteppedNode) && random.drawBoolean(0.7)) {
+            return lastSteppedNode;
+        }
+        return random.drawElement(candidates);
     }
 
     /** Returns false if the fault does not apply to {@code node} now, or would exceed the damage limit. */
@@ -131,6 +136,7 @@ final class FaultSchedule implements NodeObserver {
             case SKEW_CLOCK -> processes.skewClock(node, context.drawFaultDuration());
             case SLOW_DISK -> processes.slowDisk(node);
             case FILL_DISK -> processes.fillDisk(node);
+            case FAIL_DISK_OPERATIONS -> processes.failDiskOperations(node);
             case WIPE_DISK -> injected = disks.wipeDisk(node);
             case RESTORE_COPY -> injected = disks.restoreCopy(node);
             case ROLL_BACK_DISK -> injected = disks.rollBackDisk(node);

@@ -68,6 +68,14 @@ final class ProcessFaults {
         context.beginFault("fill the disk of " + node, () -> node.getDisk().setFull(false));
     }
 
+    void failDiskOperations(SimulatedNode node) {
+        double probability = random.drawElement(List.of(0.05, 0.3));
+        node.getDisk().setErrorProbability(probability);
+        context.beginFault(
+                "fail %s of the disk operations of %s".formatted(probability, node),
+                () -> node.getDisk().setErrorProbability(0));
+    }
+
     static void startIfStopped(SimulatedNode node) {
         if (!node.isRunning() && !node.isRetired()) {
             node.start();

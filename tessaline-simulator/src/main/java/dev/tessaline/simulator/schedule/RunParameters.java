@@ -22,6 +22,7 @@ import java.util.Set;
  *     which makes long sequences of related faults likely.
  */
 record RunParameters(
+        RunProfile profile,
         int founderCount,
         ClusterSettings cluster,
         WorkloadSettings workload,
@@ -33,15 +34,20 @@ record RunParameters(
         int maxFaultDurationMillis) {
 
     static RunParameters draw(RandomChoices random) {
+        boolean severe = random.drawBoolean(0.9);
+        RunProfile profile = severe
+                ? RunProfile.UNRESTRICTED
+                : random.drawElement(List.of(RunProfile.MOVES_ONLY, RunProfile.ONE_FAULTY_RACK));
         ProtocolSettings protocol = new ProtocolSettings(
-                MembershipSettings.DEFAULT, drawOwnership(random), drawReplication(random), drawRepair(random));
+                MembershipSettings.DEFAULT, drawOwnership(random), drawReplication(random), drawRepair(random, severe));
         return new RunParameters(
+                profile,
                 random.drawInt(3, 7),
                 new ClusterSettings(random.drawElement(List.of(1, 1, 2, 4)), 2, Integer.MAX_VALUE, protocol),
                 drawWorkload(random),
-                drawNetwork(random),
+                severe ? drawNetwork(random) : NetworkConditions.RELIABLE,
                 random.drawElement(List.of(2, 30, 1 << 20)),
-                drawFaultKinds(random),
+                drawFaultKinds(random, profile.getFaultKinds()),
                 random.drawInt(4, 30),
                 random.drawElement(List.of(300, 2000, 8000)),
                 random.drawElement(List.of(1000, 4000, 15_000, 60_000)));
@@ -65,7 +71,7 @@ record RunParameters(
         return ReplicationSettings.DEFAULT.withRequestTimeout(random.drawMillis(1000, 10_000));
     }
 
-    private static RepairSettings drawRepair(RandomChoices random) {
+    private static RepairSettings drawRepair(RandomChoices random, boolean severe) {
         return new RepairSettings(
                 new RepairSettings.Streaming(
                         random.drawElement(List.of(1, 200, 1 << 16)),
@@ -77,7 +83,7 @@ record RunParameters(
                 new RepairSettings.Purging(
                         random.drawMillis(100, 10_000),
                         random.drawMillis(0.1, 5000),
-                        random.drawMillis(0.1, 5000),
+                        random.drawMillis(severe ? 0.1 : 1000, 5000),
                         random.drawElement(List.of(1, 4, 2048))));
     }
 
@@ -101,13 +107,14 @@ record RunParameters(
                 .withLongDelays(random.drawElement(List.of(0.0, 0.01, 0.1)), random.drawMillis(50, 5000));
     }
 
-    private static List<FaultKind> drawFaultKinds(RandomChoices random) {
-        Set<FaultKind> kinds = EnumSet.of(random.drawElement(List.of(FaultKind.values())));
-        kinds.addAll(random.drawSubset(List.of(FaultKind.values()), random.drawElement(List.of(0.15, 0.4, 1.0))));
+    private static List<FaultKind> drawFaultKinds(RandomChoices random, List<FaultKind> allowedKinds) {
+        Set<FaultKind> kinds = EnumSet.of(random.drawElement(allowedKinds));
+        kinds.addAll(random.drawSubset(allowedKinds, random.drawElement(List.of(0.15, 0.4, 1.0))));
         if (random.drawBoolean(0.6)) {
             kinds.addAll(List.of(FaultKind.JOIN, FaultKind.JOIN_ALL_RACKS, FaultKind.LEAVE));
         }
         return kinds.stream()
+                .filter(allowedKinds::contains)
                 .flatMap(kind -> Collections.nCopies(kind.getWeight(), kind).stream())
                 .toList();
     }

@@ -5,6 +5,7 @@ import dev.tessaline.simulator.check.CheckFailure;
 import dev.tessaline.simulator.client.Workload;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.environment.Packet;
+import dev.tessaline.simulator.node.SimulatedNode;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -62,11 +63,23 @@ public final class SeedRun {
         context.scheduler.schedule(context.random.drawMillis(1, 5000), workload::stopSending);
         cluster.getLiveness().awaitTokenMapAgreement();
         cluster.verifyFinalState();
+        checkAvailability(workload);
         counts.put("requests successful", workload.getSuccessCount());
         counts.put("requests failed", workload.getFailureCount());
         if (context.random.drawBoolean(DISASTER_PROBABILITY)) {
             new DisasterRecovery(context, schedule.getDiskDamage()).damageAndRecover();
             counts.put("recoveries of two or three racks", 1L);
+        }
+    }
+
+    private void checkAvailability(Workload workload) {
+        RunProfile profile = context.parameters.profile();
+        for (SimulatedNode coordinator : workload.getFailingCoordinators()) {
+            if (!profile.allowsFailedRequestAt(coordinator)) {
+                throw new CheckFailure(
+                        Check.AVAILABILITY,
+                        "%s failed a request in a run with profile %s".formatted(coordinator, profile));
+            }
         }
     }
 

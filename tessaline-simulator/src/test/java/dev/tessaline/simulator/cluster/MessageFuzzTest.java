@@ -9,6 +9,7 @@ import dev.tessaline.core.messaging.Message;
 import dev.tessaline.core.messaging.MessageDispatcher;
 import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.messaging.Sender;
+import dev.tessaline.core.node.AdminException;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.Key;
@@ -63,7 +64,10 @@ class MessageFuzzTest {
     void mutatedMessagesRaiseOnlyFormatErrors() {
         Map<List<StackTraceElement>, String> failuresByOrigin = new LinkedHashMap<>();
         for (int seed = 1; seed <= SEED_COUNT; seed++) {
-            Throwable failure = catchThrowable(new FuzzRun(seed)::runScenario);
+            // The first run mutates nothing before its end, so that it sends messages of every type.
+            double mutatedTypeShare = seed == 1 ? 0 : 0.25;
+            FuzzRun run = new FuzzRun(seed);
+            Throwable failure = catchThrowable(() -> run.runScenario(mutatedTypeShare));
             if (failure != null) {
                 failuresByOrigin.putIfAbsent(findOrigin(failure), "seed %d: %s%n".formatted(seed, failure));
             }
@@ -108,7 +112,7 @@ class MessageFuzzTest {
     private final class FuzzRun {
         private final SimulatedCluster cluster;
         private final RandomGenerator random;
-        private final Map<Integer, Packet> lastRequests = new TreeMap<>();
+        private final Map<Integer, Packet> lastPackets = new TreeMap<>();
         private final int[] messageCounts = new int[TYPE_COUNT];
         /** Only some types are mutated in a run, so that the cluster lives long enough to send the others. */
         private final BitSet mutatedTypes = new BitSet();
@@ -118,18 +122,20 @@ class MessageFuzzTest {
             random = cluster.getSimulation().createRandom();
         }
 
-        void runScenario() {
+        void runScenario(double mutatedTypeShare) {
             cluster.getNetwork().addSendListener(this::observePacket);
             cluster.initialize(4);
-            IntStream.range(0, TYPE_COUNT).forEach(type -> mutatedTypes.set(type, random.nextInt(4) == 0));
+            IntStream.range(0, TYPE_COUNT)
+                    .forEach(type -> mutatedTypes.set(type, random.nextDouble() < mutatedTypeShare));
             runStep(() -> cluster.join("b2"));
             runStep(() -> cluster.getNode("c1").crash());
             runStep(() -> cluster.getNode("c1").start());
             runStep(() -> cluster.getNode("a2").restartWithDisk(SimulatedDisk::wipe));
             runStep(() -> cluster.getNodes().getRunningMembers().forEach(this::requestRecovery));
+            runStep(() -> cluster.getNodes().getRunningMembers().forEach(this::requestLeave));
             cluster.runFor(Duration.ofSeconds(90));
-            for (Packet request : List.copyOf(lastRequests.values())) {
-                IntStream.range(0, ALWAYS_MUTATED_MESSAGE_COUNT).forEach(_ -> deliverMutations(request));
+            for (Packet packet : List.copyOf(lastPackets.values())) {
+                IntStream.range(0, ALWAYS_MUTATED_MESSAGE_COUNT).forEach(_ -> deliverMutations(packet));
             }
             cluster.runFor(STEP_DURATION);
         }
@@ -154,10 +160,17 @@ class MessageFuzzTest {
                     .doesNotThrowAnyException();
         }
 
-        private void observePacket(Packet packet) {
-            if (!packet.isReply()) {
-                lastRequests.put(packet.type(), packet);
+        private void requestLeave(SimulatedNode node) {
+            try {
+                node.getAdmin().startLeave(_ -> {});
+            } catch (AdminException lastNodeOfRack) {
+                return;
             }
+            cluster.runFor(STEP_DURATION);
+        }
+
+        private void observePacket(Packet packet) {
+            lastPackets.put(packet.type(), packet);
             int type = packet.type() == 0 ? packet.requestType() : packet.type();
             if (mutatedTypes.get(type) && random.nextInt(++messageCounts[type]) < ALWAYS_MUTATED_MESSAGE_COUNT) {
                 deliverMutations(packet);

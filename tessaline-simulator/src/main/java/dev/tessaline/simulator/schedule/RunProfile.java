@@ -1,0 +1,56 @@
+package dev.tessaline.simulator.schedule;
+
+import dev.tessaline.simulator.node.SimulatedNode;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+
+/** How severe the faults of a run are. The two mild profiles also require that no request fails. */
+enum RunProfile {
+    /** Any fault on any node, on an unreliable network. Requests may fail. */
+    UNRESTRICTED(EnumSet.allOf(FaultKind.class)),
+    /** Joins and leaves without faults. */
+    MOVES_ONLY(EnumSet.of(FaultKind.JOIN, FaultKind.JOIN_ALL_RACKS, FaultKind.LEAVE, FaultKind.CANCEL_MOVE)),
+    /** Faults in {@link #FAULTY_RACK} only, without moves. Requests to that rack's nodes may fail. */
+    ONE_FAULTY_RACK(EnumSet.of(
+            FaultKind.PARTITION_NODE,
+            FaultKind.PARTITION_RACK,
+            FaultKind.CUT_ONE_WAY,
+            FaultKind.CUT_LINK,
+            FaultKind.LOSE_PACKETS,
+            FaultKind.HOLD_MESSAGES,
+            FaultKind.CRASH_NODE,
+            FaultKind.CRASH_RACK,
+            FaultKind.STOP_GRACEFULLY,
+            FaultKind.PAUSE_PROCESS,
+            FaultKind.PAUSE_LOOP,
+            FaultKind.SKEW_CLOCK,
+            FaultKind.SLOW_DISK,
+            FaultKind.FILL_DISK,
+            FaultKind.FAIL_DISK_OPERATIONS,
+            FaultKind.WIPE_DISK,
+            FaultKind.RESTORE_COPY,
+            FaultKind.ROLL_BACK_DISK,
+            FaultKind.CORRUPT_DISK));
+
+    private static final int FAULTY_RACK = 0;
+
+    @SuppressWarnings("ImmutableEnumChecker") // List.copyOf is immutable.
+    private final List<FaultKind> faultKinds;
+
+    RunProfile(Set<FaultKind> faultKinds) {
+        this.faultKinds = List.copyOf(faultKinds);
+    }
+
+    List<FaultKind> getFaultKinds() {
+        return faultKinds;
+    }
+
+    boolean allowsFaultAt(SimulatedNode node) {
+        return this != ONE_FAULTY_RACK || node.getRack() == FAULTY_RACK;
+    }
+
+    boolean allowsFailedRequestAt(SimulatedNode coordinator) {
+        return this != MOVES_ONLY && allowsFaultAt(coordinator);
+    }
+}
