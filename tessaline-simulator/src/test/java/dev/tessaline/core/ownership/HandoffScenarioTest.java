@@ -186,11 +186,14 @@ class HandoffScenarioTest {
     }
 
     @Test
-    void receiverTakesOverWhenTheOwnerIsWipedAfterStepThree() {
+    void receiverGivesUpButKeepsItsCopyWhenTheOwnerIsWipedAfterStepThree() {
         scenario.awaitStage(owner, Stage.GRANTING);
+        network.drop(matchRangeMessages(receiver).and(matchRangeMessages(scenario.ownerB)));
 
         owner.restartWithDisk(SimulatedDisk::wipe);
-        scenario.awaitStage(receiver, Stage.NONE);
+        cluster.runFor(LONG_WAIT);
+
+        assertThat(getRecord(receiver).stage()).isEqualTo(Stage.NONE);
 
         assertThat(receiver.getStoredValue(Key.of(KEY))).isNotNull();
     }
