@@ -42,6 +42,7 @@ final class ConnectionPool {
     private final long queueLimitBytes;
     private final MessageDispatcher dispatcher;
     private final Map<Route, PeerConnection> outboundConnections = new HashMap<>();
+    private final Map<Long, PeerConnection> sharedConnectionsByProcess = new HashMap<>();
     private final Set<PeerConnection> openConnections = new HashSet<>();
     private final Queue<PeerConnection> unflushedConnections = new ArrayDeque<>();
     private final ArrayDeque<WireWriter> spareFrames = new ArrayDeque<>();
@@ -72,7 +73,21 @@ final class ConnectionPool {
         if (connection == null) {
             connection = openConnection(new Route(lane, destination));
         }
-        connection.send(message);
+        sharedConnectionsByProcess
+                .getOrDefault(connection.getPeerProcessId(), connection)
+                .send(message);
+    }
+
+    /**
+     * Two data loops that each connect to the other would need two writes per turn, one for requests and one for replies.
+     * So once frames have identified both connections, the process with the higher id sends over the one that it accepted.
+     */
+    void handlePeerIdentified(PeerConnection connection, long peerProcessId) {
+        if (connection.getLane() == Lane.DATA
+                && peerProcessId < network.localProcess().getProcessId()
+                && !outboundConnections.containsValue(connection)) {
+            sharedConnectionsByProcess.put(peerProcessId, connection);
+        }
     }
 
     private PeerConnection openConnection(Route route) {
@@ -139,6 +154,7 @@ final class ConnectionPool {
 
     void removeConnection(PeerConnection connection) {
         openConnections.remove(connection);
+        sharedConnectionsByProcess.remove(connection.getPeerProcessId(), connection);
         network.monitor().addConnections(-1);
         if (openConnections.isEmpty()) {
             activityTimer.cancel();

@@ -63,6 +63,12 @@ final class FrameCodec {
         return messageCount;
     }
 
+    /** Returns the id of the process that sent {@code frame}, which must have passed {@link #dispatchFrame}. */
+    static long getProcessId(byte[] frame) {
+        return ProcessStamp.decode(new WireReader(frame, HEADER_BYTES, frame.length - HEADER_BYTES))
+                .processId();
+    }
+
     private static int computeChecksum(byte[] frame, int length) {
         CRC32C checksum = new CRC32C();
         checksum.update(frame, HEADER_BYTES, length - HEADER_BYTES);

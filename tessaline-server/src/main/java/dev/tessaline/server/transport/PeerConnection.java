@@ -6,6 +6,7 @@ import dev.tessaline.core.wire.WireFormatException;
 import dev.tessaline.core.wire.WireWriter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -42,6 +43,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private final Queue<ByteBuf> unsentFrames = new ArrayDeque<>(2);
     private @Nullable WireWriter openFrame;
     private @Nullable Channel channel;
+    private @Nullable Long peerProcessId;
     private boolean established;
     private boolean closed;
     private boolean awaitingAnswer;
@@ -56,6 +58,16 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         this.network = network;
         this.lane = lane;
         this.onClosed = onClosed;
+    }
+
+    Lane getLane() {
+        return lane;
+    }
+
+    /** Returns null until a frame has arrived. */
+    @Nullable
+    Long getPeerProcessId() {
+        return peerProcessId;
     }
 
     /** Ties the lifetime of this connection to {@code newChannel}. */
@@ -163,6 +175,10 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         if (pool.dispatchFrame(frame, replyPath) > 0) {
             idleChecks = 0;
             acknowledgementDue = openFrame == null;
+        }
+        if (peerProcessId == null && !closed) {
+            peerProcessId = FrameCodec.getProcessId(ByteBufUtil.getBytes(frame.readerIndex(0)));
+            pool.handlePeerIdentified(this, peerProcessId);
         }
     }
 
