@@ -8,9 +8,7 @@ import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.runtime.Metrics;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * The unfinished rounds of one coordinator. It routes replies to them and drives their hedges, retries and deadlines
@@ -26,10 +24,7 @@ final class RoundTable {
     private final Router router;
     private final PeerLatencies latencies;
     private final Metrics.Counter retries;
-    /** In start order, so the rounds that may be due form a prefix. */
-    private final Map<Long, Round> rounds = new LinkedHashMap<>();
-
-    private long nextRoundId;
+    private final SequenceTable<Round> rounds;
     private boolean timerScheduled;
 
     RoundTable(
@@ -42,7 +37,7 @@ final class RoundTable {
         this.clock = environment.clock();
         this.router = router;
         this.latencies = latencies;
-        this.nextRoundId = environment.random().nextLong();
+        this.rounds = new SequenceTable<>(environment.random().nextLong());
         this.retries = environment
                 .metrics()
                 .registerCounter(
@@ -68,9 +63,9 @@ final class RoundTable {
 
     /** Adds {@code round} and returns its id. */
     long addRound(Round round) {
-        rounds.put(nextRoundId, round);
+
         scheduleTimer(latencies.getHedgeDelayNanos());
-        return nextRoundId++;
+        return rounds.add(round);
     }
 
     void removeRound(long roundId) {
@@ -95,7 +90,8 @@ final class RoundTable {
         long nowNanos = clock.getTimeNanos();
         long nextDelayNanos = latencies.getHedgeDelayNanos();
         List<Round> dueRounds = new ArrayList<>();
-        for (Round round : rounds.values()) {
+        // Rounds are in start order, so none after the first that awaits its first hedge is due.
+        for (Round round : rounds) {
             long delayNanos = round.getDueNanos() - nowNanos;
             if (delayNanos <= 0) {
                 dueRounds.add(round);
