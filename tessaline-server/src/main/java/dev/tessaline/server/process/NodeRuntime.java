@@ -72,6 +72,7 @@ final class NodeRuntime {
         StorageEngine storage = resources.add(StorageEngine.open(
                 options.getDataDirectory(),
                 new StorageSettings(options.getStorageMemoryBytes()),
+                metrics,
                 corruption -> stopListener.accept(new StopCause.Corruption(String.valueOf(corruption.getMessage())))));
         loops = new EventLoops(options.getDataLoopCount(), fatalErrorHandler);
         resources.add(loops::close);

@@ -4,10 +4,8 @@ import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.StorageException;
 import java.io.IOException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A bounded pool of threads for reads that may wait for the disk. Idle threads exit. Thread-safe. */
@@ -18,22 +16,12 @@ final class BackgroundReader implements AutoCloseable {
         T run() throws IOException;
     }
 
-    private static final int MAX_QUEUED_READ_COUNT = 16_384;
-    private static final long IDLE_TIMEOUT_SECONDS = 60;
-
     private final StorageHealth health;
     private final ThreadPoolExecutor executor;
 
     BackgroundReader(String threadName, int threadCount, StorageHealth health) {
         this.health = health;
-        executor = new ThreadPoolExecutor(
-                threadCount,
-                threadCount,
-                IDLE_TIMEOUT_SECONDS,
-                TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(MAX_QUEUED_READ_COUNT),
-                Thread.ofPlatform().daemon().name(threadName + "-", 0).factory());
-        executor.allowCoreThreadTimeOut(true);
+        executor = StorageThreads.createPool(threadName, threadCount);
     }
 
     /** Runs {@code read} in the background, and then {@code callback} on {@code loop}. */

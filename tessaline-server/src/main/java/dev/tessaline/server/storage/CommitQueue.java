@@ -17,7 +17,17 @@ final class CommitQueue {
      *
      * @param loop identifies the submitter, whose requests keep their order
      */
-    record Request(Mutation mutation, long sizeBytes, Executor loop, Completion completion) {}
+    record Request(Mutation mutation, long sizeBytes, Executor loop, Completion completion) {
+        /** Returns the number of keys if there are several, and otherwise 0. */
+        int getBulkKeyCount() {
+            return mutation instanceof Mutation.OfRecords records && records.getKeyCount() > 1
+                    ? records.getKeyCount()
+                    : 0;
+        }
+    }
+
+    /** A group takes no further bulk request once it has this many keys from such requests. */
+    static final int MAX_BULK_KEY_COUNT = 1024;
 
     private static final long MAX_GROUP_BYTES = 2L << 20;
 
@@ -43,6 +53,11 @@ final class CommitQueue {
         return queuedBytes.get() >= maxQueuedBytes;
     }
 
+    /** Returns whether the last group left requests behind. */
+    boolean hasBacklog() {
+        return !deferred.isEmpty();
+    }
+
     boolean isEmpty() {
         return deferred.isEmpty() && incoming.isEmpty();
     }
@@ -57,12 +72,15 @@ final class CommitQueue {
         List<Request> group = new ArrayList<>(candidates.size());
         Set<Executor> blockedLoops = new HashSet<>();
         long groupBytes = 0;
+        int bulkKeyCount = 0;
         for (Request request : candidates) {
             if (groupBytes < MAX_GROUP_BYTES
+                    && (bulkKeyCount < MAX_BULK_KEY_COUNT || request.getBulkKeyCount() == 0)
                     && canShareSync(candidates.getFirst().mutation(), request.mutation())
                     && !blockedLoops.contains(request.loop())) {
                 group.add(request);
                 groupBytes += request.sizeBytes();
+                bulkKeyCount += request.getBulkKeyCount();
             } else {
                 deferred.add(request);
                 blockedLoops.add(request.loop());

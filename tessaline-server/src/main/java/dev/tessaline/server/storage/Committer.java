@@ -2,6 +2,7 @@ package dev.tessaline.server.storage;
 
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.StorageException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -24,7 +25,17 @@ final class Committer implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Committer.class);
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    /**
+     * A sync and its wake-ups cost as much CPU as a hundred writes, so after a large group the next one starts no sooner
+     * than this. A few clients that wait for each reply are never delayed. See journal/storage-engine.md.
+     */
+    private static final long PACED_INTERVAL_NANOS = Long.getLong("pace", 1_000_000);
+
+    private static final int MIN_PACED_GROUP_SIZE = Integer.getInteger("paceMin", 32);
+
     private final RecordDatabase records;
+    private final RecordWriter recordWriter;
+    private final Metrics.Timer commitTimer;
     private final MetadataDatabase metadata;
     private final StorageHealth health;
     private final CommitQueue queue;
@@ -32,14 +43,21 @@ final class Committer implements AutoCloseable {
             Thread.ofPlatform().daemon().name("storage-commit").unstarted(this::run);
     private volatile boolean idle;
     private volatile boolean closed;
-    private @Nullable StorageException lastFailure;
+    private volatile @Nullable StorageException lastFailure;
     private long retryTimeNanos;
 
-    Committer(RecordDatabase records, MetadataDatabase metadata, StorageHealth health, StorageSettings settings) {
-        this.records = records;
-        this.metadata = metadata;
+    Committer(Databases databases, StorageHealth health, StorageSettings settings, Metrics metrics) {
+        records = databases.records();
+        metadata = databases.metadata();
         this.health = health;
         queue = new CommitQueue(settings.getMaxQueuedBytes());
+        recordWriter = new RecordWriter(records, health);
+        commitTimer = metrics.registerTimer("storage_sync_seconds", "Time to make one group of mutations durable.");
+        metrics.registerGauge("storage_queued_bytes", "Writes that wait for the disk.", queue::getQueuedBytes);
+        metrics.registerGauge(
+                "storage_writable",
+                "0 if the last write to the disk failed, otherwise 1.",
+                () -> lastFailure == null ? 1 : 0);
         thread.start();
     }
 
@@ -60,9 +78,11 @@ final class Committer implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
+        records.cold().cancelBackgroundWork();
         LockSupport.unpark(thread);
         try {
             thread.join();
+            recordWriter.close();
         } catch (InterruptedException e) {
             throw new IllegalStateException("interrupted while waiting for the commit thread", e);
         }
@@ -75,9 +95,19 @@ final class Committer implements AutoCloseable {
                 LockSupport.park(this);
             } else {
                 idle = false;
-                List<CommitQueue.Request> group = queue.takeGroup();
-                complete(group, tryCommit(group));
+                commitNextGroup();
             }
+        }
+    }
+
+    private void commitNextGroup() {
+        long startNanos = System.nanoTime();
+        List<CommitQueue.Request> group = queue.takeGroup();
+        complete(group, tryCommit(group));
+        long elapsedNanos = System.nanoTime() - startNanos;
+        commitTimer.recordNanos(elapsedNanos);
+        if (group.size() >= MIN_PACED_GROUP_SIZE && !queue.hasBacklog()) {
+            LockSupport.parkNanos(this, PACED_INTERVAL_NANOS - elapsedNanos);
         }
     }
 
@@ -96,7 +126,7 @@ final class Committer implements AutoCloseable {
             }
             lastFailure = null;
         } catch (IOException e) {
-            if (lastFailure == null) {
+            if (lastFailure == null && !closed) {
                 LOGGER.error("Storage refuses writes until the disk accepts them: {}", e.getMessage());
             }
             lastFailure = health.reportFailure(e);
@@ -108,9 +138,10 @@ final class Committer implements AutoCloseable {
     private void commit(List<CommitQueue.Request> group) throws IOException {
         switch (group.getFirst().mutation()) {
             case Mutation.OfRecords _ ->
-                records.commit(getMutations(group, Mutation.OfRecords.class).toList());
+                recordWriter.commit(
+                        getMutations(group, Mutation.OfRecords.class).toList());
             case Mutation.DeleteRanges _ ->
-                records.deleteRanges(getMutations(group, Mutation.DeleteRanges.class)
+                recordWriter.deleteRanges(getMutations(group, Mutation.DeleteRanges.class)
                         .map(Mutation.DeleteRanges::ranges)
                         .reduce(RangeSet.EMPTY, RangeSet::union));
             case Mutation.WriteMetadata _ ->

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 
 /** The layout of a data directory, its format version, and the lock that gives one process exclusive use of it. */
 final class DataDirectory implements Closeable {
-    private static final String FORMAT = "tessaline-data 0";
+    private static final String FORMAT = "tessaline-data 1";
     private static final Set<Path> LOCKED_PATHS = ConcurrentHashMap.newKeySet();
 
     private final Path root;
@@ -69,6 +69,14 @@ final class DataDirectory implements Closeable {
 
     Path getRecordsDirectory() {
         return root.resolve("records");
+    }
+
+    Path getTablesDirectory() {
+        return getRecordsDirectory().resolve("tables");
+    }
+
+    Path getLogFile() {
+        return getRecordsDirectory().resolve("ring.log");
     }
 
     /** Records corruption that was found at run time, for the next opening. */

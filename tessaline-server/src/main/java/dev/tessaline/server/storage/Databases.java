@@ -45,12 +45,12 @@ record Databases(MetadataDatabase metadata, RecordDatabase records, EpochHistory
         try (var resources = new ResourceScope()) {
             MetadataDatabase metadata = resources.add(new MetadataDatabase(
                     directory.getMetadataDirectory(), WALRecoveryMode.TolerateCorruptedTailRecords));
-            RecordDatabase records = resources.add(new RecordDatabase(directory.getRecordsDirectory(), settings));
+            RecordDatabase records = resources.add(RecordDatabase.openResized(directory, settings));
             // Every opening writes metadata before any record.
             long minMetadataPosition = Math.max(marker.metadataPosition(), Long.signum(records.getPosition()));
             checkPosition(directory.getMetadataDirectory(), metadata.getPosition(), minMetadataPosition);
             checkPosition(
-                    directory.getRecordsDirectory(),
+                    directory.getLogFile(),
                     records.getPosition(),
                     Math.max(marker.recordPosition(), metadata.getRequiredRecordPosition()));
             EpochHistory epochs = EpochHistory.startEpoch(metadata, records.getPosition(), false);
@@ -69,7 +69,7 @@ record Databases(MetadataDatabase metadata, RecordDatabase records, EpochHistory
         directory.quarantineRecords();
         try (var resources = new ResourceScope()) {
             MetadataDatabase metadata = resources.add(salvageMetadata(directory));
-            RecordDatabase records = resources.add(new RecordDatabase(directory.getRecordsDirectory(), settings));
+            RecordDatabase records = resources.add(RecordDatabase.openResized(directory, settings));
             EpochHistory epochs = EpochHistory.startEpoch(metadata, records.getPosition(), true);
             resources.release();
             return new Databases(metadata, records, epochs, DiskCondition.CORRUPT);

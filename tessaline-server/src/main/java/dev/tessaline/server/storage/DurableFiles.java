@@ -28,6 +28,14 @@ final class DurableFiles {
         syncParentDirectory(file);
     }
 
+    /** Creates the absolute path {@code directory} and its missing parents. */
+    static void createDirectories(Path directory) throws IOException {
+        if (!Files.exists(directory)) {
+            createDirectories(Objects.requireNonNull(directory.getParent()));
+            syncParentDirectory(Files.createDirectory(directory));
+        }
+    }
+
     /** Makes the creation, renaming or deletion of {@code path} durable. */
     static void syncParentDirectory(Path path) throws IOException {
         Path parent = Objects.requireNonNull(path.toAbsolutePath().getParent());

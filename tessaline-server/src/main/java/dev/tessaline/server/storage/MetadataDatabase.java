@@ -92,7 +92,7 @@ final class MetadataDatabase implements Closeable {
     }
 
     private void commit(List<MetadataBatch> batches, long newPosition, long recordPosition) throws IOException {
-        position = database.write((rocks, _) -> {
+        database.write((rocks, _) -> {
             try (var writeBatch = new WriteBatch();
                     WriteOptions options = new WriteOptions().setSync(true)) {
                 for (MetadataBatch batch : batches) {
@@ -103,9 +103,9 @@ final class MetadataDatabase implements Closeable {
                 positions.writeLong(recordPosition);
                 writeBatch.put(encodeKey(POSITIONS_KEY), positions.toByteArray());
                 rocks.write(options, writeBatch);
-                return newPosition;
             }
         });
+        position = newPosition;
     }
 
     @Override

@@ -24,12 +24,15 @@ public final class OfflineReader {
         }
         try (DataDirectory directory = DataDirectory.open(path)) {
             RocksDatabase.loadNativeLibrary(directory.getRoot());
-            try (var records = new RecordDatabase(directory.getRecordsDirectory(), StorageSettings.DEFAULT)) {
-                Page<RecordHeader> page = records.scanHeaders(TokenRange.ALL, null, PAGE_SIZE);
+            try (RecordDatabase records = RecordDatabase.open(directory, StorageSettings.DEFAULT)) {
+                Page<RecordHeader> page = records.scan(ScanKind.HEADERS, TokenRange.ALL, null, PAGE_SIZE);
                 page.items().forEach(action);
                 while (!page.complete()) {
-                    page = records.scanHeaders(
-                            TokenRange.ALL, page.items().getLast().key(), PAGE_SIZE);
+                    page = records.scan(
+                            ScanKind.HEADERS,
+                            TokenRange.ALL,
+                            page.items().getLast().key(),
+                            PAGE_SIZE);
                     page.items().forEach(action);
                 }
             }

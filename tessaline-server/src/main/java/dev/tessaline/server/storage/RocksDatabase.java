@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
@@ -19,6 +18,8 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.util.Environment;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One RocksDB instance that is safe to close while other threads use it. RocksDB refuses all writes after an I/O error,
@@ -28,8 +29,16 @@ final class RocksDatabase implements Closeable {
     /** An operation on the open instance; {@code families} is in the order of the descriptors. */
     @FunctionalInterface
     interface Operation<T extends @Nullable Object> {
-        T run(RocksDB database, List<ColumnFamilyHandle> families) throws RocksDBException, IOException;
+        T run(RocksDB database, List<ColumnFamilyHandle> families) throws RocksDBException;
     }
+
+    /** An {@link Operation} with no result. */
+    @FunctionalInterface
+    interface Action {
+        void run(RocksDB database, List<ColumnFamilyHandle> families) throws RocksDBException;
+    }
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(RocksDatabase.class);
 
     private final Path directory;
     private final DBOptions options;
@@ -45,9 +54,7 @@ final class RocksDatabase implements Closeable {
         this.options = options;
         this.descriptors = descriptors;
         try {
-            if (!Files.exists(directory)) {
-                DurableFiles.syncParentDirectory(Files.createDirectory(directory));
-            }
+            DurableFiles.createDirectories(directory);
             reopen();
         } catch (IOException e) {
             close();
@@ -95,27 +102,44 @@ final class RocksDatabase implements Closeable {
         }
     }
 
-    /** Runs {@code operation} unless that would wait for a reopening; returns null if it did not run. */
-    <T> @Nullable T tryRead(BiFunction<RocksDB, List<ColumnFamilyHandle>, @Nullable T> operation) {
+    /** Runs {@code operation} unless that would wait for a reopening; returns null if it did not run or failed. */
+    <T extends @Nullable Object> @Nullable T tryRead(Operation<T> operation) {
         if (!lock.readLock().tryLock()) {
             return null;
         }
         try {
-            return database == null ? null : operation.apply(database, families);
+            return database == null ? null : operation.run(database, families);
+        } catch (RocksDBException e) {
+            return null;
         } finally {
             lock.readLock().unlock();
         }
     }
 
-    /** Runs a modifying operation. Callers must not overlap. */
-    <T extends @Nullable Object> T write(Operation<T> operation) throws IOException {
+    /** Runs an action that does not change the contents. */
+    void run(Action action) throws IOException {
+        var _ = read((rocks, handles) -> {
+            action.run(rocks, handles);
+            return true;
+        });
+    }
+
+    /** Runs a modifying action. Callers must not overlap. */
+    void write(Action action) throws IOException {
         if (writeFailed) {
+            cancelBackgroundWork();
             reopen();
         }
         writeFailed = true;
-        T result = read(operation);
+        run(action);
         writeFailed = false;
-        return result;
+    }
+
+    void cancelBackgroundWork() {
+        var _ = tryRead((rocks, _) -> {
+            rocks.cancelAllBackgroundWork(false);
+            return true;
+        });
     }
 
     @Override
@@ -136,9 +160,21 @@ final class RocksDatabase implements Closeable {
             closeInstance();
             database = RocksDB.open(options, directory.toString(), descriptors, families);
         } catch (RocksDBException e) {
+            if (writeFailed) {
+                openReadOnly();
+            }
             throw translateError(e);
         } finally {
             lock.writeLock().unlock();
+        }
+    }
+
+    /** An opening for writes needs disk space, but reads must go on while the disk is full. */
+    private void openReadOnly() {
+        try {
+            database = RocksDB.openReadOnly(options, directory.toString(), descriptors, families);
+        } catch (RocksDBException e) {
+            LOGGER.debug("Cannot open {} for reading", directory, e);
         }
     }
 

@@ -20,8 +20,36 @@ import org.jspecify.annotations.Nullable;
 final class RowCodec {
     private static final int HEADER_BYTES = 25;
     private static final byte TOMBSTONE_FLAG = 1;
+    private static final byte LARGE_FLAG = 2;
+    private static final int MIN_LARGE_VALUE_BYTES = 4096;
 
     private RowCodec() {}
+
+    static boolean isLarge(int valueLength) {
+        return valueLength >= MIN_LARGE_VALUE_BYTES;
+    }
+
+    static boolean isPurgeCandidate(boolean tombstone, long expiresAtMillis) {
+        return tombstone || expiresAtMillis != VersionedValue.NO_EXPIRY;
+    }
+
+    static boolean needsSideRows(VersionedValue value) {
+        return isLarge(value.getValueLength()) || isPurgeCandidate(value.isTombstone(), value.expiresAtMillis());
+    }
+
+    /** Returns whether the value of a record's row is in {@link ColdFamily#LARGE_VALUES}. */
+    static boolean hasSeparateValue(byte[] row) {
+        return (row[0] & LARGE_FLAG) != 0;
+    }
+
+    static KeyState decodeState(Key key, byte @Nullable [] row) {
+        if (row == null) {
+            return KeyState.ABSENT;
+        }
+        RecordHeader header = decodeHeader(key, row);
+        return new KeyState(
+                header, hasSeparateValue(row) || isPurgeCandidate(header.tombstone(), header.expiresAtMillis()));
+    }
 
     static byte[] encodeKey(Key key) {
         return ByteBuffer.allocate(Long.BYTES + key.getBytes().length)
@@ -66,8 +94,9 @@ final class RowCodec {
     }
 
     private static ByteBuffer encodeHeader(VersionedValue value, int extraBytes) {
+        int flags = (value.isTombstone() ? TOMBSTONE_FLAG : 0) | (isLarge(value.getValueLength()) ? LARGE_FLAG : 0);
         return ByteBuffer.allocate(HEADER_BYTES + extraBytes)
-                .put(value.isTombstone() ? TOMBSTONE_FLAG : 0)
+                .put((byte) flags)
                 .putLong(value.version().timestampMicros())
                 .putLong(value.version().writeId())
                 .putLong(value.expiresAtMillis());

@@ -18,6 +18,7 @@ import dev.tessaline.core.store.StorageException;
 import dev.tessaline.core.store.VersionedValue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.Executor;
@@ -75,11 +76,13 @@ final class Session implements RecordStore, MetadataStore {
 
     @Override
     public void readHeader(Key key, Callback<@Nullable RecordHeader> callback) {
-        Lookup<RecordHeader> lookup = isUsable() ? records.tryReadHeader(key) : null;
-        if (lookup != null) {
-            callback.onSuccess(lookup.result());
+        KeyState state = isUsable() ? records.tryReadState(key) : null;
+        if (state != null) {
+            callback.onSuccess(state.header());
         } else {
-            backend.pointReader().<@Nullable RecordHeader>submit(loop, () -> records.readHeader(key), callback);
+            backend.pointReader()
+                    .<@Nullable RecordHeader>submit(
+                            loop, () -> records.readState(key).header(), callback);
         }
     }
 
@@ -99,26 +102,26 @@ final class Session implements RecordStore, MetadataStore {
             // Even a refusal must wait for the session's earlier mutations.
             writeAll(List.of(), _ -> completion.onComplete(createQueueFullError()));
         } else {
-            long sizeBytes = values.stream().mapToLong(KeyedValue::getSizeBytes).sum();
-            submit(new Mutation.Merge(List.copyOf(values)), sizeBytes, completion);
+            submitInSlices(new Mutation.Merge(List.copyOf(values)), completion);
         }
     }
 
     @Override
     public void scan(TokenRange range, @Nullable Key afterKey, int maxBytes, Callback<Page<KeyedValue>> callback) {
-        backend.scanReader().submit(loop, () -> records.scan(range, afterKey, maxBytes), callback);
+        backend.scanReader().submit(loop, () -> records.scan(ScanKind.RECORDS, range, afterKey, maxBytes), callback);
     }
 
     @Override
     public void scanHeaders(
             TokenRange range, @Nullable Key afterKey, int maxCount, Callback<Page<RecordHeader>> callback) {
-        backend.scanReader().submit(loop, () -> records.scanHeaders(range, afterKey, maxCount), callback);
+        backend.scanReader().submit(loop, () -> records.scan(ScanKind.HEADERS, range, afterKey, maxCount), callback);
     }
 
     @Override
     public void scanPurgeCandidates(
             TokenRange range, @Nullable Key afterKey, int maxCount, Callback<Page<RecordHeader>> callback) {
-        backend.scanReader().submit(loop, () -> records.scanPurgeCandidates(range, afterKey, maxCount), callback);
+        backend.scanReader()
+                .submit(loop, () -> records.scan(ScanKind.PURGE_CANDIDATES, range, afterKey, maxCount), callback);
     }
 
     @Override
@@ -128,7 +131,7 @@ final class Session implements RecordStore, MetadataStore {
 
     @Override
     public void purge(List<RecordHeader> headers, Completion completion) {
-        submit(new Mutation.Purge(List.copyOf(headers)), 0, completion);
+        submitInSlices(new Mutation.Purge(List.copyOf(headers)), completion);
     }
 
     @Override
@@ -143,11 +146,12 @@ final class Session implements RecordStore, MetadataStore {
         var start = new ChangeCursor(epochs.epochId(), cursor.position());
         if (!epochs.contains(cursor)) {
             loop.execute(() -> callback.onSuccess(null));
-        } else if (cursor.position() == records.getPosition()) {
+        } else if (cursor.position() == records.hot().getDurablePosition()) {
             loop.execute(() -> callback.onSuccess(new ChangePage(List.of(), start, true)));
         } else {
             backend.scanReader()
-                    .<@Nullable ChangePage>submit(loop, () -> records.readChanges(start, ranges, maxCount), callback);
+                    .<@Nullable ChangePage>submit(
+                            loop, () -> records.hot().readChanges(start, ranges, maxCount), callback);
         }
     }
 
@@ -167,6 +171,25 @@ final class Session implements RecordStore, MetadataStore {
 
     private boolean isUsable() {
         return backend.health().getPermanentFailure() == null;
+    }
+
+    /** Splits a bulk mutation, so that the writes of clients wait for one slice at most. Reports the first failure. */
+    private void submitInSlices(Mutation.OfRecords mutation, Completion completion) {
+        List<Exception> failures = new ArrayList<>();
+        int start = 0;
+        do {
+            int end = Math.min(mutation.getKeyCount(), start + CommitQueue.MAX_BULK_KEY_COUNT);
+            Mutation.OfRecords slice = mutation.slice(start, end);
+            submit(slice, slice.getSizeBytes(), failure -> {
+                if (failure != null) {
+                    failures.add(failure);
+                }
+                if (end == mutation.getKeyCount()) {
+                    completion.onComplete(failures.isEmpty() ? null : failures.getFirst());
+                }
+            });
+            start = end;
+        } while (start < mutation.getKeyCount());
     }
 
     private void submit(Mutation mutation, long sizeBytes, Completion completion) {

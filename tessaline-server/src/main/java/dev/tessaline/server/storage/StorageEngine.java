@@ -1,6 +1,7 @@
 package dev.tessaline.server.storage;
 
 import dev.tessaline.core.runtime.EventLoop;
+import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.DiskInspection;
 import dev.tessaline.core.store.MetadataStore;
@@ -8,7 +9,6 @@ import dev.tessaline.core.store.RecordStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -29,8 +29,7 @@ public final class StorageEngine implements Closeable {
     private final Databases databases;
     private final Session.Backend backend;
     private final AtomicBoolean closed = new AtomicBoolean();
-    private final ScheduledExecutorService markerThread = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().daemon().name("storage-marker").factory());
+    private final ScheduledExecutorService markerThread = StorageThreads.createScheduler("storage-marker");
     private volatile DiskCondition unacknowledgedCondition;
     private @Nullable Marker lastMarker;
 
@@ -38,6 +37,7 @@ public final class StorageEngine implements Closeable {
             DataDirectory directory,
             Databases databases,
             StorageSettings settings,
+            Metrics metrics,
             Consumer<CorruptionException> onCorruption) {
         this.directory = directory;
         this.databases = databases;
@@ -46,9 +46,10 @@ public final class StorageEngine implements Closeable {
         backend = new Session.Backend(
                 databases,
                 health,
-                new Committer(databases.records(), databases.metadata(), health, settings),
+                new Committer(databases, health, settings, metrics),
                 new BackgroundReader("storage-read", POINT_READ_THREAD_COUNT, health),
                 new BackgroundReader("storage-scan", SCAN_THREAD_COUNT, health));
+        registerGauges(metrics, databases.records());
         var _ = markerThread.scheduleWithFixedDelay(this::refreshMarker, 0, MARKER_INTERVAL_SECONDS, TimeUnit.SECONDS);
     }
 
@@ -59,11 +60,13 @@ public final class StorageEngine implements Closeable {
      *     then on; the caller closes the engine from another thread and opens the directory again.
      * @throws IOException with a message for the operator, if the directory is locked, unwritable or of another format
      */
-    public static StorageEngine open(Path path, StorageSettings settings, Consumer<CorruptionException> onCorruption)
+    public static StorageEngine open(
+            Path path, StorageSettings settings, Metrics metrics, Consumer<CorruptionException> onCorruption)
             throws IOException {
         try (var resources = new ResourceScope()) {
             DataDirectory directory = resources.add(DataDirectory.open(path));
-            var engine = new StorageEngine(directory, Databases.open(directory, settings), settings, onCorruption);
+            var engine =
+                    new StorageEngine(directory, Databases.open(directory, settings), settings, metrics, onCorruption);
             resources.release();
             return engine;
         }
@@ -84,7 +87,8 @@ public final class StorageEngine implements Closeable {
 
     /** Returns a number that rises with every durable change, and falls only if the directory loses data. */
     public long getDurablePosition() {
-        return databases.records().getPosition() + databases.metadata().getPosition();
+        return databases.records().hot().getDurablePosition()
+                + databases.metadata().getPosition();
     }
 
     /** Closes the directory. Operations that have not completed may or may not take effect, and may never complete. */
@@ -101,6 +105,23 @@ public final class StorageEngine implements Closeable {
             markerThread.close();
             refreshMarker();
         }
+    }
+
+    private static void registerGauges(Metrics metrics, RecordDatabase records) {
+        ColdStore cold = records.cold();
+        metrics.registerGauge(
+                "storage_log_bytes",
+                "Size of the records in the log, overwritten ones included.",
+                () -> records.hot().getLog().getUsedBytes(records.getPosition()));
+        metrics.registerGauge(
+                "storage_data_bytes",
+                "Size of the files of the records that have left the log.",
+                () -> cold.getProperty("rocksdb.live-sst-files-size")
+                        + cold.getProperty("rocksdb.live-blob-file-size"));
+        metrics.registerGauge(
+                "storage_pending_compaction_bytes",
+                "Estimated bytes that compactions have yet to rewrite.",
+                () -> cold.getProperty("rocksdb.estimate-pending-compaction-bytes"));
     }
 
     private void acknowledgeCondition() {

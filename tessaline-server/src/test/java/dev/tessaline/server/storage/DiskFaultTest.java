@@ -60,8 +60,8 @@ class DiskFaultTest {
     @Test
     void stopsServingWhenAReadFindsCorruption() throws IOException {
         writeRecords();
-        new TestStore(directory).close();
-        Path table = TestFiles.findLargestFile(directory.resolve("records"), ".sst");
+        moveRecordsToTables();
+        Path table = TestFiles.findLargestFile(directory.resolve("records/tables"), ".sst");
         KeyedValue damaged = RECORDS.get(10);
         try (var store = new TestStore(directory)) {
             TestFiles.invertByte(table, findValue(table, damaged));
@@ -128,8 +128,12 @@ class DiskFaultTest {
         Marker.EMPTY.write(directory.resolve("MARKER"));
     }
 
-    private Path getLogFile() throws IOException {
-        return TestFiles.findLargestFile(directory.resolve("records"), ".log");
+    private void moveRecordsToTables() throws IOException {
+        new TestStore(directory, StorageSettings.DEFAULT).close();
+    }
+
+    private Path getLogFile() {
+        return directory.resolve("records/ring.log");
     }
 
     private static int findValue(Path file, KeyedValue record) throws IOException {

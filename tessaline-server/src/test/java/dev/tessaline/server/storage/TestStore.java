@@ -8,6 +8,7 @@ import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.EventLoop;
+import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.ChangeCursor;
 import dev.tessaline.core.store.ChangePage;
 import dev.tessaline.core.store.DiskCondition;
@@ -50,7 +51,7 @@ final class TestStore implements Closeable {
     }
 
     TestStore(Path directory, StorageSettings settings) throws IOException {
-        engine = StorageEngine.open(directory, settings, corruption::complete);
+        engine = StorageEngine.open(directory, settings, Metrics.NONE, corruption::complete);
         EventLoop loop = createDirectLoop();
         session = engine.openSession(loop);
         metadata = engine.openMetadata(loop);

@@ -1,0 +1,128 @@
+package dev.tessaline.server.storage;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * Appends to the log and keeps space free in it. The commit thread appends. Checkpoints run on the checkpoint thread,
+ * early enough that an append waits for one only when the cold store is slower than the incoming writes.
+ */
+final class LogWriter {
+    private static final int MAX_SHARED_FRAME_BYTES = 4 << 20;
+
+    /** A checkpoint is due when less than this fraction of the log is free. */
+    private static final int RESERVE_DIVISOR = 16;
+
+    /** A checkpoint frees this fraction of the log, or more of a small log, since each costs several syncs. */
+    private static final int STEP_DIVISOR = 32;
+
+    private static final long PREFERRED_MIN_STEP_BYTES = 16L << 20;
+
+    private final RecordDatabase records;
+    private final RingLog log;
+    private final Executor checkpointThread;
+    private final long stepBytes;
+    private final long maxUsedBytes;
+    private final ReentrantLock appendLock = new ReentrantLock();
+    private CompletableFuture<Optional<IOException>> checkpoint = CompletableFuture.completedFuture(Optional.empty());
+    private boolean lastAppendFailed;
+
+    LogWriter(RecordDatabase records, Executor checkpointThread) {
+        this.records = records;
+        this.checkpointThread = checkpointThread;
+        log = records.hot().getLog();
+        long usableBytes = log.getUsableBytes();
+        stepBytes = Math.clamp(PREFERRED_MIN_STEP_BYTES, usableBytes / STEP_DIVISOR, usableBytes / 8);
+        maxUsedBytes = usableBytes - Math.max(stepBytes, usableBytes / RESERVE_DIVISOR);
+    }
+
+    /** Makes {@code changes} durable and then visible, in order, in as few frames as possible. */
+    void append(List<LogChange> changes) throws IOException {
+        appendLock.lock();
+        try {
+            int start = 0;
+            int payloadBytes = 0;
+            for (int index = 0; index < changes.size(); index++) {
+                int sizeBytes = LogEntry.computeSizeBytes(changes.get(index));
+                if (index > start && payloadBytes + sizeBytes > MAX_SHARED_FRAME_BYTES) {
+                    appendFrame(changes.subList(start, index), payloadBytes);
+                    start = index;
+                    payloadBytes = 0;
+                }
+                payloadBytes += sizeBytes;
+            }
+            // A failed frame may be on disk. It must be overwritten before any later mutation succeeds, even one that
+            // changes nothing; otherwise a restart could replay a failed erasure over an acknowledged write.
+            if (payloadBytes > 0 || lastAppendFailed) {
+                appendFrame(changes.subList(start, changes.size()), payloadBytes);
+            }
+        } finally {
+            appendLock.unlock();
+        }
+    }
+
+    /** Empties the log and returns its disk space, unless an append intervenes. For the checkpoint thread. */
+    void truncate() throws IOException {
+        long end = records.getPosition();
+        while (log.getHead() < end && records.getPosition() == end) {
+            advanceHead();
+        }
+        if (appendLock.tryLock()) {
+            try {
+                log.truncateIfEmpty();
+            } finally {
+                appendLock.unlock();
+            }
+        }
+    }
+
+    private void appendFrame(List<LogChange> changes, int payloadBytes) throws IOException {
+        while (!log.hasSpace(payloadBytes)) {
+            startCheckpoint();
+            var _ = checkpoint.join();
+        }
+        if (log.getUsedBytes(log.getTail()) > maxUsedBytes) {
+            startCheckpoint();
+        }
+        long offset = log.getOffset(log.getTail()) + FrameHeader.BYTES;
+        for (LogChange change : changes) {
+            LogEntry.write(log.getMemory(), offset, change);
+            offset += LogEntry.computeSizeBytes(change);
+        }
+        lastAppendFailed = true;
+        FrameHeader frame = log.append(payloadBytes);
+        lastAppendFailed = false;
+        records.hot().publishFrame(frame);
+        records.hot().sweepIndex();
+    }
+
+    /** Starts a checkpoint unless one is running. If the last one failed, it throws that failure instead, once. */
+    private void startCheckpoint() throws IOException {
+        if (!checkpoint.isDone()) {
+            return;
+        }
+        Optional<IOException> failure = checkpoint.join();
+        if (failure.isPresent()) {
+            checkpoint = CompletableFuture.completedFuture(Optional.empty());
+            throw failure.get();
+        }
+        checkpoint = CompletableFuture.supplyAsync(this::runCheckpoint, checkpointThread);
+    }
+
+    private Optional<IOException> runCheckpoint() {
+        try {
+            advanceHead();
+            return Optional.empty();
+        } catch (IOException e) {
+            return Optional.of(e);
+        }
+    }
+
+    private void advanceHead() throws IOException {
+        new Checkpoint(records).advanceTo(log.getHead() + stepBytes);
+    }
+}

@@ -1,0 +1,82 @@
+package dev.tessaline.server.storage;
+
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.RecordHeader;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** Turns mutations into log entries, and owns the threads that maintain the records. Used by the commit thread. */
+final class RecordWriter implements AutoCloseable {
+    private static final int READ_THREAD_COUNT = 8;
+    private static final long RECLAIM_INTERVAL_SECONDS = 10;
+
+    private final ScheduledExecutorService checkpointThread = StorageThreads.createScheduler("storage-checkpoint");
+    private final ThreadPoolExecutor compactionThread = StorageThreads.createPool("storage-compact", 1);
+    private final ThreadPoolExecutor readThreads = StorageThreads.createPool("storage-version", READ_THREAD_COUNT);
+    private final LogWriter logWriter;
+    private final StateLoader stateLoader;
+
+    RecordWriter(RecordDatabase records, StorageHealth health) {
+        // A compaction that is dropped only delays the return of space.
+        compactionThread.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
+        logWriter = new LogWriter(records, checkpointThread);
+        stateLoader = new StateLoader(records, readThreads);
+        var _ = checkpointThread.scheduleWithFixedDelay(
+                new SpaceReclaimer(records, logWriter, health, compactionThread),
+                RECLAIM_INTERVAL_SECONDS,
+                RECLAIM_INTERVAL_SECONDS,
+                TimeUnit.SECONDS);
+    }
+
+    /** Applies {@code mutations} in order. Only those that change a record reach the log, so replay compares nothing. */
+    void commit(List<Mutation.OfRecords> mutations) throws IOException {
+        Map<Key, KeyState> states = stateLoader.loadStates(mutations);
+        List<LogChange> changes = new ArrayList<>(states.size());
+        for (Mutation.OfRecords mutation : mutations) {
+            switch (mutation) {
+                case Mutation.Merge merge -> merge.records().forEach(record -> addMerge(record, states, changes));
+                case Mutation.Purge purge -> purge.headers().forEach(header -> addPurge(header, states, changes));
+            }
+        }
+        logWriter.append(changes);
+    }
+
+    void deleteRanges(RangeSet ranges) throws IOException {
+        logWriter.append(ranges.getRanges().stream()
+                .<LogChange>map(LogChange.OfRange::new)
+                .toList());
+    }
+
+    @Override
+    public void close() {
+        checkpointThread.close();
+        compactionThread.close();
+        readThreads.close();
+    }
+
+    private static void addMerge(KeyedValue record, Map<Key, KeyState> states, List<LogChange> changes) {
+        KeyState present = Objects.requireNonNull(states.get(record.key()));
+        RecordHeader header = record.getHeader();
+        if (header.supersedes(present.header())) {
+            changes.add(new LogChange.OfKey(record.key(), record.value(), present.sideRows()));
+            states.put(
+                    record.key(), new KeyState(header, present.sideRows() || RowCodec.needsSideRows(record.value())));
+        }
+    }
+
+    private static void addPurge(RecordHeader header, Map<Key, KeyState> states, List<LogChange> changes) {
+        KeyState present = Objects.requireNonNull(states.get(header.key()));
+        if (present.header() != null && !present.header().supersedes(header)) {
+            changes.add(new LogChange.OfKey(header.key(), null, present.sideRows()));
+            states.put(header.key(), new KeyState(null, present.sideRows()));
+        }
+    }
+}

@@ -1,0 +1,96 @@
+package dev.tessaline.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.VersionedValue;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Reads without locks while the log wraps every few commits. */
+class ConcurrentReadTest {
+    private static final int KEY_COUNT = 400;
+    private static final int VALUE_BYTES = 3000;
+
+    private final List<Key> keys = IntStream.range(0, KEY_COUNT)
+            .mapToObj(index -> Key.of("{" + index % 4 + "}" + index))
+            .sorted()
+            .toList();
+    private final AtomicLongArray acknowledged = new AtomicLongArray(KEY_COUNT);
+    private final AtomicBoolean stopped = new AtomicBoolean();
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void readersSeeNoStaleMissingOrTornValue() throws Exception {
+        try (var store = new TestStore(directory);
+                ExecutorService readers = Executors.newCachedThreadPool()) {
+            store.writeAll(keys.stream()
+                    .map(key -> new KeyedValue(key, TestStore.createValue(0, VALUE_BYTES)))
+                    .toList());
+            List<Future<?>> results = new ArrayList<>();
+            results.add(readers.submit(() -> scanUntilStopped(store)));
+            for (int index = 0; index < Integer.getInteger("tessaline.storage.readers", 2); index++) {
+                results.add(readers.submit(() -> readUntilStopped(store)));
+            }
+            try {
+                writeBatches(store);
+            } finally {
+                stopped.set(true);
+            }
+            for (Future<?> result : results) {
+                result.get();
+            }
+        }
+    }
+
+    private void writeBatches(TestStore store) {
+        var random = new SplittableRandom(1);
+        for (int timestamp = 1; timestamp < Integer.getInteger("tessaline.storage.batches", 200); timestamp++) {
+            VersionedValue value = TestStore.createValue(timestamp, VALUE_BYTES);
+            int[] indexes = random.ints(20, 0, KEY_COUNT).toArray();
+            store.writeAll(IntStream.of(indexes)
+                    .mapToObj(index -> new KeyedValue(keys.get(index), value))
+                    .toList());
+            for (int index : indexes) {
+                acknowledged.set(index, timestamp);
+            }
+        }
+    }
+
+    private void readUntilStopped(TestStore store) {
+        for (int index = 0; !stopped.get(); index = (index + 1) % KEY_COUNT) {
+            long minTimestamp = acknowledged.get(index);
+            checkValue(store.read(keys.get(index)), minTimestamp);
+        }
+    }
+
+    private void scanUntilStopped(TestStore store) {
+        while (!stopped.get()) {
+            long[] minTimestamps =
+                    IntStream.range(0, KEY_COUNT).mapToLong(acknowledged::get).toArray();
+            List<KeyedValue> records = store.scan(TokenRange.ALL, 100_000);
+            assertThat(records.stream().map(KeyedValue::key).toList()).isEqualTo(keys);
+            IntStream.range(0, KEY_COUNT)
+                    .forEach(index -> checkValue(records.get(index).value(), minTimestamps[index]));
+        }
+    }
+
+    private static void checkValue(VersionedValue value, long minTimestamp) {
+        assertThat(value.version().timestampMicros()).isGreaterThanOrEqualTo(minTimestamp);
+        assertThat(value).isEqualTo(TestStore.createValue(value.version().timestampMicros(), VALUE_BYTES));
+    }
+}

@@ -1,0 +1,153 @@
+package dev.tessaline.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.store.ChangeCursor;
+import dev.tessaline.core.store.DiskCondition;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.RecordHeader;
+import dev.tessaline.core.store.VersionedValue;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Compares the engine with {@link StoreModel} while a small log wraps, across restarts, changes of the memory setting and
+ * torn writes. {@code -Dtessaline.storage.seeds=N} runs more seeds.
+ */
+class StorageModelTest {
+    private static final int STEP_COUNT = 100;
+    private static final int SECTOR_BYTES = 512;
+
+    @TempDir
+    Path directory;
+
+    private final List<RecordHeader> changes = new ArrayList<>();
+    private StorageSettings settings = TestStore.SMALL;
+    private RandomGenerator random;
+    private StoreModel model;
+    private TestStore store;
+    private ChangeCursor cursor;
+
+    static LongStream getSeeds() {
+        return LongStream.range(0, Long.getLong("tessaline.storage.seeds", 3));
+    }
+
+    @AfterEach
+    void closeStore() throws IOException {
+        store.close();
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("getSeeds")
+    void matchesTheModel(long seed) throws IOException {
+        random = new SplittableRandom(seed);
+        model = new StoreModel(random.nextLong());
+        store = new TestStore(directory, settings);
+        cursor = store.session.getChangeCursor();
+        for (int step = 0; step < STEP_COUNT; step++) {
+            switch (random.nextInt(40)) {
+                case 0 -> restart(new StorageSettings(StorageSettings.MIN_MEMORY_BYTES + random.nextInt(200_000)));
+                case 1 -> restart(settings);
+                case 2, 3, 4 -> crashDuringWrite();
+                default -> applyMutations();
+            }
+            checkReads();
+            checkScans();
+            checkChangeLog();
+        }
+        assertThat(store.scanAll()).isEqualTo(model.scan(TokenRange.ALL));
+    }
+
+    private void applyMutations() {
+        List<CompletableFuture<Object>> results = new ArrayList<>();
+        for (int count = random.nextInt(1, 5); count > 0; count--) {
+            Mutation mutation = model.createMutation();
+            changes.addAll(model.apply(mutation));
+            results.add(TestStore.start(done -> StoreModel.submit(store.session, mutation, done)));
+        }
+        results.forEach(CompletableFuture::join);
+    }
+
+    private void restart(StorageSettings newSettings) throws IOException {
+        long position = store.engine.getDurablePosition();
+        store.close();
+        settings = newSettings;
+        store = new TestStore(directory, settings);
+        assertThat(store.getCondition()).isEqualTo(DiskCondition.INTACT);
+        assertThat(store.engine.getDurablePosition()).isEqualTo(position);
+    }
+
+    /** Writes one more frame, and then restores the old contents of some of its sectors. */
+    private void crashDuringWrite() throws IOException {
+        store.close();
+        Path logFile = directory.resolve("records/ring.log");
+        byte[] before = Files.readAllBytes(logFile);
+        VersionedValue value = TestStore.createValue(random.nextLong(1L << 40, 1L << 50), random.nextInt(16, 20_000));
+        try (DataDirectory files = DataDirectory.open(directory);
+                RecordDatabase records = RecordDatabase.open(files, settings)) {
+            new LogWriter(records, Runnable::run)
+                    .append(List.of(new LogChange.OfKey(model.chooseKey(random), value, true)));
+        }
+        byte[] after = Files.readAllBytes(logFile);
+        byte[] old = Arrays.copyOf(before, after.length);
+        int lostOffset = TestFiles.findOffset(logFile, value.value()) + random.nextInt(value.getValueLength() - 8);
+        for (int offset = 0; offset < after.length; offset += SECTOR_BYTES) {
+            if (random.nextBoolean() || (offset < lostOffset + 8 && lostOffset < offset + SECTOR_BYTES)) {
+                System.arraycopy(old, offset, after, offset, SECTOR_BYTES);
+            }
+        }
+        Files.write(logFile, after);
+        restart(settings);
+    }
+
+    private void checkReads() {
+        for (int count = 0; count < 20; count++) {
+            Key key = model.chooseKey(random);
+            VersionedValue expected = model.read(key);
+            assertThat(store.read(key)).isEqualTo(expected);
+            assertThat(store.readHeader(key))
+                    .isEqualTo(expected == null ? null : new KeyedValue(key, expected).getHeader());
+        }
+    }
+
+    private void checkScans() {
+        TokenRange range = model.chooseRange();
+        List<KeyedValue> expected = model.scan(range);
+        List<RecordHeader> headers =
+                expected.stream().map(KeyedValue::getHeader).toList();
+        assertThat(store.scan(range, random.nextInt(5_000, 100_000))).isEqualTo(expected);
+        assertThat(store.scanHeaders(range, random.nextInt(1, 300))).isEqualTo(headers);
+        assertThat(store.scanPurgeCandidates(range, random.nextInt(1, 100)))
+                .isEqualTo(headers.stream()
+                        .filter(header -> header.tombstone() || header.expiresAtMillis() != VersionedValue.NO_EXPIRY)
+                        .toList());
+    }
+
+    /** One step writes less than the log retains, so the cursor is always reachable. */
+    private void checkChangeLog() {
+        RangeSet ranges = RangeSet.of(model.chooseRange());
+        assertThat(store.readChanges(cursor, ranges, random.nextInt(1, 100)))
+                .isEqualTo(changes.stream()
+                        .filter(change -> ranges.contains(change.key().getToken()))
+                        .toList());
+        assertThat(store.readChanges(new ChangeCursor(cursor.epochId(), cursor.position() + 8), ranges, 1))
+                .isNull();
+        cursor = store.session.getChangeCursor();
+        changes.clear();
+    }
+}

@@ -1,0 +1,123 @@
+package dev.tessaline.server.storage;
+
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.RecordHeader;
+import dev.tessaline.core.store.RecordStore;
+import dev.tessaline.core.store.Version;
+import dev.tessaline.core.store.VersionedValue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The specification of a record store as a sorted map, and a seeded source of mutations for it. */
+final class StoreModel {
+    private static final int KEY_COUNT = 1500;
+
+    private final NavigableMap<Key, VersionedValue> records = new TreeMap<>();
+    private final RandomGenerator random;
+    private final List<Key> keys;
+    private long clock;
+
+    StoreModel(long seed) {
+        random = new SplittableRandom(seed);
+        keys = IntStream.range(0, KEY_COUNT).mapToObj(StoreModel::createKey).toList();
+    }
+
+    static void submit(RecordStore store, Mutation mutation, Completion completion) {
+        switch (mutation) {
+            case Mutation.Merge merge -> store.writeAll(merge.records(), completion);
+            case Mutation.Purge purge -> store.purge(purge.headers(), completion);
+            case Mutation.DeleteRanges deletion -> store.deleteRanges(deletion.ranges(), completion);
+            case Mutation.WriteMetadata _ -> throw new IllegalArgumentException("the model has no metadata");
+        }
+    }
+
+    Mutation createMutation() {
+        int choice = random.nextInt(100);
+        if (choice < 3) {
+            return new Mutation.DeleteRanges(RangeSet.of(chooseRange())
+                    .intersect(RangeSet.of(chooseRange()).complement()));
+        }
+        List<KeyedValue> values =
+                Stream.generate(this::createRecord).limit(random.nextInt(80)).toList();
+        return choice < 15
+                ? new Mutation.Purge(values.stream().map(KeyedValue::getHeader).toList())
+                : new Mutation.Merge(values);
+    }
+
+    /** Applies {@code mutation}, and returns the writes that took effect. */
+    List<RecordHeader> apply(Mutation mutation) {
+        List<RecordHeader> changes = new ArrayList<>();
+        if (mutation instanceof Mutation.Merge merge) {
+            for (KeyedValue record : merge.records()) {
+                if (record.value().supersedes(records.get(record.key()))) {
+                    records.put(record.key(), record.value());
+                    changes.add(record.getHeader());
+                }
+            }
+        } else if (mutation instanceof Mutation.Purge purge) {
+            purge.headers()
+                    .forEach(header -> records.computeIfPresent(
+                            header.key(),
+                            (key, value) ->
+                                    new KeyedValue(key, value).getHeader().supersedes(header) ? value : null));
+        } else if (mutation instanceof Mutation.DeleteRanges deletion) {
+            records.keySet().removeIf(key -> deletion.ranges().contains(key.getToken()));
+        }
+        return changes;
+    }
+
+    VersionedValue read(Key key) {
+        return records.get(key);
+    }
+
+    List<KeyedValue> scan(TokenRange range) {
+        return records.entrySet().stream()
+                .filter(entry -> range.contains(entry.getKey().getToken()))
+                .map(entry -> new KeyedValue(entry.getKey(), entry.getValue()))
+                .toList();
+    }
+
+    /** Prefers low indexes, so that some keys stay in the log while others reach the cold store. */
+    Key chooseKey(RandomGenerator source) {
+        return keys.get(source.nextInt(1 + source.nextInt(KEY_COUNT)));
+    }
+
+    TokenRange chooseRange() {
+        long first = chooseKey(random).getToken();
+        long second = chooseKey(random).getToken();
+        return new TokenRange(Math.min(first, second), Math.max(first, second));
+    }
+
+    private KeyedValue createRecord() {
+        var version = new Version(Math.max(0, clock++ / 100 - random.nextInt(8)), 1);
+        int choice = random.nextInt(100);
+        if (choice < 15) {
+            return new KeyedValue(chooseKey(random), VersionedValue.createTombstone(version));
+        }
+        byte[] bytes = new byte[random.nextInt(choice < 22 ? 12_000 : 700)];
+        random.nextBytes(bytes);
+        long expiry = random.nextInt(10) == 0 ? clock : VersionedValue.NO_EXPIRY;
+        return new KeyedValue(chooseKey(random), new VersionedValue(version, bytes, expiry));
+    }
+
+    /** Includes keys that share a slot, keys that share a token, and both ends of the ring. */
+    private static Key createKey(int index) {
+        Key key = Key.of(index % 5 == 0 ? "{tag}" + index : "key:" + index);
+        return switch (index % 50) {
+            case 1 -> new Key(Long.MIN_VALUE, key.getBytes());
+            case 2 -> new Key(Long.MAX_VALUE, key.getBytes());
+            case 3 -> new Key(42, key.getBytes());
+            default -> key;
+        };
+    }
+}
