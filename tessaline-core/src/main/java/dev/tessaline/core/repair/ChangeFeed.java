@@ -49,8 +49,6 @@ final class ChangeFeed {
     /** Writes before this position may have been erased since, so they stay out of {@link #localWrites}. */
     private long lastErasurePosition;
 
-    private boolean reading;
-
     private record Batch(ChangeList changes, ChangeCursor end) {
         int getSizeBytes() {
             return changes.getSizeBytes() + BATCH_OVERHEAD_BYTES;
@@ -88,17 +86,9 @@ final class ChangeFeed {
         lastErasurePosition = store.getChangeCursor().position();
     }
 
-    /** Buffers the writes since the previous call, unless that is still at work. After a failure, the next call resumes. */
+    /** Buffers the writes up to now. One call runs at a time; after a failure, the next call resumes. */
     void readNewChanges(Runnable onFinished) {
-        if (reading || readCursor.equals(store.getChangeCursor())) {
-            onFinished.run();
-            return;
-        }
-        reading = true;
-        readPages(() -> {
-            reading = false;
-            onFinished.run();
-        });
+        readPages(store.getChangeCursor().position(), onFinished);
     }
 
     void readChanges(ChangesRequest request, Callback<ChangesReply> callback) {
@@ -161,13 +151,17 @@ final class ChangeFeed {
         return new ChangesReply(next, lists.size() == newBatches.size(), ChangeList.select(lists, ranges));
     }
 
-    private void readPages(Runnable onFinished) {
+    private void readPages(long endPosition, Runnable onFinished) {
+        if (readCursor.position() >= endPosition) {
+            onFinished.run();
+            return;
+        }
         Consumer<@Nullable ChangePage> onPage = page -> {
             addPage(page);
             if (page == null || page.complete()) {
                 onFinished.run();
             } else {
-                readPages(onFinished);
+                readPages(endPosition, onFinished);
             }
         };
         store.readChanges(

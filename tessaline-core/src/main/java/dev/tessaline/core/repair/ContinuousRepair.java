@@ -11,13 +11,17 @@ import java.util.Objects;
 import java.util.TreeMap;
 
 /**
- * Polls the peers in turn. An idle node polls one per interval, whatever their number. Writes speed the polling up, so
- * that each peer is visited while its recent changes and this node's fingerprints are still in memory.
+ * Polls the peers in turn. An idle node polls one per tick, whatever their number. Writes speed the polling up, so that
+ * each peer is visited while its recent changes and this node's fingerprints are still in memory.
  */
 final class ContinuousRepair {
     /** The visits to each peer while local writes fill the {@link ChangeFeed} once. */
     private static final int VISITS_PER_TURNOVER = 6;
 
+    /** Idle ticks are one interval longer per this many peers, since large clusters have a tight idle budget. */
+    private static final int PEERS_PER_IDLE_INTERVAL = 16;
+
+    private static final int MAX_IDLE_INTERVALS = 5;
     private static final int MAX_CONCURRENT_POLLS = 32;
     private static final int TICKS_PER_CURSOR_SAVE = 10;
 
@@ -29,6 +33,9 @@ final class ContinuousRepair {
     private NodeId lastPolledPeer;
     private double lastTurnoverCount;
     private long tickCount;
+    private long lastMergeCount;
+    private int urgentPollCount;
+    private boolean rangesChanged = true;
     private boolean savingCursors;
 
     ContinuousRepair(RepairContext context, SharedRanges sharedRanges, TransferManager transfers) {
@@ -48,13 +55,19 @@ final class ContinuousRepair {
                 "repair_uncompared_peers",
                 "Peers with shared ranges that await a full comparison",
                 this::countUncomparedPeers);
+        context.publishedRanges().addListener(() -> rangesChanged = true);
+        scheduleTick(1);
+    }
+
+    private void scheduleTick(int intervalCount) {
         context.environment()
                 .loop()
-                .scheduleRepeatedly(context.settings().polling().interval(), this::runTick);
+                .schedule(context.settings().polling().interval().multipliedBy(intervalCount), this::runTick);
     }
 
     private void runTick() {
         if (++tickCount % TICKS_PER_CURSOR_SAVE == 0) {
+            pruneIfRangesChanged();
             saveCursors();
         }
         context.feed().readNewChanges(this::pollNextPeers);
@@ -71,6 +84,12 @@ final class ContinuousRepair {
                     Objects.requireNonNullElse(rangesByPeer.higherKey(lastPolledPeer), rangesByPeer.firstKey());
             pollPeer(lastPolledPeer);
         }
+        // One missed write suggests more, so it earns a whole turn at full speed.
+        long mergeCount = context.localCopy().getMergeCount();
+        urgentPollCount = mergeCount != lastMergeCount ? rangesByPeer.size() : Math.max(0, urgentPollCount - pollCount);
+        lastMergeCount = mergeCount;
+        boolean idle = visitsPerPeer * rangesByPeer.size() < 1 && urgentPollCount == 0;
+        scheduleTick(idle ? Math.min(MAX_IDLE_INTERVALS, 1 + rangesByPeer.size() / PEERS_PER_IDLE_INTERVAL) : 1);
     }
 
     private void pollPeer(NodeId peer) {
@@ -87,8 +106,12 @@ final class ContinuousRepair {
         return !transfers.isReceiving() && runningPolls.stream().noneMatch(PeerFollower::isComparing);
     }
 
-    /** A failed save is harmless: the cursors stay dirty, and an older cursor only repeats work. */
-    private void saveCursors() {
+    private void pruneIfRangesChanged() {
+        if (!rangesChanged) {
+            return;
+        }
+        // A poll that began before the change may still add a cursor.
+        rangesChanged = runningPolls.stream().anyMatch(PeerFollower::isPolling);
         // Where this node does not vote yet, transfers are creating the cursors that it will need.
         context.cursors()
                 .removeCursorsOfAllPeers((peer, ranges) ->
@@ -97,6 +120,10 @@ final class ContinuousRepair {
                 .entrySet()
                 .removeIf(entry -> !entry.getValue().isPolling()
                         && sharedRanges.getRanges(entry.getKey()).isEmpty());
+    }
+
+    /** A failed save is harmless: the cursors stay dirty, and an older cursor only repeats work. */
+    private void saveCursors() {
         if (!savingCursors) {
             savingCursors = true;
             context.cursors().save(_ -> savingCursors = false);

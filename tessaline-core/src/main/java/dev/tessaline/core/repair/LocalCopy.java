@@ -22,6 +22,7 @@ final class LocalCopy {
     private final RepairMetrics metrics;
     private final Set<Writer> writers = new LinkedHashSet<>();
     private final List<RangeSet> pendingErasures = new ArrayList<>();
+    private long mergeCount;
 
     /** An activity whose progress is void once a part of its ranges is erased. */
     interface Writer {
@@ -72,8 +73,13 @@ final class LocalCopy {
         if (records.isEmpty()) {
             onDurable.onComplete(null);
         } else {
+            mergeCount++;
             store.writeAll(records, onDurable);
         }
+    }
+
+    long getMergeCount() {
+        return mergeCount;
     }
 
     /** Erases the records, cursors and bounds of {@code ranges}, and aborts the writers that overlap them. */

@@ -59,7 +59,7 @@ public record RepairSettings(Streaming streaming, Polling polling, Purging purgi
     /**
      * How continuous repair follows peers.
      *
-     * @param interval an idle node polls one peer per interval; a node that takes writes polls more
+     * @param interval the shortest delay between two ticks, each of which polls one peer or more
      * @param recentChangeBytes the size of the in-memory tail of the change log
      */
     public record Polling(Duration interval, int recentChangeBytes) {

@@ -36,7 +36,7 @@ class IdleRepairTrafficTest {
             }
         });
 
-        Duration duration = Duration.ofSeconds(101);
+        Duration duration = Duration.ofSeconds(PEER_COUNT + 1);
         cluster.simulation.runFor(duration);
 
         assertThat(packets).allMatch(packet -> packet.lane() == Lane.DATAGRAM);
