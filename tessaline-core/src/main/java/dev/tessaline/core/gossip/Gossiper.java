@@ -53,6 +53,7 @@ public final class Gossiper {
     private List<NodeAddress> seeds = List.of();
     private Cancellable roundTimer = () -> {};
     private int remainingActiveRounds;
+    private long successiveActiveRounds;
 
     public Gossiper(
             GossipSettings settings,
@@ -208,9 +209,18 @@ public final class Gossiper {
         roundTimer = environment.loop().schedule(delay, this::runRound);
     }
 
+    /** While news keeps coming, all nodes are active and pull as well as push, so half the rate is as fast. */
+    private Duration chooseRoundInterval() {
+        if (remainingActiveRounds == 0) {
+            return settings.idleInterval();
+        }
+        return settings.activeInterval().multipliedBy(successiveActiveRounds > settings.activeRoundCount() ? 2 : 1);
+    }
+
     private void runRound() {
         remainingActiveRounds = Math.max(0, remainingActiveRounds - 1);
-        scheduleRound(remainingActiveRounds > 0 ? settings.activeInterval() : settings.idleInterval());
+        successiveActiveRounds = remainingActiveRounds > 0 ? successiveActiveRounds + 1 : 0;
+        scheduleRound(chooseRoundInterval());
         roundCount.increment();
         // Each seed gets about one extra exchange per round of the whole cluster, unless nodes have lost all contact.
         if (!contactPeers() || environment.random().nextInt(view.getMembers().size()) < seeds.size()) {

@@ -7,16 +7,18 @@ import java.util.Arrays;
  *
  * <p>Tokens are chosen one at a time. Each candidate would take part of a segment from one node, its donor. A candidate
  * is good if it keeps the new node on course for an equal share, if its donor is fuller than the mean, and if it splits a
- * long segment evenly. The last term has the most weight: a segment passes whole to one node when its owner leaves, and
- * concurrent joiners would all relieve the same full donor. The weights are measured in journal/token-allocation.md.
+ * very long segment, which would pass whole to one node when its owner leaves. The donor has little weight, because
+ * concurrent joiners would all relieve the same one. Shorter segments are not evened out, because that would cut more
+ * hash slots and make slot hints less useful. The constants are measured in journal/token-allocation.md.
  *
  * <p>The result depends only on the arguments. Concurrent joiners need no agreement, because their candidates are hashes
  * of their own ids.
  */
 public final class TokenAllocator {
-    private static final double OWN_WEIGHT = 2;
-    private static final double DONOR_WEIGHT = 0.25;
-    private static final double SPLIT_WEIGHT = 8;
+    private static final double DONOR_WEIGHT = 0.06;
+    private static final double EXCESS_LENGTH_WEIGHT = 16;
+    /** Segments up to this multiple of the mean length carry no penalty. */
+    private static final double FREE_LENGTH_RATIO = 1.8;
 
     private final NodeId id;
     private final SortedTokens rackTokens;
@@ -59,7 +61,10 @@ public final class TokenAllocator {
             double donorError = ownerships[rackTokens.getNodeIndex(segment)] - expectedDonorFraction;
             double remainder = computeDistance(token, rackTokens.getToken(segment % rackTokens.size()));
             double ownError = ownFraction - expectedOwnFraction;
-            double cost = gain * (gain + OWN_WEIGHT * ownError - DONOR_WEIGHT * donorError - SPLIT_WEIGHT * remainder);
+            double cost = gain * (ownError - DONOR_WEIGHT * donorError)
+                    + penalizeLength(gain)
+                    + penalizeLength(remainder)
+                    - penalizeLength(gain + remainder);
             if (cost < lowestCost) {
                 lowestCost = cost;
                 bestChoice = choice;
@@ -67,6 +72,11 @@ public final class TokenAllocator {
         }
         addToken(Placement.computeToken(id, chosenCount, bestChoice));
         return bestChoice;
+    }
+
+    private double penalizeLength(double segmentFraction) {
+        double excess = Math.max(0, segmentFraction - FREE_LENGTH_RATIO / rackTokens.size());
+        return EXCESS_LENGTH_WEIGHT * excess * excess;
     }
 
     /** Returns the fraction of the ring that the new node gains from {@code token}, which lies in {@code segment}. */

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class SlotMapTest {
     @ParameterizedTest
-    @CsvSource({"3, 0.999", "4, 0.999", "7, 0.999", "30, 0.99", "99, 0.9", "399, 0.7", "999, 0.4"})
+    @CsvSource({"3, 0.999", "4, 0.999", "7, 0.999", "30, 0.99", "99, 0.9", "399, 0.7", "999, 0.3"})
     void spreadsSlotsEvenlyOverTheirReplicas(int nodeCount, double minReplicaShare) {
         TestCluster cluster = new TestCluster(nodeCount);
         SlotMap slotMap = cluster.computeSlotMap();

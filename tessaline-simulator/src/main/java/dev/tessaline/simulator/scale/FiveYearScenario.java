@@ -28,6 +28,8 @@ final class FiveYearScenario {
     private static final int NEEDED_INTERVALS_PER_TOKEN = 3;
 
     private static final int MAX_REMOVAL_RECORD_BYTES = 64;
+    /** Nodes keep trying the three seeds that they were started with, dead or not. */
+    private static final int MAX_SEED_MESSAGES_PER_SECOND = 3;
 
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
@@ -67,8 +69,9 @@ final class FiveYearScenario {
                         WEEK_COUNT * MAX_REMOVAL_RECORD_BYTES),
                 countIdleMessages(
                         "messages_to_dead_nodes",
-                        packet -> !packet.destination().isRunning()),
-                countIdleMessages("messages_on_connections", packet -> packet.lane() != Lane.DATAGRAM));
+                        packet -> !packet.destination().isRunning(),
+                        MAX_SEED_MESSAGES_PER_SECOND * IDLE_TIME.toSeconds()),
+                countIdleMessages("messages_on_connections", packet -> packet.lane() != Lane.DATAGRAM, 0));
     }
 
     private void replaceRandomNode() {
@@ -88,13 +91,13 @@ final class FiveYearScenario {
     }
 
     /** Counts matching messages while the cluster is idle. A connection that carries none is closed. */
-    private Measurement countIdleMessages(String name, Predicate<Packet> filter) {
+    private Measurement countIdleMessages(String name, Predicate<Packet> filter, long limit) {
         AtomicInteger messageCount = new AtomicInteger();
         Cancellable listener =
                 cluster.getNetwork().addSendListener(packet -> messageCount.addAndGet(filter.test(packet) ? 1 : 0));
         cluster.runFor(IDLE_TIME);
         listener.cancel();
-        return new Measurement(name, messageCount.get(), 0);
+        return new Measurement(name, messageCount.get(), (double) limit);
     }
 
     private double computeMeanIntervalCount() {
