@@ -75,6 +75,7 @@ final class ChangePull {
             context.cursors().putCursor(session.getPeer(), ranges, next);
             if (lastPage) {
                 pulledRanges = pulledRanges.union(ranges);
+                context.cursors().coalesceSegments(session.getPeer(), pulledRanges);
                 pullNextSegment();
             } else {
                 requestPage(ranges, next);

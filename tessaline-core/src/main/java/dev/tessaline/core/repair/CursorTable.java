@@ -10,6 +10,7 @@ import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -84,6 +85,25 @@ final class CursorTable {
         }
         segments.add(new Segment(rangesAtCursor, cursor));
         replaceSegments(peer, segments);
+    }
+
+    /** Gives all of {@code ranges} the lowest of their cursors, if those are comparable, so that one poll covers them. */
+    void coalesceSegments(NodeId peer, RangeSet ranges) {
+        List<Segment> segments = getSegments(peer, ranges);
+        if (segments.size() > 1
+                && segments.stream()
+                                .map(segment -> segment.cursor.epochId())
+                                .distinct()
+                                .count()
+                        == 1) {
+            putCursor(
+                    peer,
+                    ranges.subtract(findUncoveredRanges(peer, ranges)),
+                    segments.stream()
+                            .map(Segment::cursor)
+                            .min(Comparator.comparingLong(ChangeCursor::position))
+                            .orElseThrow());
+        }
     }
 
     void removeCursors(NodeId peer, RangeSet ranges) {

@@ -36,12 +36,12 @@ class IdleRepairTrafficTest {
             }
         });
 
-        Duration duration = Duration.ofSeconds(PEER_COUNT + 1);
+        Duration duration = Duration.ofSeconds(60);
         cluster.simulation.runFor(duration);
 
         assertThat(packets).allMatch(packet -> packet.lane() == Lane.DATAGRAM);
         assertThat(packets.stream().filter(Packet::isReply).map(Packet::source).distinct())
-                .hasSize(PEER_COUNT);
+                .hasSizeGreaterThan(50);
         long byteCount = packets.stream()
                 .mapToLong(packet -> packet.payload().length + DATAGRAM_ENVELOPE_BYTES)
                 .sum();

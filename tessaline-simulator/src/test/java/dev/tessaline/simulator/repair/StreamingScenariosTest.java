@@ -2,10 +2,12 @@ package dev.tessaline.simulator.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.simulator.client.Workload;
 import dev.tessaline.simulator.client.WorkloadSettings;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
+import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -56,6 +58,20 @@ class StreamingScenariosTest {
         // Both witnesses may send a key before either copy is durable, and the load goes on meanwhile.
         assertThat(countReceivedRecords(rack) - recordCount).isBetween(1L, 3L * WorkloadSettings.DEFAULT.keyCount());
         cluster.verifyFinalState();
+    }
+
+    @Test
+    void idleRepairReturnsToDatagramsAfterRangesHaveMoved() {
+        cluster.getNode("a1").crash();
+        cluster.remove("b1", "a1");
+        cluster.join("a3");
+        cluster.awaitSettled();
+        cluster.runFor(Duration.ofMinutes(1));
+
+        NetworkRule bulkMessages = cluster.getNetwork().drop(packet -> packet.lane() == Lane.BULK);
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(bulkMessages.getMatchCount()).isZero();
     }
 
     private static long countReceivedRecords(List<SimulatedNode> nodes) {
