@@ -47,6 +47,7 @@ final class ConnectionPool {
     private final Queue<PeerConnection> unflushedConnections = new ArrayDeque<>();
     private final ArrayDeque<WireWriter> spareFrames = new ArrayDeque<>();
     private final byte[] receiveBuffer = new byte[REUSED_BUFFER_BYTES];
+    private final TurnPacer pacer = new TurnPacer();
     private Cancellable activityTimer = () -> {};
     private long queuedBytes;
 
@@ -73,6 +74,7 @@ final class ConnectionPool {
         if (connection == null) {
             connection = openConnection(new Route(lane, destination));
         }
+        pacer.countMessage();
         sharedConnectionsByProcess
                 .getOrDefault(connection.getPeerProcessId(), connection)
                 .send(message);
@@ -189,6 +191,7 @@ final class ConnectionPool {
         while (!unflushedConnections.isEmpty()) {
             unflushedConnections.remove().flush();
         }
+        loop.execute(pacer::finishTurn);
     }
 
     /** Dispatches the messages of a received frame and returns their count. */

@@ -1,0 +1,39 @@
+package dev.tessaline.server.transport;
+
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Keeps a busy event loop from spending all its time on system calls for a few messages each. Confined to that loop.
+ *
+ * <p>A loop that polls again at once uses a whole core at any sizable load, which starves the storage threads beside it.
+ * Above a message rate that a client without pipelining cannot cause, each turn therefore lasts a minimum time, during
+ * which input accumulates.
+ */
+final class TurnPacer {
+    private static final long MIN_TURN_NANOS = Long.getLong("tessaline.minTurnNanos", 250_000);
+    private static final long SAMPLE_NANOS = Duration.ofMillis(5).toNanos();
+    private static final int MIN_MESSAGES_PER_SAMPLE = 150;
+
+    private long sampleStartNanos = System.nanoTime();
+    private long turnStartNanos = sampleStartNanos;
+    private int messageCount;
+    private boolean busy;
+
+    void countMessage() {
+        messageCount++;
+    }
+
+    /** Sleeps for the rest of the minimum turn if the loop is busy. */
+    void finishTurn() {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - sampleStartNanos >= SAMPLE_NANOS) {
+            busy = messageCount * SAMPLE_NANOS / (nowNanos - sampleStartNanos) >= MIN_MESSAGES_PER_SAMPLE;
+            messageCount = 0;
+            sampleStartNanos = nowNanos;
+        }
+        long remainingNanos = busy ? Math.max(0, turnStartNanos + MIN_TURN_NANOS - nowNanos) : 0;
+        LockSupport.parkNanos(remainingNanos);
+        turnStartNanos = nowNanos + remainingNanos;
+    }
+}
