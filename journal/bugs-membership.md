@@ -1,0 +1,12 @@
+# Bugs in membership, and at scale
+
+| Found by | Symptom | Cause | Fix |
+|---|---|---|---|
+| Simulator, 24 nodes | 120 false DOWN verdicts just after a partition healed | Nodes that had joined on the far side were unknown, hence unsuspected, so their stale accusations counted | A new member's accusations count only after 4 s |
+| Simulator, random schedule | A node that had left stayed LEAVING for ever | It exited once a peer held LEFT in memory; then every node lost power | The peer sends its receipt only once the state is on disk |
+| Demo restarted on other ports | Members never reconnected | Members gossiped only with stored addresses | Gossip also tries the seeds |
+| 1,000 real processes | Every 15 s or so, some healthy node saw all others as DOWN for a second or more | Observers must be on other hosts, so a few nodes observe nobody. They heard only random gossip, and a 5 s gap looked like isolation. In the simulator each node has its own host, so each has a subject | After 2 s without a message, heartbeats ask for a reply |
+| 1,000 real processes | 30,920 DOWN verdicts during cluster creation | Founders start over about 15 s, and the early ones accused the late ones | A new process allows 1 s per 50 members for first heartbeats |
+| 1,000 real processes, and the simulator | After a rack restart, about 300 nodes were still not ready a minute later, and many were DOWN | Each finished transfer recomputed the order of about 500 others: 96% of the CPU time in the simulator | That ordering was removed from the transfer scheduler |
+| Five simulated years | Idle nodes sent 6 messages a second on TCP, so their connections never closed | After a replacement, repair never returned to datagram probes for some peers | Fixed in repair; the scenario requires zero such messages |
+| Allocation experiment | One node at 1.5 times the mean after leaves | See token-allocation.md | |
