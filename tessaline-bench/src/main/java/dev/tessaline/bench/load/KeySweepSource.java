@@ -1,6 +1,7 @@
 package dev.tessaline.bench.load;
 
 import dev.tessaline.checker.OperationType;
+import dev.tessaline.checker.Outcome;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -39,8 +40,8 @@ final class KeySweepSource implements RequestSource {
     }
 
     @Override
-    public void recordResult(Request request, boolean succeeded) {
-        if (succeeded) {
+    public void recordResult(Request request, Outcome outcome) {
+        if (outcome == Outcome.OK) {
             remainingKeyCount--;
             lastSuccessNanos = System.nanoTime();
         } else {

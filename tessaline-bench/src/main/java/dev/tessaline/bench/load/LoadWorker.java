@@ -94,7 +94,7 @@ final class LoadWorker {
 
     private void handleCompletion(Request request, long latencyNanos, @Nullable String failure) {
         inFlightCount--;
-        source.recordResult(request, failure == null);
+        source.recordResult(request, request.getOutcome());
         if (failure == null) {
             context.recorder().recordSuccess(request.getType(), latencyNanos);
         } else {

@@ -18,6 +18,7 @@ public final class Request {
     private final int[] keys;
     private final long intendedNanos;
     private Operation[] operations = NOT_SENT;
+    private Outcome outcome = Outcome.OK;
     private String target = "client";
 
     Request(LoadWorker worker, OperationType type, int[] keys, long intendedNanos) {
@@ -74,11 +75,17 @@ public final class Request {
      * @param error its first word is the category under which failures are counted
      */
     public void fail(Outcome outcome, String error) {
+        this.outcome = outcome;
         for (Operation operation : operations) {
             worker.getChecker().complete(operation, outcome, error);
         }
         int spaceIndex = error.indexOf(' ');
         worker.recordCompletion(this, (spaceIndex < 0 ? error : error.substring(0, spaceIndex)) + " at " + target);
+    }
+
+    /** Valid once the request has completed. */
+    Outcome getOutcome() {
+        return outcome;
     }
 
     int getFirstKey() {

@@ -1,5 +1,6 @@
 package dev.tessaline.bench.load;
 
+import dev.tessaline.checker.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the requests of one {@link LoadWorker}. Confined to that worker's event loop. */
@@ -8,5 +9,5 @@ interface RequestSource {
     @Nullable
     Request createRequest(LoadWorker worker, long intendedNanos);
 
-    void recordResult(Request request, boolean succeeded);
+    void recordResult(Request request, Outcome outcome);
 }

@@ -10,6 +10,7 @@ package dev.tessaline.bench.load;
  * @param keysPerRead more than 1 makes each read an MGET
  * @param hotKeyFraction the share of all requests that go to the first {@code hotKeyCount} keys
  * @param coldKeyCount additional keys that only the preload writes and only the read-back reads
+ * @param unconfirmedReadFraction the share of reads that go to a key whose write is pending or uncertain
  */
 public record Workload(
         int keyCount,
@@ -22,7 +23,8 @@ public record Workload(
         double hotKeyFraction,
         int hotKeyCount,
         int coldKeyCount,
-        int coldValueSizeBytes) {
+        int coldValueSizeBytes,
+        double unconfirmedReadFraction) {
     private static final int MAX_KEY_COUNT = 1_000_000_000;
 
     public Workload {
@@ -34,6 +36,7 @@ public record Workload(
         Arguments.checkRange("valueSizeSigma", valueSizeSigma, 0.0, 3.0);
         Arguments.checkRange("keysPerRead", keysPerRead, 1, 10_000);
         Arguments.checkRange("hotKeyFraction", hotKeyFraction, 0.0, 1.0);
+        Arguments.checkRange("unconfirmedReadFraction", unconfirmedReadFraction, 0.0, 1.0);
         Arguments.checkRange("hotKeyCount", hotKeyCount, 1, keyCount);
         Arguments.checkRange("coldKeyCount", coldKeyCount, 0, MAX_KEY_COUNT);
         Arguments.checkRange(
@@ -42,7 +45,7 @@ public record Workload(
 
     /** Returns the {@code fleet} workload: 1 write to 2 reads, Zipf 0.99, values of about 512 bytes. */
     public static Workload createFleet(int keyCount) {
-        return new Workload(keyCount, 1.0 / 3, 0, 0.99, 512, 0.3, 1, 0, 1, 0, 16_384);
+        return new Workload(keyCount, 1.0 / 3, 0, 0.99, 512, 0.3, 1, 0, 1, 0, 16_384, 0);
     }
 
     public int getTotalKeyCount() {

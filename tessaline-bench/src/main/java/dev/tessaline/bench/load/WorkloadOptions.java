@@ -37,6 +37,12 @@ public final class WorkloadOptions {
     @Option(names = "--cold-value-size", paramLabel = "BYTES", description = "Median value size of cold keys.")
     int coldValueSizeBytes;
 
+    @Option(
+            names = "--unconfirmed-read-fraction",
+            paramLabel = "F",
+            description = "Share of reads for keys with a pending or uncertain write.")
+    double unconfirmedReadFraction;
+
     public WorkloadOptions(Workload defaults) {
         keyCount = defaults.keyCount();
         writeFraction = defaults.writeFraction();
@@ -49,6 +55,7 @@ public final class WorkloadOptions {
         hotKeyCount = defaults.hotKeyCount();
         coldKeyCount = defaults.coldKeyCount();
         coldValueSizeBytes = defaults.coldValueSizeBytes();
+        unconfirmedReadFraction = defaults.unconfirmedReadFraction();
     }
 
     public Workload toWorkload() {
@@ -63,6 +70,7 @@ public final class WorkloadOptions {
                 hotKeyFraction,
                 hotKeyCount,
                 coldKeyCount,
-                coldValueSizeBytes);
+                coldValueSizeBytes,
+                unconfirmedReadFraction);
     }
 }

@@ -1,6 +1,7 @@
 package dev.tessaline.bench.load;
 
 import dev.tessaline.checker.OperationType;
+import dev.tessaline.checker.Outcome;
 import java.util.random.RandomGenerator;
 import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
 import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
@@ -13,6 +14,7 @@ final class WorkloadSource implements RequestSource {
     private final Workload workload;
     private final RandomGenerator random;
     private final DiscreteSampler rankSampler;
+    private final UnconfirmedKeys unconfirmedKeys = new UnconfirmedKeys();
     private int nextWriteKey;
 
     WorkloadSource(Workload workload, RandomGenerator random, int firstWriteKey) {
@@ -28,17 +30,32 @@ final class WorkloadSource implements RequestSource {
         if (random.nextDouble() < workload.writeFraction()) {
             OperationType type =
                     random.nextDouble() < workload.deleteFraction() ? OperationType.DELETE : OperationType.WRITE;
-            return new Request(worker, type, new int[] {chooseWriteKey()}, intendedNanos);
+            int key = chooseWriteKey();
+            if (tracksUnconfirmedKeys()) {
+                unconfirmedKeys.recordWrite(key);
+            }
+            return new Request(worker, type, new int[] {key}, intendedNanos);
         }
         int[] keys = new int[workload.keysPerRead()];
         for (int index = 0; index < keys.length; index++) {
-            keys[index] = chooseReadKey();
+            int key = chooseReadKey();
+            keys[index] = random.nextDouble() < workload.unconfirmedReadFraction()
+                    ? unconfirmedKeys.chooseKey(random, key)
+                    : key;
         }
         return new Request(worker, OperationType.READ, keys, intendedNanos);
     }
 
     @Override
-    public void recordResult(Request request, boolean succeeded) {}
+    public void recordResult(Request request, Outcome outcome) {
+        if (tracksUnconfirmedKeys() && !request.getType().isRead()) {
+            unconfirmedKeys.recordOutcome(request.getFirstKey(), outcome);
+        }
+    }
+
+    private boolean tracksUnconfirmedKeys() {
+        return workload.unconfirmedReadFraction() > 0;
+    }
 
     private int chooseWriteKey() {
         if (random.nextDouble() < workload.hotKeyFraction()) {
