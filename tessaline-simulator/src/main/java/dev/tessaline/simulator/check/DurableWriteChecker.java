@@ -1,5 +1,6 @@
 package dev.tessaline.simulator.check;
 
+import dev.tessaline.core.ownership.ProcessRef;
 import dev.tessaline.core.ownership.Role;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.store.Version;
@@ -28,6 +29,25 @@ final class DurableWriteChecker {
                     "key %s has %d replicas, but %s was acknowledged when only %s had stored it"
                             .formatted(ledger.getKey(), replicaCount, version, holders));
         }
+    }
+
+    /** Checks that two racks hold a version that was acknowledged or read while no replica changed state. */
+    static void checkStoredByTwoRacks(KeyLedger ledger, Version version) {
+        List<SimulatedNode> holders = ledger.findHolders(version);
+        if (ledger.getQuorums().stream()
+                .noneMatch(quorum -> isHeldByRack(quorum.first(), holders) && isHeldByRack(quorum.second(), holders))) {
+            throw new CheckFailure(
+                    Check.P1_DURABLE_WRITE,
+                    "key %s completed %s when %s had stored it, which are not two owners with their pending nodes among %s"
+                            .formatted(ledger.getKey(), version, holders, ledger.getVotes()));
+        }
+    }
+
+    private static boolean isHeldByRack(Vote owner, List<SimulatedNode> holders) {
+        ProcessRef pending = owner.getEntry().pending();
+        return holders.contains(owner.node())
+                && (pending == null
+                        || holders.stream().anyMatch(holder -> holder.getId().equals(pending.node())));
     }
 
     private static boolean isUndisputedPending(NodeRegistry nodes, List<Vote> votes, Vote candidate) {

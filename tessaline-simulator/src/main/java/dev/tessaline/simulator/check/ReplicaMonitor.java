@@ -88,12 +88,19 @@ public final class ReplicaMonitor implements NodeObserver {
                         "a read of key %s returned %s after %s had completed"
                                 .formatted(ledger.getKey(), value, minimumVersion));
             }
-            completeRequest(value == null ? minimumVersion : value.version());
+            completeRequest(value == null ? null : value.version());
         }
 
-        private void completeRequest(Version version) {
+        /** {@code version} is null for a read that found no value. */
+        private void completeRequest(@Nullable Version version) {
             if (areVotesUnchanged()) {
                 HonestReplyChecker.checkQuorumExists(ledger);
+            }
+            if (version == null) {
+                return;
+            }
+            if (areVotesUnchanged()) {
+                DurableWriteChecker.checkStoredByTwoRacks(ledger, version);
             }
             ledger.recordCompletion(version);
             StaleQuorumChecker.checkKey(ledger);

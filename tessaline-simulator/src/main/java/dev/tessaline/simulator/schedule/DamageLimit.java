@@ -39,7 +39,7 @@ final class DamageLimit {
     /** Records damage to {@code rack} if the limit allows it now, and returns whether it does. */
     boolean tryDamageRack(int rack) {
         if (damagedRack != NO_RACK && damagedRack != rack) {
-            if (!isRecovered()) {
+            if (context.parameters.profile() != RunProfile.UNLIMITED_DAMAGE && !isRecovered()) {
                 return false;
             }
             // With this setting every restart counts as damage: it waits for a rack that in turn waits for it.

@@ -47,7 +47,7 @@ final class FaultSchedule implements NodeObserver {
             node.getDisk().setChangeLogCapacity(context.parameters.changeLogCapacity());
             disks.takeSnapshot(node);
         }
-        if (context.parameters.profile() == RunProfile.UNRESTRICTED) {
+        if (context.parameters.profile().isSevere()) {
             beginBackgroundFaults();
         }
         for (int index = 0; index < context.parameters.faultCount(); index++) {

@@ -34,10 +34,8 @@ record RunParameters(
         int maxFaultDurationMillis) {
 
     static RunParameters draw(RandomChoices random) {
-        boolean severe = random.drawBoolean(0.9);
-        RunProfile profile = severe
-                ? RunProfile.UNRESTRICTED
-                : random.drawElement(List.of(RunProfile.MOVES_ONLY, RunProfile.ONE_FAULTY_RACK));
+        RunProfile profile = RunProfile.draw(random);
+        boolean severe = profile.isSevere();
         ProtocolSettings protocol = new ProtocolSettings(
                 MembershipSettings.DEFAULT, drawOwnership(random), drawReplication(random), drawRepair(random, severe));
         return new RunParameters(
@@ -47,7 +45,7 @@ record RunParameters(
                 drawWorkload(random),
                 severe ? drawNetwork(random) : NetworkConditions.RELIABLE,
                 random.drawElement(List.of(2, 30, 1 << 20)),
-                drawFaultKinds(random, profile.getFaultKinds()),
+                drawFaultKinds(random, profile),
                 random.drawInt(4, 30),
                 random.drawElement(List.of(300, 2000, 8000)),
                 random.drawElement(List.of(1000, 4000, 15_000, 60_000)));
@@ -107,11 +105,15 @@ record RunParameters(
                 .withLongDelays(random.drawElement(List.of(0.0, 0.01, 0.1)), random.drawMillis(50, 5000));
     }
 
-    private static List<FaultKind> drawFaultKinds(RandomChoices random, List<FaultKind> allowedKinds) {
+    private static List<FaultKind> drawFaultKinds(RandomChoices random, RunProfile profile) {
+        List<FaultKind> allowedKinds = profile.getFaultKinds();
         Set<FaultKind> kinds = EnumSet.of(random.drawElement(allowedKinds));
         kinds.addAll(random.drawSubset(allowedKinds, random.drawElement(List.of(0.15, 0.4, 1.0))));
         if (random.drawBoolean(0.6)) {
             kinds.addAll(List.of(FaultKind.JOIN, FaultKind.JOIN_ALL_RACKS, FaultKind.LEAVE));
+        }
+        if (profile == RunProfile.UNLIMITED_DAMAGE) {
+            kinds.add(FaultKind.WIPE_DISK);
         }
         return kinds.stream()
                 .filter(allowedKinds::contains)

@@ -7,8 +7,10 @@ import java.util.Set;
 
 /** How severe the faults of a run are. The two mild profiles also require that no request fails. */
 enum RunProfile {
-    /** Any fault on any node, on an unreliable network. Requests may fail. */
-    UNRESTRICTED(EnumSet.allOf(FaultKind.class)),
+    /** Any fault on any node, on an unreliable network, within the {@link DamageLimit}. Requests may fail. */
+    ONE_DAMAGED_RACK(EnumSet.allOf(FaultKind.class)),
+    /** The same with wipes and removals in any racks at once. Ranges may stay unavailable, but no answer may be wrong. */
+    UNLIMITED_DAMAGE(EnumSet.complementOf(EnumSet.of(FaultKind.RESTORE_COPY, FaultKind.ROLL_BACK_DISK))),
     /** Joins and leaves without faults. */
     MOVES_ONLY(EnumSet.of(FaultKind.JOIN, FaultKind.JOIN_ALL_RACKS, FaultKind.LEAVE, FaultKind.CANCEL_MOVE)),
     /** Faults in {@link #FAULTY_RACK} only, without moves. Requests to that rack's nodes may fail. */
@@ -42,8 +44,18 @@ enum RunProfile {
         this.faultKinds = List.copyOf(faultKinds);
     }
 
+    static RunProfile draw(RandomChoices random) {
+        return random.drawBoolean(0.76)
+                ? ONE_DAMAGED_RACK
+                : random.drawElement(List.of(UNLIMITED_DAMAGE, UNLIMITED_DAMAGE, MOVES_ONLY, ONE_FAULTY_RACK));
+    }
+
     List<FaultKind> getFaultKinds() {
         return faultKinds;
+    }
+
+    boolean isSevere() {
+        return this == ONE_DAMAGED_RACK || this == UNLIMITED_DAMAGE;
     }
 
     boolean allowsFaultAt(SimulatedNode node) {

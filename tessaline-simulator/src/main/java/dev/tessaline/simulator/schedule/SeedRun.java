@@ -6,6 +6,7 @@ import dev.tessaline.simulator.client.Workload;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.environment.Packet;
 import dev.tessaline.simulator.node.SimulatedNode;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -15,6 +16,7 @@ import java.util.TreeMap;
 public final class SeedRun {
     private static final int WATCHED_TOKEN_COUNT = 4;
     private static final double DISASTER_PROBABILITY = 0.1;
+    private static final Duration UNLIMITED_DAMAGE_FINAL_DURATION = Duration.ofSeconds(15);
 
     private final long seed;
     private final FaultContext context;
@@ -61,13 +63,23 @@ public final class SeedRun {
         schedule.injectFaults(kind -> counts.merge("fault " + kind, 1L, Long::sum));
         // Later writes would repair what the faults left behind, and so hide a replica that does not converge.
         context.scheduler.schedule(context.random.drawMillis(1, 5000), workload::stopSending);
+        if (context.parameters.profile() == RunProfile.UNLIMITED_DAMAGE) {
+            cluster.runFor(UNLIMITED_DAMAGE_FINAL_DURATION);
+            cluster.getClient().finishHistories();
+        } else {
+            verifyRecovery(workload, schedule.getDiskDamage());
+        }
+        counts.put("profile " + context.parameters.profile(), 1L);
+        counts.put("requests successful", workload.getSuccessCount());
+        counts.put("requests failed", workload.getFailureCount());
+    }
+
+    private void verifyRecovery(Workload workload, DiskDamage disks) {
         cluster.getLiveness().awaitTokenMapAgreement();
         cluster.verifyFinalState();
         checkAvailability(workload);
-        counts.put("requests successful", workload.getSuccessCount());
-        counts.put("requests failed", workload.getFailureCount());
         if (context.random.drawBoolean(DISASTER_PROBABILITY)) {
-            new DisasterRecovery(context, schedule.getDiskDamage()).damageAndRecover();
+            new DisasterRecovery(context, disks).damageAndRecover();
             counts.put("recoveries of two or three racks", 1L);
         }
     }
