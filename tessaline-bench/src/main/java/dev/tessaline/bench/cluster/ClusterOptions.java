@@ -60,7 +60,13 @@ public final class ClusterOptions {
 
     /** Creates the directory, pins this process if requested, and returns the resulting settings. */
     public ClusterSettings prepareSettings() throws IOException, InterruptedException {
-        List<String> cpuLists = coresPerNode > 0 ? CpuAffinity.reserveCpus(nodeCount, coresPerNode) : List.of();
+        return prepareSettings(0);
+    }
+
+    /** Like {@link #prepareSettings()}, and reserves CPUs for {@code joinerCount} nodes that are added later. */
+    public ClusterSettings prepareSettings(int joinerCount) throws IOException, InterruptedException {
+        List<String> cpuLists =
+                coresPerNode > 0 ? CpuAffinity.reserveCpus(nodeCount + joinerCount, coresPerNode) : List.of();
         Path created =
                 directory == null ? Files.createTempDirectory("tessaline-bench-") : Files.createDirectories(directory);
         if (!PathUtils.isEmptyDirectory(created)) {

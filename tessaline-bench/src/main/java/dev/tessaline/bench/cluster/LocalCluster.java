@@ -105,7 +105,7 @@ public final class LocalCluster implements AutoCloseable {
             host = host.appendPrefix(List.of(
                     "taskset",
                     "-c",
-                    settings.cpuLists().get(index % settings.cpuLists().size())));
+                    settings.cpuLists().get(members.size() % settings.cpuLists().size())));
         }
         NodeProcess node = new NodeProcess(
                 "n" + (index + 1),

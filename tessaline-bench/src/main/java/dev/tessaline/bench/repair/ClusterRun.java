@@ -29,9 +29,9 @@ final class ClusterRun {
     }
 
     /** Returns the exit code: 0 unless an answer was wrong. */
-    static int runScript(ClusterOptions cluster, RunOptions run, Workload workload, Script script)
+    static int runScript(ClusterOptions cluster, RunOptions run, Workload workload, int joinerCount, Script script)
             throws IOException, InterruptedException {
-        ClusterSettings settings = cluster.prepareSettings();
+        ClusterSettings settings = cluster.prepareSettings(joinerCount);
         try (LocalCluster nodes = LocalCluster.start(settings, cluster.createLoopbackHosts(), cluster.getNodeCount());
                 RespDriver driver = RespDriver.connect(
                         nodes.getAddressesExcept(List.of(getNodeWithoutClients(nodes))),

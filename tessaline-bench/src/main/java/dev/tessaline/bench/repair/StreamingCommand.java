@@ -46,7 +46,7 @@ public final class StreamingCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        return ClusterRun.runScript(cluster, run, workload.toWorkload(), (nodes, generator) -> {
+        return ClusterRun.runScript(cluster, run, workload.toWorkload(), 1, (nodes, generator) -> {
             for (double rate : rates) {
                 ClusterRun.waitUntilRepaired(nodes);
                 if (rate == 0) {

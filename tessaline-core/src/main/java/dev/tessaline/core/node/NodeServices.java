@@ -12,6 +12,7 @@ import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.store.DataPlaneBarrier;
 import dev.tessaline.core.store.DiskCondition;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Constructs and connects the protocol components of a node. They stay passive until {@link #start}. */
@@ -21,6 +22,7 @@ final class NodeServices {
     private final MembershipService membership;
     private final RepairService repair;
     private final OwnershipService ownership;
+    private final List<Replica> replicas = new ArrayList<>();
     private final List<Coordinator> coordinators;
 
     NodeServices(
@@ -38,7 +40,8 @@ final class NodeServices {
                 context.rpc(),
                 membership,
                 publishedRanges,
-                new RepairService.Storage(control.store(), context.metadata(), barrier, diskCondition));
+                new RepairService.Storage(control.store(), context.metadata(), barrier, diskCondition),
+                this::pollClientActivity);
         ownership = new OwnershipService(
                 settings.ownership(),
                 environment,
@@ -53,6 +56,14 @@ final class NodeServices {
                 dataLoops.stream().map(loop -> createCoordinator(context, loop)).toList();
     }
 
+    private boolean pollClientActivity() {
+        boolean active = false;
+        for (Replica replica : replicas) {
+            active |= replica.pollActivity();
+        }
+        return active;
+    }
+
     private Coordinator createCoordinator(ControlContext context, LoopContext loop) {
         Replica replica = new Replica(
                 loop.environment(),
@@ -61,6 +72,7 @@ final class NodeServices {
                 membership,
                 publishedRanges,
                 repair.getPurgeFence());
+        replicas.add(replica);
         return new Coordinator(
                 context.settings().protocol().replication(),
                 loop.environment(),

@@ -6,6 +6,7 @@ import dev.tessaline.core.repair.CopyProtocol.ProbeReply;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.store.ChangeCursor;
 import dev.tessaline.core.store.ChangePage;
 import dev.tessaline.core.store.Page;
@@ -31,6 +32,11 @@ final class ChangeFeed {
     private static final int TYPICAL_ENTRY_BYTES = 64;
 
     private final RecordStore store;
+    private final Clock clock;
+
+    /** A batch is served only at this age, by when the peer has applied the same writes and cached their fingerprints. */
+    private final long minBatchAgeNanos;
+
     private final int pageHeaderCount;
     private final int capacityBytes;
     private final FingerprintCache localWrites;
@@ -49,13 +55,15 @@ final class ChangeFeed {
     /** Writes before this position may have been erased since, so they stay out of {@link #localWrites}. */
     private long lastErasurePosition;
 
-    private record Batch(ChangeList changes, ChangeCursor end) {
+    private record Batch(ChangeList changes, ChangeCursor end, long readNanos) {
         int getSizeBytes() {
             return changes.getSizeBytes() + BATCH_OVERHEAD_BYTES;
         }
     }
 
-    ChangeFeed(RecordStore store, RepairSettings settings) {
+    ChangeFeed(RecordStore store, Clock clock, RepairSettings settings) {
+        this.clock = clock;
+        this.minBatchAgeNanos = settings.polling().interval().toNanos() / 2;
         this.store = store;
         this.pageHeaderCount =
                 Math.min(MAX_PAGE_HEADER_COUNT, settings.streaming().pageHeaderCount());
@@ -133,8 +141,10 @@ final class ChangeFeed {
     }
 
     private List<Batch> findBatchesAfter(ChangeCursor cursor) {
+        long nowNanos = clock.getTimeNanos();
         return batches.reversed().stream()
                 .takeWhile(batch -> batch.end.position() > cursor.position())
+                .dropWhile(batch -> nowNanos - batch.readNanos < minBatchAgeNanos)
                 .toList()
                 .reversed();
     }
@@ -182,7 +192,7 @@ final class ChangeFeed {
         // An empty page adds no batch and so moves no peer's cursor. Otherwise idle nodes would persist cursors for
         // ever, since persisting one may advance the log.
         if (!page.changes().isEmpty()) {
-            addBatch(new Batch(ChangeList.of(page.changes()), page.next()));
+            addBatch(new Batch(ChangeList.of(page.changes()), page.next(), clock.getTimeNanos()));
         }
         readCursor = page.next();
     }

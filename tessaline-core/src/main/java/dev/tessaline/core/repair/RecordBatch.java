@@ -23,10 +23,12 @@ final class RecordBatch implements Encodable {
 
     private final List<KeyedValue> records;
     private final long[] sourceHorizons;
+    private final long sizeBytes;
 
     private RecordBatch(List<KeyedValue> records, long[] sourceHorizons) {
         this.records = records;
         this.sourceHorizons = sourceHorizons;
+        this.sizeBytes = records.stream().mapToLong(KeyedValue::getSizeBytes).sum();
     }
 
     static RecordBatch of(List<KeyedValue> records, IntervalSnapshot<PurgeBounds> boundsBeforeRead) {
@@ -63,7 +65,7 @@ final class RecordBatch implements Encodable {
     }
 
     long getSizeBytes() {
-        return records.stream().mapToLong(KeyedValue::getSizeBytes).sum();
+        return sizeBytes;
     }
 
     /** Returns the records that cannot be older than a tombstone that the owner of {@code fence} has erased. */

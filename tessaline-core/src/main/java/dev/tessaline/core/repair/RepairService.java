@@ -7,15 +7,18 @@ import dev.tessaline.core.ownership.RangeTransfer;
 import dev.tessaline.core.replication.PurgeFence;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.runtime.Environment;
+import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.DataPlaneBarrier;
 import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.MetadataStore;
 import dev.tessaline.core.store.RecordStore;
+import java.util.function.BooleanSupplier;
 
 /** Assembles streaming, continuous repair and tombstone purging for one node. Confined to the control loop. */
 public final class RepairService {
     private final RepairContext context;
     private final DataPlaneBarrier barrier;
+    private final StreamingRate rate;
     private final SharedRanges sharedRanges;
     private final TransferManager transfers;
 
@@ -23,7 +26,11 @@ public final class RepairService {
     public record Storage(
             RecordStore records, MetadataStore metadata, DataPlaneBarrier barrier, DiskCondition condition) {}
 
-    /** Loads the persisted state, so that the fence is valid before any request is served. */
+    /**
+     * Loads the persisted state, so that the fence is valid before any request is served.
+     *
+     * @param clientActivity tells whether the node has served a client since the previous call
+     */
     public RepairService(
             RepairSettings settings,
             Environment environment,
@@ -31,13 +38,19 @@ public final class RepairService {
             Rpc rpc,
             ClusterView cluster,
             PublishedRanges publishedRanges,
-            Storage storage) {
+            Storage storage,
+            BooleanSupplier clientActivity) {
         RepairMetrics metrics = RepairMetrics.register(environment.metrics());
         PurgeBoundsTable bounds = new PurgeBoundsTable(storage.metadata);
         CursorTable cursors = new CursorTable(storage.metadata);
-        ChangeFeed feed = new ChangeFeed(storage.records, settings);
+        ChangeFeed feed = new ChangeFeed(storage.records, environment.clock(), settings);
         LocalCopy localCopy = new LocalCopy(storage.records, bounds, cursors, feed, metrics);
         localCopy.forgetUnreliableState(storage.condition);
+        this.rate = new StreamingRate(
+                environment,
+                storage.barrier,
+                clientActivity,
+                settings.streaming().bytesPerSecond());
         this.context = new RepairContext(
                 settings,
                 environment,
@@ -50,7 +63,7 @@ public final class RepairService {
                 cursors,
                 feed,
                 localCopy,
-                createThrottle(settings.streaming(), environment));
+                new Throttle(environment, settings.streaming().maxConcurrentChunks(), rate));
         this.barrier = storage.barrier;
         this.sharedRanges = new SharedRanges(localProcess, publishedRanges);
         this.transfers = new TransferManager(context);
@@ -58,18 +71,20 @@ public final class RepairService {
 
     /** Starts to serve peers, to follow them, and to purge. */
     public void start() {
-        Throttle sendThrottle = createThrottle(context.settings().streaming(), context.environment());
+        Throttle sendThrottle = new Throttle(
+                context.environment(), context.settings().streaming().maxConcurrentChunks(), rate);
         new RecordSource(context, sharedRanges, transfers, sendThrottle).registerHandlers();
         new PurgeParticipant(context, barrier).registerHandler();
         context.feed().detectEmptyStore();
         new ContinuousRepair(context, sharedRanges, transfers).start();
         new TombstoneSweeper(context).scheduleSweep();
-        context.environment()
-                .metrics()
-                .registerGauge(
-                        "streaming_transfers",
-                        "Snapshot transfers that this node is receiving",
-                        transfers::getTransferCount);
+        Metrics metrics = context.environment().metrics();
+        metrics.registerGauge(
+                "streaming_transfers", "Snapshot transfers that this node is receiving", transfers::getTransferCount);
+        metrics.registerGauge(
+                "streaming_limit_bytes_per_second",
+                "The streaming rate that client latency allows",
+                rate::getBytesPerSecond);
     }
 
     public RangeTransfer getRangeTransfer() {
@@ -79,9 +94,5 @@ public final class RepairService {
     /** Returns the fence, which any thread may read. */
     public PurgeFence getPurgeFence() {
         return context.bounds();
-    }
-
-    private static Throttle createThrottle(RepairSettings.Streaming settings, Environment environment) {
-        return new Throttle(environment, settings.maxConcurrentChunks(), settings::bytesPerSecond);
     }
 }

@@ -5,7 +5,7 @@ import java.time.Duration;
 /** The settings of streaming, continuous repair and tombstone purging. */
 public record RepairSettings(Streaming streaming, Polling polling, Purging purging) {
     public static final RepairSettings DEFAULT = new RepairSettings(
-            new Streaming(1 << 20, 4096, 8, 400_000_000, Duration.ofSeconds(3)),
+            new Streaming(1 << 20, 4096, 8, 600_000_000, Duration.ofSeconds(3)),
             new Polling(Duration.ofMillis(200), 16 << 20),
             new Purging(Duration.ofSeconds(30), Duration.ofSeconds(60), Duration.ofSeconds(5), 2048));
 

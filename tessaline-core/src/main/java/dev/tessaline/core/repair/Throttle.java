@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
 /** Limits the number of chunks in progress and their byte rate. Tasks start in submission order. */
 final class Throttle {
@@ -14,16 +13,16 @@ final class Throttle {
 
     private final Environment environment;
     private final int maxRunningCount;
-    private final LongSupplier bytesPerSecond;
+    private final StreamingRate rate;
     private final Queue<Consumer<Permit>> waitingTasks = new ArrayDeque<>();
     private int runningCount;
     private long nextStartNanos;
     private boolean dispatchScheduled;
 
-    Throttle(Environment environment, int maxRunningCount, LongSupplier bytesPerSecond) {
+    Throttle(Environment environment, int maxRunningCount, StreamingRate rate) {
         this.environment = environment;
         this.maxRunningCount = maxRunningCount;
-        this.bytesPerSecond = bytesPerSecond;
+        this.rate = rate;
         this.nextStartNanos = environment.clock().getTimeNanos();
     }
 
@@ -43,7 +42,7 @@ final class Throttle {
             released = true;
             runningCount--;
             long nowNanos = environment.clock().getTimeNanos();
-            long costNanos = (long) (byteCount * 1e9 / (double) bytesPerSecond.getAsLong());
+            long costNanos = rate.chargeBytes(byteCount);
             nextStartNanos = nowNanos + Math.max(nextStartNanos - nowNanos, -BURST_NANOS) + costNanos;
             scheduleDispatch();
         }

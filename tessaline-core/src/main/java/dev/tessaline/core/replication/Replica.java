@@ -36,6 +36,7 @@ public final class Replica {
     private final PurgeFence purgeFence;
     private final Metrics.Counter storageFailures;
     private final StateCache stateCache = new StateCache();
+    private volatile boolean active;
 
     public Replica(
             Environment environment,
@@ -55,6 +56,13 @@ public final class Replica {
         dispatcher.register(ReplicaRequest.Query.TYPE, ReplicaRequest.Query::decode, this::serveRemoteRequest);
         dispatcher.register(ReplicaRequest.Store.TYPE, ReplicaRequest.Store::decode, this::serveRemoteRequest);
         dispatcher.register(ReplicaRequest.Scan.TYPE, ReplicaRequest.Scan::decode, this::serveRemoteRequest);
+    }
+
+    /** Returns whether this replica has answered a client's request since the last call. Any thread may call this. */
+    public boolean pollActivity() {
+        boolean wasActive = active;
+        active = false;
+        return wasActive;
     }
 
     StateCache getStateCache() {
@@ -164,6 +172,9 @@ public final class Replica {
         }
 
         void reply(ReplyBody body) {
+            if (!active && body.isSuccess()) {
+                active = true;
+            }
             if (snapshot.equals(ranges.getSnapshot()) || state.equals(ranges.getState(token))) {
                 destination.accept(new ReplyMessage(request.roundId(), stateCache.encodeState(state), body));
             } else {

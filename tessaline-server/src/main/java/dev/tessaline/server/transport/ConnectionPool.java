@@ -34,6 +34,10 @@ final class ConnectionPool {
     private static final int RESERVED_QUEUE_BYTES = 16 << 10;
 
     private static final int REUSED_BUFFER_BYTES = 128 << 10;
+
+    /** One buffer in each direction may grow to this size, so that streaming does not allocate one per chunk. */
+    private static final int LARGE_BUFFER_BYTES = 2 << 20;
+
     private static final int MAX_SPARE_FRAMES = 32;
 
     private final NetworkContext network;
@@ -46,7 +50,7 @@ final class ConnectionPool {
     private final Set<PeerConnection> openConnections = new HashSet<>();
     private final Queue<PeerConnection> unflushedConnections = new ArrayDeque<>();
     private final ArrayDeque<WireWriter> spareFrames = new ArrayDeque<>();
-    private final byte[] receiveBuffer = new byte[REUSED_BUFFER_BYTES];
+    private byte[] receiveBuffer = new byte[REUSED_BUFFER_BYTES];
     private final TurnPacer pacer = new TurnPacer();
     private Cancellable activityTimer = () -> {};
     private long queuedBytes;
@@ -182,7 +186,8 @@ final class ConnectionPool {
     }
 
     void releaseFrame(WireWriter frame) {
-        if (spareFrames.size() < MAX_SPARE_FRAMES && frame.getBuffer().length <= REUSED_BUFFER_BYTES) {
+        int maxBytes = spareFrames.isEmpty() ? LARGE_BUFFER_BYTES : REUSED_BUFFER_BYTES;
+        if (spareFrames.size() < MAX_SPARE_FRAMES && frame.getBuffer().length <= maxBytes) {
             spareFrames.push(frame);
         }
     }
@@ -197,6 +202,9 @@ final class ConnectionPool {
     /** Dispatches the messages of a received frame and returns their count. */
     int dispatchFrame(ByteBuf frame, Consumer<Message> replyPath) {
         int length = frame.readableBytes();
+        if (length > receiveBuffer.length && length <= LARGE_BUFFER_BYTES) {
+            receiveBuffer = new byte[Math.min(2 * length, LARGE_BUFFER_BYTES)];
+        }
         byte[] bytes = length <= receiveBuffer.length ? receiveBuffer : new byte[length];
         frame.readBytes(bytes, 0, length);
         return FrameCodec.dispatchFrame(bytes, length, dispatcher, replyPath);

@@ -65,6 +65,8 @@ final class RepairOnlyCluster implements ClusterView {
         final SimulatedHost host = simulation.addHost("replica" + id.value());
         private final IntervalMap<ReplicaState> states = new IntervalMap<>(ReplicaState.NONE);
         private PublishedRanges publishedRanges = new PublishedRanges();
+        Duration dataPlaneLatency = Duration.ZERO;
+        boolean servingClients;
         RepairService service = startProcess();
 
         void setState(TokenRange range, ReplicaState state) {
@@ -112,8 +114,9 @@ final class RepairOnlyCluster implements ClusterView {
                     new RepairService.Storage(
                             loop.store(),
                             process.getMetadataStore(),
-                            loop.eventLoop()::execute,
-                            host.getDisk().inspect().condition()));
+                            action -> loop.eventLoop().schedule(dataPlaneLatency, action),
+                            host.getDisk().inspect().condition()),
+                    () -> servingClients);
             started.start();
             return started;
         }

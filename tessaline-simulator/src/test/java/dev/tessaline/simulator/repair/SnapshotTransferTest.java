@@ -88,6 +88,20 @@ class SnapshotTransferTest {
     }
 
     @Test
+    void slowsDownOnlyWhileClientsWait() {
+        cluster.writeValues(IntStream.range(0, 40_000), source);
+        receiver.startTransfer(source, RangeSet.ALL);
+        source.dataPlaneLatency = Duration.ofMillis(20);
+        assertThat(measureBytesPerSecondAfter(Duration.ofSeconds(1))).isGreaterThan(800_000);
+
+        source.servingClients = true;
+        assertThat(measureBytesPerSecondAfter(Duration.ofSeconds(2))).isBetween(80_000L, 150_000L);
+
+        source.dataPlaneLatency = Duration.ofMillis(1);
+        assertThat(measureBytesPerSecondAfter(Duration.ofSeconds(8))).isGreaterThan(800_000);
+    }
+
+    @Test
     void anOverloadedSourceSendsNothingInVain() {
         RepairOnlyCluster slowCluster = new RepairOnlyCluster(
                 1,
@@ -188,5 +202,12 @@ class SnapshotTransferTest {
 
         assertThat(receiver.getRecords()).isEqualTo(secondSource.getRecords());
         assertThat(receiver.getCount("streaming_received_records")).isLessThan(5100);
+    }
+
+    private long measureBytesPerSecondAfter(Duration delay) {
+        cluster.simulation.runFor(delay);
+        long startBytes = receiver.getCount("streaming_received_bytes");
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        return receiver.getCount("streaming_received_bytes") - startBytes;
     }
 }
