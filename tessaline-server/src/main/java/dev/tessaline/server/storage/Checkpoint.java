@@ -27,6 +27,7 @@ final class Checkpoint {
         long position = log.getHead();
         while (position < end) {
             FrameHeader frame = Objects.requireNonNull(log.readHeader(position));
+            hot.prefetchIndex(frame);
             hot.visitEntries(frame, this::addIfLive);
             position = log.getNextPosition(frame);
             if (batchBytes >= BATCH_BYTES) {

@@ -12,7 +12,7 @@ enum ColdFamily {
     PURGE_CANDIDATES("purge-candidates"),
     /** Large records, in blob files that compactions rarely rewrite and version checks never read. */
     LARGE_VALUES("large-values"),
-    /** One row: the log position up to which the other families are complete. */
+    /** One row: the log position up to which the other families are complete, and their highest timestamp. */
     CHECKPOINT("checkpoint");
 
     private final String storedName;

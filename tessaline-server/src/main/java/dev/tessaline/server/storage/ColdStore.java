@@ -4,6 +4,7 @@ import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.Page;
+import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import java.io.Closeable;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
@@ -19,12 +21,11 @@ import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
-import org.rocksdb.Env;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Holder;
 import org.rocksdb.IndexType;
 import org.rocksdb.LRUCache;
-import org.rocksdb.Priority;
+import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -35,8 +36,11 @@ import org.rocksdb.WriteOptions;
  */
 final class ColdStore implements Closeable {
     private static final byte[] CHECKPOINT_KEY = {};
+    private static final List<ColdFamily> SIDE_FAMILIES = List.of(ColdFamily.PURGE_CANDIDATES, ColdFamily.LARGE_VALUES);
     private static final int FILTER_BITS_PER_KEY = 10;
-    private static final int BACKGROUND_JOB_COUNT = 4;
+    private static final int BACKGROUND_JOB_COUNT = 3;
+    private static final int BLOCK_BYTES = 8192;
+    private static final double MEMTABLE_FILTER_FRACTION = 0.01;
     private static final int LEVEL_0_SLOWDOWN_FILE_COUNT = 64;
     private static final int LEVEL_0_STOP_FILE_COUNT = 96;
 
@@ -46,10 +50,11 @@ final class ColdStore implements Closeable {
     private final LRUCache blockCache;
     private final BloomFilter filter = new BloomFilter(FILTER_BITS_PER_KEY);
     private final RocksDatabase database;
+    private final AtomicLong maxTimestampMicros = new AtomicLong(Long.MIN_VALUE);
 
     ColdStore(Path directory, StorageSettings settings) throws IOException {
         blockCache = new LRUCache(settings.getBlockCacheBytes());
-        Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
+
         database = new RocksDatabase(
                 directory,
                 RocksDatabase.createOptions()
@@ -63,11 +68,20 @@ final class ColdStore implements Closeable {
                         .toList());
     }
 
-    /** Returns the log position before which every change is in this store. */
-    long readCheckpoint() throws IOException {
+    /** Completes the opening, and returns the log position before which every change is in this store. */
+    long loadCheckpoint() throws IOException {
         byte[] row = database.read(
                 (rocks, families) -> rocks.get(ColdFamily.CHECKPOINT.getHandle(families), CHECKPOINT_KEY));
-        return row == null ? 0 : ByteBuffer.wrap(row).getLong();
+        if (row == null) {
+            return 0;
+        }
+        maxTimestampMicros.set(ByteBuffer.wrap(row).getLong(Long.BYTES));
+        return ByteBuffer.wrap(row).getLong();
+    }
+
+    /** Returns whether {@code version} is higher than every version in this store, as that of a new write usually is. */
+    boolean isAboveAllVersions(Version version) {
+        return version.timestampMicros() > maxTimestampMicros.get();
     }
 
     /** Reads a record if that needs no disk access, and otherwise returns null. */
@@ -130,11 +144,14 @@ final class ColdStore implements Closeable {
                     WriteOptions options = new WriteOptions().setDisableWAL(true)) {
                 for (LogChange change : changes) {
                     switch (change) {
-                        case LogChange.OfKey keyChange -> addKeyChange(batch, families, keyChange);
+                        case LogChange.OfKey keyChange -> addKeyChange(rocks, batch, families, keyChange);
                         case LogChange.OfRange(TokenRange range) -> addRangeErasure(batch, families, range);
                     }
                 }
-                byte[] row = ByteBuffer.allocate(Long.BYTES).putLong(checkpoint).array();
+                byte[] row = ByteBuffer.allocate(2 * Long.BYTES)
+                        .putLong(checkpoint)
+                        .putLong(maxTimestampMicros.get())
+                        .array();
                 batch.put(ColdFamily.CHECKPOINT.getHandle(families), CHECKPOINT_KEY, row);
                 rocks.write(options, batch);
             }
@@ -178,9 +195,12 @@ final class ColdStore implements Closeable {
         blockCache.close();
     }
 
+    /** Filters stay outside the block cache, at 1.25 bytes per key: a lookup probes one for each level-0 file. */
     private ColumnFamilyDescriptor describeFamily(ColdFamily family, StorageSettings settings) {
         var options = new ColumnFamilyOptions()
                 .setWriteBufferSize(settings.getMemtableBytes())
+                .setMemtableWholeKeyFiltering(true)
+                .setMemtablePrefixBloomSizeRatio(MEMTABLE_FILTER_FRACTION)
                 .setCompressionType(CompressionType.NO_COMPRESSION)
                 .setLevel0SlowdownWritesTrigger(LEVEL_0_SLOWDOWN_FILE_COUNT)
                 .setLevel0StopWritesTrigger(LEVEL_0_STOP_FILE_COUNT)
@@ -188,10 +208,9 @@ final class ColdStore implements Closeable {
                 .setEnableBlobGarbageCollection(family == ColdFamily.LARGE_VALUES)
                 .setTableFormatConfig(new BlockBasedTableConfig()
                         .setBlockCache(blockCache)
+                        .setBlockSize(BLOCK_BYTES)
                         .setFilterPolicy(filter)
-                        .setCacheIndexAndFilterBlocks(true)
-                        .setIndexType(IndexType.kTwoLevelIndexSearch)
-                        .setPartitionFilters(true));
+                        .setIndexType(IndexType.kTwoLevelIndexSearch));
         return new ColumnFamilyDescriptor(family.getStoredName(), options);
     }
 
@@ -206,18 +225,23 @@ final class ColdStore implements Closeable {
         });
     }
 
-    private static void addKeyChange(WriteBatch batch, List<ColumnFamilyHandle> families, LogChange.OfKey change)
+    private void addKeyChange(
+            RocksDB rocks, WriteBatch batch, List<ColumnFamilyHandle> families, LogChange.OfKey change)
             throws RocksDBException {
         byte[] rowKey = RowCodec.encodeKey(change.key());
         if (change.replacesSideRows()) {
-            batch.delete(ColdFamily.PURGE_CANDIDATES.getHandle(families), rowKey);
-            batch.delete(ColdFamily.LARGE_VALUES.getHandle(families), rowKey);
+            for (ColdFamily family : SIDE_FAMILIES) {
+                if (rocks.keyMayExist(family.getHandle(families), rowKey, null)) {
+                    batch.delete(family.getHandle(families), rowKey);
+                }
+            }
         }
         VersionedValue value = change.value();
         if (value == null) {
             batch.delete(rowKey);
             return;
         }
+        maxTimestampMicros.accumulateAndGet(value.version().timestampMicros(), Math::max);
         if (RowCodec.isLarge(value.getValueLength())) {
             batch.put(rowKey, RowCodec.encodeHeader(value));
             batch.put(ColdFamily.LARGE_VALUES.getHandle(families), rowKey, RowCodec.encodeValue(value));

@@ -29,9 +29,9 @@ final class Committer implements AutoCloseable {
      * A sync and its wake-ups cost as much CPU as a hundred writes, so after a large group the next one starts no sooner
      * than this. A few clients that wait for each reply are never delayed. See journal/storage-engine.md.
      */
-    private static final long PACED_INTERVAL_NANOS = Long.getLong("pace", 1_000_000);
+    private static final long PACED_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    private static final int MIN_PACED_GROUP_SIZE = Integer.getInteger("paceMin", 32);
+    private static final int MIN_PACED_GROUP_SIZE = 32;
 
     private final RecordDatabase records;
     private final RecordWriter recordWriter;

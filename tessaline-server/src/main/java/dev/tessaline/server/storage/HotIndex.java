@@ -56,6 +56,12 @@ final class HotIndex {
         }
     }
 
+    /** Returns the position in the first cell that a search for {@code token} visits. It has no branch to mispredict. */
+    long peekHomeCell(long token) {
+        long[] table = tables.getPlain(KeyTokens.getSlot(token));
+        return table[getHomeCell(table, token) + 1] & POSITION_MASK;
+    }
+
     /** Indexes {@code entry}, in place of the position of the same key, which {@code matcher} recognizes. */
     void put(LogEntry entry, long position, long head, LongPredicate matcher) {
         long token = entry.getToken();

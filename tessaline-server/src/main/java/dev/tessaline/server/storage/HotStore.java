@@ -11,6 +11,7 @@ import dev.tessaline.core.store.RecordHeader;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -45,6 +46,9 @@ final class HotStore implements Closeable {
     private final LongAdder erasedRecordCount = new LongAdder();
     private volatile long durablePosition;
     private volatile long visiblePosition;
+
+    @SuppressWarnings("UnusedVariable") // Storing what a prefetch has read keeps the compiler from removing the reads.
+    private long prefetchSink;
 
     /** Takes ownership of {@code log} and indexes its frames. */
     HotStore(RingLog log) {
@@ -88,6 +92,7 @@ final class HotStore implements Closeable {
         durablePosition = log.getNextPosition(frame);
         long head = log.getHead();
         List<TokenRange> ranges = new ArrayList<>();
+        prefetchIndex(frame);
         visitEntries(frame, (position, entry) -> {
             if (entry.isRangeErasure()) {
                 ranges.add(entry.decodeRange());
@@ -109,6 +114,37 @@ final class HotStore implements Closeable {
     /** Frees a little of the index's expired space. For the commit thread. */
     void sweepIndex() {
         index.sweepNextTable(log.getHead());
+    }
+
+    /**
+     * Loads the cells and entries of {@code tokens} into the processor's cache. One lookup is a chain of three cache misses;
+     * in these short loops the misses of many lookups overlap.
+     */
+    void prefetchEntries(long[] tokens) {
+        long head = log.getHead();
+        long[] positions = new long[tokens.length];
+        long sum = 0;
+        for (long token : tokens) {
+            sum += index.peekHomeCell(token);
+        }
+        Arrays.setAll(positions, tokenIndex -> index.find(tokens[tokenIndex], head, _ -> true));
+        for (long position : positions) {
+            sum += LogEntry.peek(log.getMemory(), log.getOffset(Math.max(head, position)));
+        }
+        prefetchSink = sum;
+    }
+
+    /** Loads the cells of the keys in {@code frame} into the processor's cache. */
+    void prefetchIndex(FrameHeader frame) {
+        long offset = log.getOffset(frame.getPayloadStart());
+        long endOffset = offset + frame.payloadBytes();
+        long sum = 0;
+        while (offset < endOffset) {
+            LogEntry entry = LogEntry.read(log.getMemory(), offset);
+            sum += index.peekHomeCell(entry.getToken());
+            offset += entry.getSizeBytes();
+        }
+        prefetchSink = sum;
     }
 
     /** Decodes the latest entry of {@code key}, or returns null if the log has none. */

@@ -11,4 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 record KeyState(@Nullable RecordHeader header, boolean sideRows) {
     static final KeyState ABSENT = new KeyState(null, false);
+
+    /** Stands in for a cold record, if any, that was not read because the write is known to supersede it. */
+    static final KeyState SUPERSEDED = new KeyState(null, true);
 }

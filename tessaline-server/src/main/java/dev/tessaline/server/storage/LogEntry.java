@@ -44,6 +44,11 @@ record LogEntry(MemorySegment memory, long offset, int valueLength, int keyLengt
                 memory, offset, memory.get(INT, offset), keyLengthAndFlags & 0xFFFF, keyLengthAndFlags >>> 16);
     }
 
+    /** Reads from the cache lines that hold the header and a short key. */
+    static long peek(MemorySegment memory, long offset) {
+        return memory.get(LONG, offset) + memory.get(LONG, offset + KEY_OFFSET + 2 * Long.BYTES);
+    }
+
     static int computeSizeBytes(LogChange change) {
         return change instanceof LogChange.OfKey(Key key, VersionedValue value, var _)
                 ? computeSizeBytes(key.getBytes().length, value == null ? 0 : value.getValueLength())

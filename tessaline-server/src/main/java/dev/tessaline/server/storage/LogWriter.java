@@ -1,6 +1,7 @@
 package dev.tessaline.server.storage;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +22,8 @@ final class LogWriter {
     private static final int STEP_DIVISOR = 32;
 
     private static final long PREFERRED_MIN_STEP_BYTES = 16L << 20;
+    private static final long MIN_POPULATE_BYTES = 2L << 20;
+    private static final long MAX_POPULATE_BYTES = 64L << 20;
 
     private final RecordDatabase records;
     private final RingLog log;
@@ -30,6 +33,7 @@ final class LogWriter {
     private final ReentrantLock appendLock = new ReentrantLock();
     private CompletableFuture<Optional<IOException>> checkpoint = CompletableFuture.completedFuture(Optional.empty());
     private boolean lastAppendFailed;
+    private long populatedBytes = MIN_POPULATE_BYTES;
 
     LogWriter(RecordDatabase records, Executor checkpointThread) {
         this.records = records;
@@ -89,6 +93,7 @@ final class LogWriter {
             startCheckpoint();
         }
         long offset = log.getOffset(log.getTail()) + FrameHeader.BYTES;
+        populateAhead(offset);
         for (LogChange change : changes) {
             LogEntry.write(log.getMemory(), offset, change);
             offset += LogEntry.computeSizeBytes(change);
@@ -98,6 +103,17 @@ final class LogWriter {
         lastAppendFailed = false;
         records.hot().publishFrame(frame);
         records.hot().sweepIndex();
+    }
+
+    /** Takes the page faults of the log's first lap off the commit thread: in a virtual machine they last milliseconds. */
+    private void populateAhead(long offset) {
+        long aheadBytes = Math.min(populatedBytes, MAX_POPULATE_BYTES);
+        if (populatedBytes < log.getUsableBytes() && offset > populatedBytes - aheadBytes / 2) {
+            MemorySegment pages = log.getMemory()
+                    .asSlice(populatedBytes, Math.min(aheadBytes, log.getUsableBytes() - populatedBytes));
+            populatedBytes += aheadBytes;
+            checkpointThread.execute(() -> NativeMemory.populate(pages));
+        }
     }
 
     /** Starts a checkpoint unless one is running. If the last one failed, it throws that failure instead, once. */

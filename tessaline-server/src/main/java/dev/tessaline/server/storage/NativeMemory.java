@@ -13,6 +13,7 @@ import java.lang.invoke.MethodHandle;
 final class NativeMemory {
     private static final long HUGE_PAGE_BYTES = 2L << 20;
     private static final int MADV_HUGEPAGE = 14;
+    private static final int MADV_POPULATE_WRITE = 23;
     private static final MethodHandle CALLOC =
             link("calloc", FunctionDescriptor.of(ValueLayout.ADDRESS, ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG));
     private static final MethodHandle FREE = link("free", FunctionDescriptor.ofVoid(ValueLayout.ADDRESS));
@@ -34,6 +35,11 @@ final class NativeMemory {
         // Huge pages spare each random read a TLB miss. This is only advice, so its result does not matter.
         invoke(MADVISE, memory, sizeBytes, MADV_HUGEPAGE);
         return memory;
+    }
+
+    /** Makes the pages of {@code memory}, which starts at a page boundary, resident without changing their contents. */
+    static void populate(MemorySegment memory) {
+        invoke(MADVISE, memory, memory.byteSize(), MADV_POPULATE_WRITE);
     }
 
     private static MethodHandle link(String name, FunctionDescriptor descriptor) {

@@ -14,7 +14,7 @@ record RecordDatabase(HotStore hot, ColdStore cold) implements Closeable {
     static RecordDatabase open(DataDirectory directory, StorageSettings settings) throws IOException {
         try (var resources = new ResourceScope()) {
             ColdStore cold = resources.add(new ColdStore(directory.getTablesDirectory(), settings));
-            var log = new RingLog(directory.getLogFile(), cold.readCheckpoint(), settings.getLogBytes());
+            var log = new RingLog(directory.getLogFile(), cold.loadCheckpoint(), settings.getLogBytes());
             resources.release();
             return new RecordDatabase(new HotStore(log), cold);
         }

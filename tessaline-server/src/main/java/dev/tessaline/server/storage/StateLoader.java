@@ -14,6 +14,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the present state of the keys that a group of mutations touches. Used by the commit thread. */
 final class StateLoader {
@@ -33,13 +35,15 @@ final class StateLoader {
 
     /** Returns a mutable map with the state of every key in {@code mutations}. */
     Map<Key, KeyState> loadStates(List<Mutation.OfRecords> mutations) throws IOException {
-        Map<Key, KeyState> states = HashMap.newHashMap(mutations.size());
+        long[] tokens = collectTokens(mutations);
+        records.hot().prefetchEntries(tokens);
+        Map<Key, KeyState> states = HashMap.newHashMap(tokens.length);
         List<Key> coldKeys = new ArrayList<>();
         for (Mutation.OfRecords mutation : mutations) {
             int firstIndex = coldKeys.size();
             for (int index = 0; index < mutation.getKeyCount(); index++) {
                 Key key = mutation.getKey(index);
-                KeyState state = records.readStateFromLog(key);
+                KeyState state = findStateInMemory(mutation, index);
                 states.put(key, Objects.requireNonNullElse(state, KeyState.ABSENT));
                 if (state == null) {
                     coldKeys.add(key);
@@ -53,6 +57,27 @@ final class StateLoader {
             states.putAll(readInParallel(coldKeys));
         }
         return states;
+    }
+
+    private @Nullable KeyState findStateInMemory(Mutation.OfRecords mutation, int index) {
+        KeyState state = records.readStateFromLog(mutation.getKey(index));
+        if (state == null
+                && mutation instanceof Mutation.Merge merge
+                && records.cold()
+                        .isAboveAllVersions(merge.records().get(index).value().version())) {
+            return KeyState.SUPERSEDED;
+        }
+        return state;
+    }
+
+    private static long[] collectTokens(List<Mutation.OfRecords> mutations) {
+        LongStream.Builder tokens = LongStream.builder();
+        for (Mutation.OfRecords mutation : mutations) {
+            for (int index = 0; index < mutation.getKeyCount(); index++) {
+                tokens.add(mutation.getKey(index).getToken());
+            }
+        }
+        return tokens.build().toArray();
     }
 
     /** A streamed range arrives in key order at a node that has none of it. */

@@ -71,14 +71,15 @@ final class StorageBenchmark {
         var permits = new Semaphore(MAX_WRITES_IN_FLIGHT);
         int[] countsByMillis = new int[1000];
         long startNanos = System.nanoTime();
-        long timestamp = System.currentTimeMillis() * 1000;
+
         for (long index = 0; index < count; index++) {
             long dueNanos = startNanos + index * 1_000_000_000 / rate;
             while (dueNanos - System.nanoTime() > 0) {
                 LockSupport.parkNanos(250_000);
             }
             permits.acquireUninterruptibly();
-            var value = new VersionedValue(new Version(timestamp, index), valueBytes, VersionedValue.NO_EXPIRY);
+            var value = new VersionedValue(
+                    new Version(System.currentTimeMillis() * 1000, index), valueBytes, VersionedValue.NO_EXPIRY);
             store.session.write(createKey(writeCount++ % keyCount), value, failure -> {
                 countsByMillis[(int) Math.min(999, (System.nanoTime() - dueNanos) / 1_000_000)]++;
                 release(permits, failure);
