@@ -2,17 +2,19 @@ package dev.tessaline.core.repair;
 
 import dev.tessaline.core.repair.CopyProtocol.ChangesReply;
 import dev.tessaline.core.repair.CopyProtocol.ChangesRequest;
-import dev.tessaline.core.repair.CopyProtocol.FetchRequest;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.ChangeCursor;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.RecordHeader;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,16 +86,24 @@ final class ChangePull {
     }
 
     private void mergeChanges(List<RecordHeader> changes, Runnable onDurable) {
-        if (changes.isEmpty()) {
+
+        Map<Key, RecordHeader> latestChanges = new LinkedHashMap<>();
+        changes.forEach(change -> latestChanges.merge(
+                change.key(), change, (first, second) -> second.supersedes(first) ? second : first));
+        List<List<RecordHeader>> groups = latestChanges.values().stream()
+                .gather(Gatherers.windowFixed(KeyLookup.MAX_KEY_COUNT))
+                .toList();
+        if (groups.isEmpty()) {
             onDurable.run();
             return;
         }
-        List<RecordHeader> group = changes.subList(0, Math.min(changes.size(), KeyLookup.MAX_KEY_COUNT));
-        Runnable mergeRemainder = () -> mergeChanges(changes.subList(group.size(), changes.size()), onDurable);
-        session.runThrottled(permit -> findMissingKeys(group, keys -> {
-            permit.release(0);
-            fetchRecords(keys, mergeRemainder);
-        }));
+        Completion onGroupMerged = Completions.joinAll(groups.size(), _ -> onDurable.run());
+        for (List<RecordHeader> group : groups) {
+            session.runThrottled(permit -> findMissingKeys(group, keys -> {
+                permit.release(0);
+                session.fetchRecords(keys, () -> onGroupMerged.onComplete(null));
+            }));
+        }
     }
 
     private void findMissingKeys(List<RecordHeader> changes, Consumer<List<Key>> onKeys) {
@@ -107,18 +117,5 @@ final class ChangePull {
                 onLookup.onComplete(null);
             }));
         }
-    }
-
-    private void fetchRecords(List<Key> keys, Runnable onDurable) {
-        if (keys.isEmpty()) {
-            onDurable.run();
-            return;
-        }
-        FetchRequest request =
-                new FetchRequest(keys, context.settings().streaming().chunkBytes());
-        session.runThrottled(permit -> session.callUntilServed(CopyProtocol.FETCH, request, reply -> {
-            List<Key> remainder = keys.subList(Math.min(reply.keyCount(), keys.size()), keys.size());
-            session.mergeRecords(reply.batch(), permit, () -> fetchRecords(remainder, onDurable));
-        }));
     }
 }

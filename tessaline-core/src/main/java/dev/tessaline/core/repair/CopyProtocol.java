@@ -3,6 +3,7 @@ package dev.tessaline.core.repair;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.RpcMethod;
 import dev.tessaline.core.messaging.Transport;
+import dev.tessaline.core.repair.CursorTable.PeerCursors;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.store.ChangeCursor;
@@ -33,19 +34,25 @@ final class CopyProtocol {
     /**
      * The source's states of the requested ranges, and the end of its change log at that moment.
      *
+     * @param cursors how far the source has followed the other owners of the ranges that it votes on
      * @param receivingTransfer whether the source is busy with a transfer, which background comparisons give way to
      */
-    record Description(List<Interval<CopyState>> states, ChangeCursor head, boolean receivingTransfer)
+    record Description(
+            List<Interval<CopyState>> states, ChangeCursor head, List<PeerCursors> cursors, boolean receivingTransfer)
             implements Encodable {
         static Description decode(WireReader reader) {
             return new Description(
-                    Intervals.decode(reader, CopyState::decode), ChangeCursor.decode(reader), reader.readBoolean());
+                    Intervals.decode(reader, CopyState::decode),
+                    ChangeCursor.decode(reader),
+                    reader.readList(PeerCursors::decode),
+                    reader.readBoolean());
         }
 
         @Override
         public void encode(WireWriter writer) {
             Intervals.encode(writer, states);
             head.encode(writer);
+            writer.writeList(cursors);
             writer.writeBoolean(receivingTransfer);
         }
     }

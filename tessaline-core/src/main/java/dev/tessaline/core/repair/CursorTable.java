@@ -44,11 +44,24 @@ final class CursorTable {
         }
     }
 
+    /** The segments of one peer. */
+    record PeerCursors(NodeId peer, List<Segment> segments) implements Encodable {
+        static PeerCursors decode(WireReader reader) {
+            return new PeerCursors(NodeId.decode(reader), reader.readList(Segment::decode));
+        }
+
+        @Override
+        public void encode(WireWriter writer) {
+            peer.encode(writer);
+            writer.writeList(segments);
+        }
+    }
+
     CursorTable(MetadataStore metadata) {
         this.metadata = metadata;
         for (byte[] entry : metadata.load(KEY_PREFIX).values()) {
-            WireReader reader = new WireReader(entry);
-            segmentsByPeer.put(NodeId.decode(reader), reader.readList(Segment::decode));
+            PeerCursors cursors = PeerCursors.decode(new WireReader(entry));
+            segmentsByPeer.put(cursors.peer, cursors.segments);
         }
     }
 
@@ -106,6 +119,21 @@ final class CursorTable {
         }
     }
 
+    /**
+     * Takes over the cursors that a source had before this node merged its whole copy of {@code ranges}. The source held
+     * what those cursors cover, so this node does too.
+     */
+    void inheritCursors(List<PeerCursors> sourceCursors, RangeSet ranges) {
+        for (PeerCursors cursors : sourceCursors) {
+            for (Segment segment : cursors.segments) {
+                RangeSet inherited = findUncoveredRanges(cursors.peer, segment.ranges.intersect(ranges));
+                if (!inherited.isEmpty()) {
+                    putCursor(cursors.peer, inherited, segment.cursor);
+                }
+            }
+        }
+    }
+
     void removeCursors(NodeId peer, RangeSet ranges) {
         replaceSegments(peer, getSegments(peer, ranges.complement()));
     }
@@ -139,10 +167,7 @@ final class CursorTable {
         if (segments == null) {
             batch.delete(KEY_PREFIX + peer);
         } else {
-            batch.put(KEY_PREFIX + peer, writer -> {
-                peer.encode(writer);
-                writer.writeList(segments);
-            });
+            batch.put(KEY_PREFIX + peer, new PeerCursors(peer, segments));
         }
     }
 }

@@ -22,6 +22,7 @@ final class LocalCopy {
     private final RepairMetrics metrics;
     private final Set<Writer> writers = new LinkedHashSet<>();
     private final List<RangeSet> pendingErasures = new ArrayList<>();
+    private RangeSet erasedRanges = RangeSet.EMPTY;
     private long mergeCount;
 
     /** An activity whose progress is void once a part of its ranges is erased. */
@@ -78,6 +79,10 @@ final class LocalCopy {
         }
     }
 
+    RangeSet getRangesErasedByThisProcess() {
+        return erasedRanges;
+    }
+
     long getMergeCount() {
         return mergeCount;
     }
@@ -85,6 +90,7 @@ final class LocalCopy {
     /** Erases the records, cursors and bounds of {@code ranges}, and aborts the writers that overlap them. */
     void eraseRanges(RangeSet ranges, Completion onDurable) {
         pendingErasures.add(ranges);
+        erasedRanges = erasedRanges.union(ranges);
         cursors.removeCursorsOfAllPeers((_, covered) -> covered.intersect(ranges));
         bounds.update(ranges, _ -> PurgeBounds.INITIAL);
         Completion step = Completions.joinAll(3, failure -> {

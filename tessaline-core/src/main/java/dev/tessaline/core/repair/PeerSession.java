@@ -2,13 +2,16 @@ package dev.tessaline.core.repair;
 
 import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.messaging.RpcMethod;
+import dev.tessaline.core.repair.CopyProtocol.FetchRequest;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.store.Key;
 import dev.tessaline.core.wire.Encodable;
 import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -146,6 +149,21 @@ final class PeerSession implements LocalCopy.Writer {
                 onDurable.run();
             }
         });
+    }
+
+    /** Merges the peer's present records of {@code keys}, and runs {@code onDurable}. */
+    void fetchRecords(List<Key> keys, Runnable onDurable) {
+        if (keys.isEmpty()) {
+            onDurable.run();
+            return;
+        }
+        FetchRequest request = new FetchRequest(
+                keys.subList(0, Math.min(keys.size(), KeyLookup.MAX_KEY_COUNT)),
+                context.settings().streaming().chunkBytes());
+        runThrottled(permit -> callUntilServed(CopyProtocol.FETCH, request, reply -> {
+            List<Key> remainder = keys.subList(Math.min(reply.keyCount(), keys.size()), keys.size());
+            mergeRecords(reply.batch(), permit, () -> fetchRecords(remainder, onDurable));
+        }));
     }
 
     @Override

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Merges whole ranges from a peer without a cursor. Where the local copy has records, it compares block hashes and
- * streams only the blocks that differ. Work that does not fit in one request is halved until every slot is busy.
+ * fetches only the records that differ. Work that does not fit in one request is halved until every slot is busy.
  */
 final class RangePull {
     private static final int MAX_RANGES_PER_REQUEST = 64;
@@ -82,8 +82,7 @@ final class RangePull {
                 permit.release(0);
                 finishComparison(ranges, scanned, scanned);
             } else {
-                context.metrics().comparedKeys().add(page.items().size());
-                requestComparison(ranges, BlockHashes.of(scanned, page), BlockHashes.estimateScanBytes(page), permit);
+                requestComparison(ranges, BlockHashes.of(scanned, page), page, permit);
             }
         };
         RangeScan.scanHeaders(
@@ -93,21 +92,37 @@ final class RangePull {
                 session.createCallback(onPage));
     }
 
-    private void requestComparison(RangeSet ranges, BlockHashes hashes, long scanBytes, Throttle.Permit permit) {
+    private void requestComparison(
+            RangeSet ranges, BlockHashes hashes, Page<RecordHeader> page, Throttle.Permit permit) {
+        context.metrics().comparedKeys().add(page.items().size());
         session.callUntilServed(CopyProtocol.COMPARE, hashes, reply -> {
-            permit.release(scanBytes);
+            permit.release(BlockHashes.estimateScanBytes(page));
             listener.checkSource(reply.states());
-            RangeSet compared =
-                    Intervals.getPrefix(hashes.ranges(), reply.comparison().lastComparedToken());
-            finishComparison(
-                    ranges, compared, compared.intersect(reply.comparison().differingRanges()));
+            BlockHashes.Comparison comparison = reply.comparison();
+            RangeSet compared = Intervals.getPrefix(hashes.ranges(), comparison.lastComparedToken());
+            RangeSet sparse = compared.intersect(comparison.sparseRanges());
+            fetchRecords(comparison.findMissingKeys(page), compared, () -> finishComparison(ranges, compared, sparse));
         });
     }
 
-    private void finishComparison(RangeSet ranges, RangeSet compared, RangeSet differing) {
+    /** A source that has lost its copy meanwhile answers that the keys do not exist, so it is checked again afterwards. */
+    private void fetchRecords(List<Key> keys, RangeSet ranges, Runnable onDurable) {
+        if (keys.isEmpty()) {
+            onDurable.run();
+            return;
+        }
+        session.fetchRecords(
+                keys,
+                () -> session.requestDescription(ranges, description -> {
+                    listener.checkSource(description.states());
+                    onDurable.run();
+                }));
+    }
+
+    private void finishComparison(RangeSet ranges, RangeSet compared, RangeSet sparse) {
         splitForIdleSlot(ranges.subtract(compared)).forEach(this::addComparison);
-        addStream(differing, null);
-        finishStep(compared.subtract(differing));
+        addStream(sparse, null);
+        finishStep(compared.subtract(sparse));
     }
 
     private void requestChunk(ScanPosition position, Throttle.Permit permit) {

@@ -2,6 +2,7 @@ package dev.tessaline.core.repair;
 
 import dev.tessaline.core.messaging.Rpc;
 import dev.tessaline.core.messaging.RpcMethod;
+import dev.tessaline.core.ownership.Entry;
 import dev.tessaline.core.ownership.ReplicaState;
 import dev.tessaline.core.repair.CopyProtocol.Chunk;
 import dev.tessaline.core.repair.CopyProtocol.ChunkRequest;
@@ -11,6 +12,7 @@ import dev.tessaline.core.repair.CopyProtocol.FetchReply;
 import dev.tessaline.core.repair.CopyProtocol.FetchRequest;
 import dev.tessaline.core.repair.CopyProtocol.Probe;
 import dev.tessaline.core.repair.CopyProtocol.ProbeReply;
+import dev.tessaline.core.repair.CursorTable.PeerCursors;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.IntervalSnapshot;
 import dev.tessaline.core.ring.NodeId;
@@ -52,10 +54,7 @@ final class RecordSource {
 
     void registerHandlers() {
         Rpc rpc = context.rpc();
-        rpc.register(
-                CopyProtocol.DESCRIBE,
-                (_, ranges, reply) -> reply.accept(new Description(
-                        captureStates().select(ranges), context.store().getChangeCursor(), transfers.isReceiving())));
+        rpc.register(CopyProtocol.DESCRIBE, (_, ranges, reply) -> reply.accept(describeCopy(ranges)));
         rpc.register(
                 CopyProtocol.PROBE, (sender, probe, reply) -> reply.accept(answerProbe(sender.getNodeId(), probe)));
         rpc.register(
@@ -64,6 +63,19 @@ final class RecordSource {
         registerThrottled(CopyProtocol.READ_CHUNK, this::readChunk);
         registerThrottled(CopyProtocol.COMPARE, this::compareBlocks);
         registerThrottled(CopyProtocol.FETCH, this::fetchRecords);
+    }
+
+    private Description describeCopy(RangeSet ranges) {
+        List<Interval<CopyState>> states = captureStates().select(ranges);
+        RangeSet votingRanges =
+                Intervals.findRanges(states, state -> state.value().replica().voting());
+        List<PeerCursors> cursors = states.stream()
+                .flatMap(state -> state.value().replica().descriptor().entries().stream())
+                .map(Entry::owner)
+                .distinct()
+                .map(owner -> new PeerCursors(owner, context.cursors().getSegments(owner, votingRanges)))
+                .toList();
+        return new Description(states, context.store().getChangeCursor(), cursors, transfers.isReceiving());
     }
 
     private ProbeReply answerProbe(NodeId peer, Probe probe) {

@@ -7,7 +7,6 @@ import dev.tessaline.core.repair.CopyProtocol.Description;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.IntervalMap;
 import dev.tessaline.core.ring.IntervalSnapshot;
-import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Completion;
 import java.util.ArrayList;
@@ -48,13 +47,6 @@ final class SnapshotAttempt implements RangePull.Listener {
         this.sourceBounds = bounds.createSnapshot(Function.identity());
     }
 
-    /** Returns the part of {@code ranges} that needs a scan. Only an owner's copy is known to match its cursors. */
-    static RangeSet findRangesToScan(RepairContext context, NodeId source, RangeSet ranges) {
-        return context.cursors()
-                .findUncoveredRanges(source, ranges)
-                .union(context.findLocalRanges(ranges, state -> state.role() != Role.OWNER));
-    }
-
     void start() {
         List<Interval<CopyState>> outdated = findOutdatedIntervals();
         // A copy that takes stores cannot be erased, since it may hold acknowledged writes.
@@ -85,13 +77,14 @@ final class SnapshotAttempt implements RangePull.Listener {
     @Override
     public void onPulled(RangeSet ranges) {
         context.cursors().putCursor(session.getPeer(), ranges, description.head());
+        context.cursors().inheritCursors(description.cursors(), ranges);
         context.bounds().combine(Intervals.select(sourceBounds, ranges), PurgeBounds::inheritFrom);
         listener.onMerged(ranges);
         finishRanges(ranges);
     }
 
     private void startPulls() {
-        RangeSet scanned = findRangesToScan(context, session.getPeer(), session.getRanges());
+        RangeSet scanned = findRangesToScan();
         RangeSet pending = context.findLocalRanges(scanned, state -> state.role() == Role.PENDING);
         new RangePull(context, session, context.settings().streaming().maxConcurrentChunks(), this)
                 .start(scanned.subtract(pending), pending);
@@ -115,6 +108,15 @@ final class SnapshotAttempt implements RangePull.Listener {
                 }
             });
         }
+    }
+
+    /** An earlier process may have erased a copy that it did not own, and failed to persist the removal of its cursors. */
+    private RangeSet findRangesToScan() {
+        RangeSet leftovers = context.findLocalRanges(session.getRanges(), state -> state.role() != Role.OWNER)
+                .subtract(context.localCopy().getRangesErasedByThisProcess());
+        return context.cursors()
+                .findUncoveredRanges(session.getPeer(), session.getRanges())
+                .union(leftovers);
     }
 
     private void finishRanges(RangeSet ranges) {

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 class BlockHashesTest {
     @Property(seed = "1", tries = 500)
-    void everyRecordThatTheReceiverLacksIsInADifferingRangeOrNotCompared(@ForAll long seed) {
+    void everyRecordThatTheReceiverLacksIsReportedOrNotCompared(@ForAll long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         List<RecordHeader> source = createHeaders(random.nextInt(1, 200), random.nextInt(1, 30));
         List<RecordHeader> receiver = new ArrayList<>();
@@ -31,15 +31,19 @@ class BlockHashesTest {
             }
         }
 
-        BlockHashes hashes = BlockHashes.of(RangeSet.ALL, readPage(receiver, RangeSet.ALL, random.nextInt(1, 250)));
+        Page<RecordHeader> receiverPage = readPage(receiver, RangeSet.ALL, random.nextInt(1, 250));
+        BlockHashes hashes = BlockHashes.of(RangeSet.ALL, receiverPage);
         BlockHashes.Comparison comparison =
                 hashes.compareWith(readPage(source, hashes.ranges(), random.nextInt(1, 250)));
 
         RangeSet compared = Intervals.getPrefix(hashes.ranges(), comparison.lastComparedToken());
+        List<Key> missingKeys = comparison.findMissingKeys(receiverPage);
         assertThat(compared.isEmpty()).isFalse();
-        assertThat(readPage(source, compared.subtract(comparison.differingRanges()), source.size())
+        assertThat(readPage(source, compared.subtract(comparison.sparseRanges()), source.size())
                         .items())
-                .allMatch(receiver::contains);
+                .allMatch(header -> missingKeys.contains(header.key())
+                        || receiver.stream()
+                                .anyMatch(local -> local.key().equals(header.key()) && !header.supersedes(local)));
     }
 
     @Test
@@ -48,11 +52,14 @@ class BlockHashesTest {
         List<RecordHeader> receiver = new ArrayList<>(source);
         receiver.remove(500);
 
-        RangeSet differing = BlockHashes.of(RangeSet.ALL, new Page<>(receiver, true))
-                .compareWith(new Page<>(source, true))
-                .differingRanges();
+        Page<RecordHeader> receiverPage = new Page<>(receiver, true);
+        BlockHashes.Comparison comparison =
+                BlockHashes.of(RangeSet.ALL, receiverPage).compareWith(new Page<>(source, true));
 
-        assertThat(readPage(source, differing, 1000).items()).hasSize(BlockHashes.KEYS_PER_BLOCK + 1);
+        assertThat(comparison.headers()).hasSize(BlockHashes.KEYS_PER_BLOCK + 1);
+        assertThat(comparison.findMissingKeys(receiverPage))
+                .containsExactly(source.get(500).key());
+        assertThat(comparison.sparseRanges()).isEqualTo(RangeSet.EMPTY);
     }
 
     private static List<RecordHeader> createHeaders(int count, int keysPerToken) {

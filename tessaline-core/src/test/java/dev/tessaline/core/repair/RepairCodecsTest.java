@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tessaline.core.ownership.ReplicaState;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.IntervalMap;
+import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.ChangeCursor;
@@ -39,7 +40,14 @@ class RepairCodecsTest {
             BlockHashes.of(RangeSet.ALL, new Page<>(List.of(VALUE.getHeader()), true));
 
     private static final List<Sample> SAMPLES = List.of(
-            new Sample(new CopyProtocol.Description(STATES, CURSOR, true), CopyProtocol.Description::decode),
+            new Sample(
+                    new CopyProtocol.Description(
+                            STATES,
+                            CURSOR,
+                            List.of(new CursorTable.PeerCursors(
+                                    new NodeId(1), List.of(new CursorTable.Segment(RangeSet.ALL, CURSOR)))),
+                            true),
+                    CopyProtocol.Description::decode),
             new Sample(
                     new CopyProtocol.ChunkRequest(new ScanPosition(RangeSet.ALL, KEY), 99),
                     CopyProtocol.ChunkRequest::decode),
@@ -47,7 +55,8 @@ class RepairCodecsTest {
                     new CopyProtocol.Chunk(STATES, false, createBatch(VALUE, TOMBSTONE)), CopyProtocol.Chunk::decode),
             new Sample(HASHES, BlockHashes::decode),
             new Sample(
-                    new CopyProtocol.CompareReply(STATES, new BlockHashes.Comparison(4, RangeSet.ALL)),
+                    new CopyProtocol.CompareReply(
+                            STATES, new BlockHashes.Comparison(4, List.of(VALUE.getHeader()), RangeSet.ALL)),
                     CopyProtocol.CompareReply::decode),
             new Sample(
                     new CopyProtocol.ChangesRequest(CURSOR, RangeSet.ALL, true), CopyProtocol.ChangesRequest::decode),

@@ -92,7 +92,7 @@ class CatchUpTest {
 
         assertThat(receiver.getRecords()).isEqualTo(source.getRecords());
         assertThat(receiver.getCount("repair_refused_cursors")).isOne();
-        assertThat(receiver.getCount("streaming_received_records")).isLessThan(KEY_COUNT / 10);
+        assertThat(receiver.getCount("streaming_received_records")).isEqualTo(25);
     }
 
     @Test
@@ -109,6 +109,20 @@ class CatchUpTest {
         receiver.mergeSnapshot(source);
 
         assertThat(receiver.getRecords()).isEqualTo(source.getRecords());
+    }
+
+    @Test
+    void aTakeoverFollowsItsSecondWitnessFromTheCursorOfTheFirst() {
+        Replica claimant = cluster.addReplica();
+        claimant.service.getRangeTransfer().discardCopy(RangeSet.ALL, _ -> {});
+        cluster.simulation.getNetwork().drop(packet -> !packet.involvesHost(claimant.host));
+        cluster.writeValues(IntStream.range(0, 25), witness);
+
+        claimant.mergeSnapshot(source);
+        claimant.mergeSnapshot(witness);
+
+        assertThat(claimant.getRecords()).isEqualTo(witness.getRecords());
+        assertThat(claimant.getCount("repair_compared_keys")).isZero();
     }
 
     @Test

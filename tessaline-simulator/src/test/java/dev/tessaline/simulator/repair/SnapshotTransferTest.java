@@ -201,7 +201,7 @@ class SnapshotTransferTest {
         receiver.mergeSnapshot(secondSource);
 
         assertThat(receiver.getRecords()).isEqualTo(secondSource.getRecords());
-        assertThat(receiver.getCount("streaming_received_records")).isLessThan(5100);
+        assertThat(receiver.getCount("streaming_received_records")).isEqualTo(5005);
     }
 
     private long measureBytesPerSecondAfter(Duration delay) {
