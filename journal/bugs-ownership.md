@@ -5,6 +5,7 @@
 | A rack had no owner for ever, and `remove` had no member to remove. | Random schedules (seed 1154 at e2f3949) | Claims and entries need no gossip, so a joiner took over a range and died before any survivor knew it as a member. Its owner was neither departed nor reachable. | The target takes over once the owner has been unknown for 30 s. A takeover is always safe, so the timeout affects only cost. |
 | An exception on the control loop, repeated after each restart. | Message fuzzing | A decoded term counter near 2^63 was persisted, and the next claim overflowed it. | Decoding rejects counters and sequences above a third of that. |
 | The log showed a range being taken over and then its copy being discarded. | Corrupting a real node's files | A batch of log lines was printed in enum order. The data was intact. | Lines follow the order of first occurrence. |
+| Five partitions of 2 s aborted 29 handoffs, although the timeout is 5 s. | `joinerThatIsCutOffRepeatedlyResumesItsTransfers` | A lost request for the purge fence took 3 s to time out, and the retry waited 1 s more. I first took the aborts for harmless and the assertion for too strict, but a second assertion showed a pending range being dropped. | The retry interval runs from the start of the attempt. Both assertions stay. |
 
 One scenario was wrong rather than the system. `leaverStaysWhileItIsPending` cut the range messages between the owner and
 the pending leaver, and expected the leaver to stay. The owner could still abort, hand the range to another node and

@@ -31,7 +31,7 @@ Times are to a settled cluster, polled every 0.2 s, and include the 2 s handoff 
 | Removal | 1.2 s | 12,086 | 1.6 MB |
 | Idle | | 0 | 12 B/s per node, as at 12 nodes |
 
-On 12 nodes (`OwnershipCostTest`), five joins with two leaves stream 1.02 to 1.04 times the bytes that change owner, and a
+On 12 nodes (`OwnershipCostTest`), five joins with two leaves stream 1.01 to 1.04 times the bytes that change owner, and a
 removal 1.00 times.
 
 ## Level-triggered procedures

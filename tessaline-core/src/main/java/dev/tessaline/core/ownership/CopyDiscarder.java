@@ -4,6 +4,7 @@ import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Completion;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -68,8 +69,13 @@ final class CopyDiscarder {
         range.dirty = true;
     }
 
-    /** After a failure the procedures resume with a delay, and decide again whether to delete. */
+    /**
+     * After a failure the procedures resume, and decide again whether to delete. The retry interval runs from the start of
+     * the attempt, so that a preparation that timed out is repeated before the owner aborts the handoff.
+     */
     private Completion createCompletion(RangeSet ranges) {
+        long retryNanos =
+                context.getUptimeNanos() + context.settings().maxRetryInterval().toNanos();
         return failure -> {
             if (failure == null) {
                 resumeRanges(ranges, range -> range.setRecord(range.getRecord().withHoldsData(false)));
@@ -77,7 +83,7 @@ final class CopyDiscarder {
                 context.environment()
                         .loop()
                         .schedule(
-                                context.settings().maxRetryInterval(),
+                                Duration.ofNanos(Math.max(0, retryNanos - context.getUptimeNanos())),
                                 () -> resumeRanges(ranges, range -> range.getWork().copyPrepared = false));
             }
         };

@@ -252,6 +252,16 @@ class HandoffScenarioTest {
         assertThat(receiver.getStoredValue(Key.of(KEY))).isEqualTo(overwritten);
     }
 
+    @Test
+    void cleanupAndCompactionSpareARangeThatStaysPending() {
+        scenario.awaitStage(receiver, Stage.RECEIVED);
+        network.drop(matchRangeMessages(owner));
+
+        cluster.runFor(OwnershipSettings.DEFAULT.compactionInterval().multipliedBy(3));
+
+        assertThat(receiver.getStoredValue(Key.of(KEY))).isNotNull();
+    }
+
     private NetworkRule stallTransfer() {
         scenario.awaitStage(receiver, Stage.RECEIVING);
         return network.drop(matchTransferRequests(receiver));

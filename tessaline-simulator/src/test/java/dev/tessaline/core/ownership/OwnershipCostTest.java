@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.messaging.RpcMethod;
 import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenChoices;
 import dev.tessaline.core.ring.TokenMap;
 import dev.tessaline.core.store.Key;
@@ -12,11 +13,15 @@ import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
+import dev.tessaline.simulator.environment.NetworkConditions;
+import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.environment.SimulatedHost;
 import dev.tessaline.simulator.node.ClusterSettings;
+import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -59,6 +64,36 @@ class OwnershipCostTest {
         checkStreamedBytes("removal", () -> {
             cluster.getNode("a1").stopGracefully();
             cluster.remove("b1", "a1");
+        });
+    }
+
+    @Test
+    @Tag("slow")
+    void joinerThatIsCutOffRepeatedlyResumesItsTransfers() {
+        checkStreamedBytes("interrupted join", () -> {
+            scenario.network.setConditions(
+                    NetworkConditions.RELIABLE.withDelay(Duration.ofMillis(50), Duration.ofMillis(50)));
+            SimulatedNode joiner = cluster.join("a5");
+            assertKeepsItsRanges(joiner);
+            cluster.runUntil("a handoff starts", () -> scenario.countEvents(OwnershipEvent.HANDOFF_STARTED) > 0);
+            for (int cutCount = 0; cutCount < 5; cutCount++) {
+                cluster.runFor(Duration.ofMillis(1700));
+                assertThat(joiner.isReady()).isFalse();
+                NetworkRule partition = cluster.partition("a5");
+                cluster.runFor(Duration.ofSeconds(2));
+                partition.remove();
+            }
+        });
+
+        assertThat(scenario.countEvents(OwnershipEvent.HANDOFF_ABORTED)).isZero();
+    }
+
+    /** Fails if {@code joiner} gives up a range that it has begun to receive, which would repeat its transfer. */
+    private void assertKeepsItsRanges(SimulatedNode joiner) {
+        AtomicReference<RangeSet> previous = new AtomicReference<>(RangeSet.EMPTY);
+        joiner.getNode().getPublishedRanges().addListener(() -> {
+            RangeSet current = joiner.getStates().findRanges(ReplicaState::acceptsStores);
+            assertThat(previous.getAndSet(current).subtract(current)).isEqualTo(RangeSet.EMPTY);
         });
     }
 
