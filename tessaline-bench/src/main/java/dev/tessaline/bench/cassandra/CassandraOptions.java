@@ -16,7 +16,7 @@ public final class CassandraOptions {
     String javaProgram = "java";
 
     @Option(names = "--cassandra-gc", paramLabel = "NAME", description = "One of ${COMPLETION-CANDIDATES}.")
-    Collector collector = Collector.Z;
+    Collector collector = Collector.G1;
 
     @Option(
             names = "--cassandra-setting",

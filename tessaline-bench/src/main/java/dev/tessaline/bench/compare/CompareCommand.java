@@ -34,7 +34,7 @@ public final class CompareCommand implements Callable<Integer> {
     private static final int GENERATOR_THREAD_COUNT = 8;
 
     @Option(names = "--systems", split = ",", paramLabel = "NAME", description = "Any of ${COMPLETION-CANDIDATES}.")
-    List<Contender> contenders = List.of(Contender.TESSALINE, Contender.CASSANDRA_GROUP, Contender.CASSANDRA_PERIODIC);
+    List<Contender> contenders = List.of(Contender.TESSALINE, Contender.CASSANDRA_BATCH, Contender.CASSANDRA_PERIODIC);
 
     @Option(names = "--rounds", paramLabel = "COUNT", description = "Trials of each system.")
     int roundCount = 3;
@@ -66,8 +66,6 @@ public final class CompareCommand implements Callable<Integer> {
         Arguments.checkRange("--threads", threadCount, 1, 64);
         Arguments.checkRange("--keys-per-read", workload.toWorkload().keysPerRead(), 1, 1);
         trial.validate();
-        // Cassandra's driver logs through SLF4J, for which this program has no provider.
-        System.setProperty("slf4j.internal.verbosity", "ERROR");
         ClusterSettings settings = cluster.prepareSettings();
         for (int round = 1; round <= roundCount; round++) {
             for (Contender contender : contenders) {

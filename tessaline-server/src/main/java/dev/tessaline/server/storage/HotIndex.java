@@ -4,12 +4,9 @@ import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.TokenRange;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Maps each key in the log to the position of its latest entry.
@@ -99,19 +96,22 @@ final class HotIndex {
         }
     }
 
-    /** Returns the tokens of one slot that lie in {@code range}, sorted, once for each key. */
-    long[] collectTokens(int slot, TokenRange range, long head, boolean purgeCandidatesOnly) {
+    /** Returns the lowest tokens of {@code range} that are in the slot of its first token. */
+    TokenWindow collectTokens(TokenRange range, long head, boolean purgeCandidatesOnly) {
+        int slot = KeyTokens.getSlot(range.first());
         long[] table = tables.get(slot);
         long requiredFlags = purgeCandidatesOnly ? PURGE_CANDIDATE_FLAG : 0;
-        LongStream.@Nullable Builder builder = null;
+        var window = new TokenWindow(
+                range.first(),
+                Math.min(range.last(), KeyTokens.getSlotRange(slot).last()));
         for (int cell = 0; cell < table.length; cell += CELL_LENGTH) {
-            if (isMatch(getReference(table, cell), head, requiredFlags) && range.contains(table[cell])) {
-                builder = (builder == null ? LongStream.builder() : builder).add(table[cell]);
+            long reference = getReference(table, cell);
+            long token = table[cell];
+            if (window.covers(token) && isMatch(reference, head, requiredFlags)) {
+                window.add(token);
             }
         }
-        long[] tokens = builder == null ? new long[0] : builder.build().toArray();
-        Arrays.sort(tokens);
-        return tokens;
+        return window;
     }
 
     /** Returns the number of keys whose latest entry is a value or a tombstone. */

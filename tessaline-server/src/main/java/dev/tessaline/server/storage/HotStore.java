@@ -1,6 +1,5 @@
 package dev.tessaline.server.storage;
 
-import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.ChangeCursor;
@@ -187,8 +186,10 @@ final class HotStore implements Closeable {
         List<Row<T>> rows = new ArrayList<>();
         long weight = 0;
         Key lastKey = afterKey;
-        for (int slot = KeyTokens.getSlot(range.first()); slot <= KeyTokens.getSlot(range.last()); slot++) {
-            for (long token : index.collectTokens(slot, range, log.getHead(), kind.isPurgeCandidatesOnly())) {
+        TokenRange remaining = range;
+        while (true) {
+            TokenWindow window = index.collectTokens(remaining, log.getHead(), kind.isPurgeCandidatesOnly());
+            for (long token : window.getSortedTokens()) {
                 for (Row<T> row : readRows(kind, token)) {
                     if (lastKey != null && row.key().compareTo(lastKey) <= 0) {
                         continue;
@@ -201,8 +202,11 @@ final class HotStore implements Closeable {
                     weight += row.item() == null ? 1 : kind.weigher().applyAsInt(row.item());
                 }
             }
+            if (window.getLast() == range.last()) {
+                return new Page<>(rows, true);
+            }
+            remaining = new TokenRange(window.getLast() + 1, range.last());
         }
-        return new Page<>(rows, true);
     }
 
     /** Reads whole frames from {@code cursor}, whose epoch id the result repeats; null if no retained frame starts there. */

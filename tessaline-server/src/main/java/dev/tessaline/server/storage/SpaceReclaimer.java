@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
  */
 final class SpaceReclaimer implements Runnable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SpaceReclaimer.class);
-    private static final long MIN_ERASED_RECORD_COUNT = 100;
+    private static final long MIN_TRUNCATED_BYTES = 512L << 10;
 
     private final RecordDatabase records;
     private final LogWriter logWriter;
@@ -63,7 +63,8 @@ final class SpaceReclaimer implements Runnable {
     /** The log is also the cache and the change log, so it is given up only if most of its records were erased. */
     private void truncateIdleLog() throws IOException {
         long erasedCount = records.hot().getErasedRecordCount() - reclaimedRecordCount;
-        if (erasedCount >= MIN_ERASED_RECORD_COUNT
+        if (erasedCount > 0
+                && records.hot().getLog().getUsedBytes(lastPosition) >= MIN_TRUNCATED_BYTES
                 && erasedCount >= records.hot().countRecords()) {
             logWriter.truncate();
             reclaimedRecordCount += erasedCount;

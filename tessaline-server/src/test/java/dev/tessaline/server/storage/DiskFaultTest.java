@@ -2,6 +2,7 @@ package dev.tessaline.server.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.DiskCondition;
@@ -11,10 +12,13 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -104,6 +108,40 @@ class DiskFaultTest {
         try (var store = new TestStore(directory)) {
             assertThat(store.getCondition()).isEqualTo(DiskCondition.INTACT);
             assertThat(store.scanAll()).containsExactlyInAnyOrderElementsOf(RECORDS);
+        }
+    }
+
+    /** The log has stopped growing, so the write that fails is a checkpoint's. Needs root, to mount a file system. */
+    @Test
+    @Tag("external")
+    void servesReadsOnAFullDiskAndRecoversWhenSpaceReturns() throws Exception {
+        TestFiles.runProgram("mount", "--types=tmpfs", "--options=size=200m", "tmpfs", directory.toString());
+        try (var store = new TestStore(directory)) {
+            List<KeyedValue> acknowledged = new ArrayList<>();
+            Runnable writeMore = () -> {
+                List<KeyedValue> records = TestStore.createRecords(acknowledged.size(), 20, 3000);
+                store.writeAll(records);
+                acknowledged.addAll(records);
+            };
+            IntStream.range(0, 40).forEach(_ -> writeMore.run());
+            Path filler = directory.resolve("filler");
+            assertThatThrownBy(() -> Files.write(filler, new byte[200 << 20])).isInstanceOf(IOException.class);
+            assertThatThrownBy(() -> IntStream.range(0, 1000).forEach(_ -> writeMore.run()))
+                    .hasMessageContaining("No space left");
+            for (int attempt = 0; attempt < 5; attempt++) {
+                Thread.sleep(300);
+                var _ = catchThrowable(writeMore::run);
+                assertThat(store.scanAll()).containsExactlyInAnyOrderElementsOf(acknowledged);
+            }
+            Files.delete(filler);
+            for (int count = 0; count < 40; count++) {
+                List<KeyedValue> records = TestStore.createRecords(acknowledged.size(), 20, 3000);
+                retryUntilSuccess(done -> store.session.writeAll(records, done));
+                acknowledged.addAll(records);
+            }
+            assertThat(store.scanAll()).containsExactlyInAnyOrderElementsOf(acknowledged);
+        } finally {
+            TestFiles.runProgram("umount", "--lazy", directory.toString());
         }
     }
 

@@ -1,7 +1,5 @@
 package dev.tessaline.server.storage;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.io.Closeable;
 import java.io.IOException;
 
@@ -17,9 +15,6 @@ final class FileSizeLimit implements Closeable {
     }
 
     private static void setSoftLimit(String limit) throws IOException {
-        Process process = new ProcessBuilder(
-                        "prlimit", "--pid=" + ProcessHandle.current().pid(), "--fsize=" + limit + ":")
-                .start();
-        assertThat(process.onExit().join().exitValue()).isZero();
+        TestFiles.runProgram("prlimit", "--pid=" + ProcessHandle.current().pid(), "--fsize=" + limit + ":");
     }
 }

@@ -26,6 +26,7 @@ import java.util.stream.Stream;
  * {@code scan}.
  */
 final class StorageBenchmark {
+    private static final String KEY_PREFIX = System.getProperty("keyPrefix", "vehicle:");
     private static final int VALUE_BYTES = 560;
     private static final int CHUNK_BYTES = 1 << 20;
     private static final int STREAM_COUNT = 8;
@@ -153,7 +154,7 @@ final class StorageBenchmark {
     }
 
     private static Key createKey(long index) {
-        return Key.of("vehicle:" + (1_000_000_000 + index));
+        return Key.of(KEY_PREFIX + (1_000_000_000 + index));
     }
 
     private static long getCpuNanos() {

@@ -2,6 +2,7 @@ package dev.tessaline.server.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -16,6 +17,21 @@ import java.util.stream.Stream;
 /** Copies and damages files. */
 final class TestFiles {
     private TestFiles() {}
+
+    static void runProgram(String... command) throws IOException {
+        assertThat(new ProcessBuilder(command).start().onExit().join().exitValue())
+                .as(String.join(" ", command))
+                .isZero();
+    }
+
+    static long getSizeBytes(Path directory) {
+        File[] entries = directory.toFile().listFiles();
+        return entries == null
+                ? directory.toFile().length()
+                : Stream.of(entries)
+                        .mapToLong(entry -> getSizeBytes(entry.toPath()))
+                        .sum();
+    }
 
     static void copyDirectory(Path source, Path target) throws IOException {
         try (Stream<Path> entries = Files.walk(source)) {

@@ -1,0 +1,79 @@
+package dev.tessaline.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.store.ChangeCursor;
+import dev.tessaline.core.store.DiskCondition;
+import dev.tessaline.core.store.KeyedValue;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Gatherers;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SpaceReclaimerTest {
+    private static final int DATA_BYTES = 4_000_000;
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest(name = "values of {0} bytes, purged: {1}")
+    @CsvSource({"2000, false", "2000, true", "20000, false", "20000, true"})
+    void returnsTheSpaceOfErasedRecords(int valueBytes, boolean purged) throws IOException {
+        List<KeyedValue> records = TestStore.createRecords(0, DATA_BYTES / valueBytes, valueBytes);
+        ChangeCursor cursor;
+        try (var store = new TestStore(directory)) {
+            records.stream().gather(Gatherers.windowFixed(records.size() / 20)).forEach(store::writeAll);
+            Mutation erasure = purged
+                    ? new Mutation.Purge(
+                            records.stream().map(KeyedValue::getHeader).toList())
+                    : new Mutation.DeleteRanges(RangeSet.ALL);
+            TestStore.mutate(done -> StoreModel.submit(store.session, erasure, done));
+            cursor = store.session.getChangeCursor();
+        }
+
+        reclaimSpace();
+
+        assertThat(TestFiles.getSizeBytes(directory)).isLessThan(DATA_BYTES / 10);
+        try (var store = new TestStore(directory)) {
+            assertThat(store.getCondition()).isEqualTo(DiskCondition.INTACT);
+            store.writeAll(records.subList(0, 1));
+            assertThat(store.scanAll()).containsExactly(records.getFirst());
+            assertThat(store.readChanges(cursor, RangeSet.ALL, 10))
+                    .containsExactly(records.getFirst().getHeader());
+        }
+    }
+
+    @Test
+    void recoversWritesThatFollowATruncation() throws IOException {
+        List<KeyedValue> values = TestStore.createRecords(0, 3, 100);
+        try (var store = new TestStore(directory)) {
+            store.writeAll(values.subList(0, 2));
+        }
+        try (DataDirectory files = DataDirectory.open(directory);
+                RecordDatabase records = RecordDatabase.open(files, TestStore.SMALL)) {
+            var writer = new LogWriter(records, Runnable::run);
+            writer.truncate();
+            writer.append(List.of(
+                    new LogChange.OfKey(values.getLast().key(), values.getLast().value(), false)));
+        }
+        try (var store = new TestStore(directory)) {
+            assertThat(store.scanAll()).containsExactlyInAnyOrderElementsOf(values);
+        }
+    }
+
+    private void reclaimSpace() throws IOException {
+        try (DataDirectory files = DataDirectory.open(directory);
+                RecordDatabase records = RecordDatabase.open(files, TestStore.SMALL)) {
+            var reclaimer = new SpaceReclaimer(
+                    records, new LogWriter(records, Runnable::run), new StorageHealth(files, _ -> {}), Runnable::run);
+            // The second run sees that the log is idle.
+            reclaimer.run();
+            reclaimer.run();
+        }
+    }
+}
