@@ -30,7 +30,7 @@ A node exits when it has left, so to the command a finished leave and a crash lo
 
 Time from the launcher's start to the "listening" log line of a blank node, and to the exit of `tessaline set`. Medians
 and ranges of 7 alternating runs on 2 cores of a 32-core machine whose load average was 50 to 70, so the absolute
-values are high.
+values are high. The node had `--memory 128m`, the first storage engine and both compilers.
 
 | Variant | Node, wall | Node, CPU to exit | `set`, wall | `set`, CPU | Cache files |
 |---|---|---|---|---|---|
@@ -57,6 +57,20 @@ machine, with the first storage engine (RocksDB alone):
 
 Idle CPU over those last 30 s was 1.2-1.4% of a core. The import took 31 s and the export 23 s, through one
 coordinator with one data loop; the command itself used 12 s and 9 s of CPU.
+
+The log engine raised the peak on that workload to 255-325 MiB, over the 256 MB budget. Each candidate was then run
+once, on three nodes with 500,000 keys:
+
+| Change, alone | Peak, MiB | Idle, MiB | Idle CPU | Import |
+|---|---|---|---|---|
+| None | 254-259 | 231-249 | 1.64% | 38.9 s |
+| `MALLOC_MMAP_THRESHOLD_=65536` | 252-257 | 227-233 | 1.52% | 39.3 s |
+| Trimming every 1 s, not 10 s | 251-259 | 226-235 | 1.57% | 42.0 s |
+| `--memory 64m` | 225-232 | 197-217 | 1.83% | 42.1 s |
+| No C2 compiler | 220-225 | 213-217 | 1.23% | 44.9 s |
+
+Malloc fragmentation, the first guess, was not the cause. Nodes of up to 128m now run without C2; docs/configuration.md
+has the result on the full workload.
 
 ## Import of files as people save them
 

@@ -4,6 +4,7 @@
 
 readonly DEFAULT_MEMORY_MIB=2048
 readonly SMALL_NODE_MAX_MIB=512
+readonly C1_ONLY_MAX_MIB=128
 # Both the heap and the network buffers must hold several values of the maximum size.
 readonly MIN_POOL_MIB=64
 
@@ -49,6 +50,10 @@ add_node_jvm_options() {
   heap_mib=$((memory_mib * 3 / 8 > MIN_POOL_MIB ? memory_mib * 3 / 8 : MIN_POOL_MIB))
   direct_mib=$((memory_mib / 8 > MIN_POOL_MIB ? memory_mib / 8 : MIN_POOL_MIB))
   jvm_options+=("-Xmx${heap_mib}m" "-XX:MaxDirectMemorySize=${direct_mib}m" -XX:+ExitOnOutOfMemoryError)
+  if ((memory_mib <= C1_ONLY_MAX_MIB)); then
+    # The optimizing compiler's arenas would take such a node over 256 MB resident.
+    jvm_options+=(-XX:TieredStopAtLevel=1)
+  fi
   if ((memory_mib <= SMALL_NODE_MAX_MIB)); then
     # No collector threads, few compiler threads and few malloc arenas, whatever the core count.
     jvm_options+=(-XX:+UseSerialGC -Xms16m -XX:CICompilerCount=2 -XX:TrimNativeHeapInterval=10000)
