@@ -86,6 +86,14 @@ final class CursorTable {
         return uncovered;
     }
 
+    /** Returns the ranges that have a cursor for any peer. */
+    RangeSet getCoveredRanges() {
+        return RangeSet.of(segmentsByPeer.values().stream()
+                .flatMap(List::stream)
+                .flatMap(segment -> segment.ranges.getRanges().stream())
+                .toList());
+    }
+
     void putCursor(NodeId peer, RangeSet ranges, ChangeCursor cursor) {
         List<Segment> segments = new ArrayList<>();
         RangeSet rangesAtCursor = ranges;

@@ -22,7 +22,7 @@ final class LocalCopy {
     private final RepairMetrics metrics;
     private final Set<Writer> writers = new LinkedHashSet<>();
     private final List<RangeSet> pendingErasures = new ArrayList<>();
-    private RangeSet erasedRanges = RangeSet.EMPTY;
+    private RangeSet rangesWithLoadedCursors;
     private long mergeCount;
 
     /** An activity whose progress is void once a part of its ranges is erased. */
@@ -36,6 +36,7 @@ final class LocalCopy {
         this.store = store;
         this.bounds = bounds;
         this.cursors = cursors;
+        this.rangesWithLoadedCursors = cursors.getCoveredRanges();
         this.feed = feed;
         this.metrics = metrics;
     }
@@ -79,8 +80,9 @@ final class LocalCopy {
         }
     }
 
-    RangeSet getRangesErasedByThisProcess() {
-        return erasedRanges;
+    /** Returns the ranges whose cursors may stem from an earlier process. */
+    RangeSet getRangesWithLoadedCursors() {
+        return rangesWithLoadedCursors;
     }
 
     long getMergeCount() {
@@ -90,7 +92,7 @@ final class LocalCopy {
     /** Erases the records, cursors and bounds of {@code ranges}, and aborts the writers that overlap them. */
     void eraseRanges(RangeSet ranges, Completion onDurable) {
         pendingErasures.add(ranges);
-        erasedRanges = erasedRanges.union(ranges);
+        rangesWithLoadedCursors = rangesWithLoadedCursors.subtract(ranges);
         cursors.removeCursorsOfAllPeers((_, covered) -> covered.intersect(ranges));
         bounds.update(ranges, _ -> PurgeBounds.INITIAL);
         Completion step = Completions.joinAll(3, failure -> {

@@ -113,7 +113,7 @@ final class SnapshotAttempt implements RangePull.Listener {
     /** An earlier process may have erased a copy that it did not own, and failed to persist the removal of its cursors. */
     private RangeSet findRangesToScan() {
         RangeSet leftovers = context.findLocalRanges(session.getRanges(), state -> state.role() != Role.OWNER)
-                .subtract(context.localCopy().getRangesErasedByThisProcess());
+                .intersect(context.localCopy().getRangesWithLoadedCursors());
         return context.cursors()
                 .findUncoveredRanges(session.getPeer(), session.getRanges())
                 .union(leftovers);

@@ -114,7 +114,7 @@ class CatchUpTest {
     @Test
     void aTakeoverFollowsItsSecondWitnessFromTheCursorOfTheFirst() {
         Replica claimant = cluster.addReplica();
-        claimant.service.getRangeTransfer().discardCopy(RangeSet.ALL, _ -> {});
+
         cluster.simulation.getNetwork().drop(packet -> !packet.involvesHost(claimant.host));
         cluster.writeValues(IntStream.range(0, 25), witness);
 
