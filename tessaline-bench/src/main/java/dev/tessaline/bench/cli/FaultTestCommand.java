@@ -70,6 +70,11 @@ abstract class FaultTestCommand implements Callable<Integer> {
     abstract List<String> runEvents(Testbed testbed, RespDriver driver, LoadGenerator generator, Pacing pacing)
             throws IOException, InterruptedException;
 
+    /** Returns the number of joining nodes for which CPUs are reserved if nodes are pinned. */
+    int getJoinerCount() {
+        return 0;
+    }
+
     /** Called with the run's directory before the cluster starts. */
     void prepareOutput(Path directory) {}
 
@@ -84,7 +89,7 @@ abstract class FaultTestCommand implements Callable<Integer> {
                     .getParseResult()
                     .originalArgs());
         }
-        ClusterSettings settings = cluster.prepareSettings();
+        ClusterSettings settings = cluster.prepareSettings(getJoinerCount());
         prepareOutput(settings.directory());
         try (Testbed testbed =
                         new Testbed(settings, cluster.createLoopbackHosts(), cluster.getNodeCount(), getFacilities());

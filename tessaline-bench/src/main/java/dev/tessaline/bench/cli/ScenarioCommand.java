@@ -51,6 +51,11 @@ final class ScenarioCommand extends FaultTestCommand {
     }
 
     @Override
+    int getJoinerCount() {
+        return scenarios.stream().mapToInt(Scenario::getJoinerCount).sum();
+    }
+
+    @Override
     List<String> runEvents(Testbed testbed, RespDriver driver, LoadGenerator generator, Pacing pacing)
             throws IOException, InterruptedException {
         if (warmUpSeconds > 0) {

@@ -10,7 +10,7 @@ import java.util.List;
 
 /** Scenarios that move data between nodes. No request to a node that stays may fail in any of them. */
 final class MembershipScenarios {
-    private static final int JOIN_COUNT = 5;
+    static final int JOIN_COUNT = 5;
     private static final int LEAVE_COUNT = 2;
 
     private final LocalCluster cluster;

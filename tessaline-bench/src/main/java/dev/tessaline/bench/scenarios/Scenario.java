@@ -26,6 +26,10 @@ public enum Scenario {
         return name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
 
+    public int getJoinerCount() {
+        return this == CHURN ? MembershipScenarios.JOIN_COUNT : 0;
+    }
+
     public Set<Facility> getFacilities() {
         return switch (this) {
             case ISOLATE_NODE -> Set.of(Facility.NETWORK);
