@@ -54,11 +54,18 @@ add_node_jvm_options() {
     # The optimizing compiler's arenas would take such a node over 256 MB resident.
     jvm_options+=(-XX:TieredStopAtLevel=1)
   fi
+  # Netty accesses its buffers faster through Unsafe, and without sampling them for leaks.
+  jvm_options+=(-XX:+UseCompactObjectHeaders --sun-misc-unsafe-memory-access=allow
+    -Dio.netty.leakDetection.level=disabled)
   if ((memory_mib <= SMALL_NODE_MAX_MIB)); then
     # No collector threads, few compiler threads and few malloc arenas, whatever the core count.
     jvm_options+=(-XX:+UseSerialGC -Xms16m -XX:CICompilerCount=2 -XX:TrimNativeHeapInterval=10000)
     export MALLOC_ARENA_MAX=${MALLOC_ARENA_MAX:-2}
   else
-    jvm_options+=(-XX:+UseG1GC "-Xms${heap_mib}m" -XX:MaxGCPauseMillis=5)
+    # A young pause copies only the requests in progress, so a large young generation makes pauses
+    # rarer and no longer. Huge pages, for the heap and for storage's malloc, avoid most TLB misses.
+    jvm_options+=(-XX:+UseG1GC "-Xms${heap_mib}m" "-XX:NewSize=$((heap_mib * 2 / 5))m" -XX:MaxGCPauseMillis=5
+      -XX:+UseTransparentHugePages)
+    export GLIBC_TUNABLES=${GLIBC_TUNABLES:-glibc.malloc.hugetlb=1}
   fi
 }

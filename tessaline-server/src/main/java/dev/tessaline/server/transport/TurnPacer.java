@@ -11,7 +11,7 @@ import java.util.concurrent.locks.LockSupport;
  * which input accumulates.
  */
 final class TurnPacer {
-    private static final long MIN_TURN_NANOS = Long.getLong("tessaline.minTurnNanos", 250_000);
+    private static final long MIN_TURN_NANOS = 250_000;
     private static final long SAMPLE_NANOS = Duration.ofMillis(5).toNanos();
     private static final int MIN_MESSAGES_PER_SAMPLE = 150;
 
