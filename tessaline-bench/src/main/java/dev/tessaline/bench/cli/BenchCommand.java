@@ -1,5 +1,6 @@
 package dev.tessaline.bench.cli;
 
+import dev.tessaline.bench.audit.AuditCommand;
 import dev.tessaline.bench.compare.CompareCommand;
 import dev.tessaline.bench.jmh.MicrobenchmarkCommand;
 import dev.tessaline.bench.load.Workload;
@@ -40,6 +41,7 @@ import picocli.CommandLine.Option;
             StreamingCommand.class,
             ScenarioCommand.class,
             FaultsCommand.class,
+            AuditCommand.class,
             ScaleCommand.class,
             ScaleReportCommand.class,
             ScalePlotCommand.class,

@@ -57,10 +57,10 @@ public final class PrivateNetwork implements NodeHosts, AutoCloseable {
         return System.getenv(MARKER_VARIABLE) != null;
     }
 
-    /** Runs {@code tessaline bench ARGUMENTS} in new user and network namespaces, and returns its exit code. */
+    /** Runs {@code tessaline bench ARGUMENTS} in new user, network and mount namespaces, and returns its exit code. */
     public static int runInside(List<String> arguments) throws IOException, InterruptedException {
-        List<String> command =
-                new ArrayList<>(List.of("unshare", "--map-root-user", "--net", Commands.getLauncher(), "bench"));
+        List<String> command = new ArrayList<>(
+                List.of("unshare", "--map-root-user", "--net", "--mount", Commands.getLauncher(), "bench"));
         command.addAll(arguments);
         ProcessBuilder builder = new ProcessBuilder(command).inheritIO();
         builder.environment().put(MARKER_VARIABLE, "1");

@@ -1,0 +1,48 @@
+package dev.tessaline.bench.audit;
+
+import dev.tessaline.bench.faults.Facility;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Set;
+
+/** The fault sequences of the audit. Each starts on six nodes. */
+enum AuditScenario {
+    CRASHES,
+    RESTARTS,
+    OVERLOAD,
+    DAMAGE,
+    ROLLBACKS,
+    FULL_DISKS,
+    PURGES,
+    MOVES,
+    PARTITIONS;
+
+    void injectFaults(AuditedCluster audit) throws IOException, InterruptedException {
+        switch (this) {
+            case CRASHES -> ProcessScenarios.runCrashes(audit);
+            case RESTARTS -> ProcessScenarios.runRestarts(audit);
+            case OVERLOAD -> ProcessScenarios.runOverload(audit);
+            case DAMAGE -> DiskScenarios.runDamage(audit);
+            case ROLLBACKS -> DiskScenarios.runRollbacks(audit);
+            case FULL_DISKS -> DiskScenarios.runFullDisks(audit);
+            case PURGES -> DiskScenarios.runPurges(audit);
+            case MOVES -> TopologyScenarios.runMoves(audit);
+            case PARTITIONS -> TopologyScenarios.runPartitions(audit);
+        }
+    }
+
+    Set<Facility> getFacilities() {
+        return this == PURGES ? Set.of(Facility.NETWORK, Facility.CLOCKS) : Set.of(Facility.NETWORK);
+    }
+
+    Duration getMaxClockOffset() {
+        return this == PURGES ? DiskScenarios.MAX_CLOCK_OFFSET : Duration.ZERO;
+    }
+
+    /** Returns the command-line spelling. */
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

@@ -1,0 +1,153 @@
+package dev.tessaline.bench.audit;
+
+import dev.tessaline.bench.cluster.ClusterStatus;
+import dev.tessaline.bench.cluster.LocalCluster;
+import dev.tessaline.bench.cluster.NodeHttp;
+import dev.tessaline.bench.cluster.NodeProcess;
+import dev.tessaline.bench.faults.Testbed;
+import dev.tessaline.core.ring.NodeAddress;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** The steps and expectations that scenarios are written in. Confined to the controlling thread. */
+final class AuditedCluster {
+    static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    /** The default request timeout of 1.8 s, and time for a busy machine to deliver the reply. */
+    private static final long MAX_REPLY_MICROS = 2_500_000;
+
+    /** A part of a scenario. */
+    interface Action {
+        void run() throws IOException, InterruptedException;
+    }
+
+    private record Incarnation(long pid, long generation) {}
+
+    final Testbed testbed;
+    final LocalCluster cluster;
+    final Recording recording;
+
+    private final Map<NodeProcess, Incarnation> incarnations = new HashMap<>();
+    private volatile List<NodeAddress> addresses;
+
+    AuditedCluster(Testbed testbed, Recording recording) {
+        this.testbed = testbed;
+        this.cluster = testbed.getCluster();
+        this.recording = recording;
+        this.addresses = cluster.getAddresses();
+    }
+
+    /** Returns the nodes that clients use, including those that are down or joining. Thread-safe. */
+    List<NodeAddress> getAddresses() {
+        return addresses;
+    }
+
+    List<NodeProcess> getRack(int index) {
+        return cluster.getRackNodes(LocalCluster.RACKS.get(index % LocalCluster.RACKS.size()));
+    }
+
+    static void sleepSeconds(int seconds) throws InterruptedException {
+        Thread.sleep(Duration.ofSeconds(seconds));
+    }
+
+    void killNodes(List<NodeProcess> nodes) throws IOException {
+        recording.logEvent("kill " + nodes);
+        for (NodeProcess node : nodes) {
+            node.checkNotCrashed();
+        }
+        NodeProcess.killAll(nodes);
+    }
+
+    NodeProcess joinNode(int rackIndex) throws IOException, InterruptedException {
+        NodeProcess node = cluster.addNode(LocalCluster.RACKS.get(rackIndex));
+        recording.logEvent("join " + node);
+        node.start();
+        addresses = cluster.getAddresses();
+        return node;
+    }
+
+    /** Starts the stopped nodes, waits for full replication, and checks that each new process has a higher generation. */
+    void restoreCluster() throws IOException, InterruptedException {
+        cluster.startStoppedNodes();
+        cluster.waitUntilSettled(TIMEOUT);
+        addresses = cluster.getAddresses();
+        ClusterStatus status = NodeHttp.fetchStatus(addresses.getFirst()).orElseThrow();
+        int restartCount = 0;
+        for (NodeProcess node : cluster.getNodes()) {
+            Incarnation current = new Incarnation(
+                    node.getPid(), status.findNode(node.getName()).orElseThrow().generation());
+            Incarnation previous = incarnations.put(node, current);
+            if (previous != null && previous.pid() != current.pid()) {
+                restartCount++;
+                if (current.generation() <= previous.generation()) {
+                    recording.addViolation("%s restarted from %s as %s".formatted(node, previous, current));
+                }
+            }
+        }
+        recording.logEvent("settled; compared the generations of %d restarted nodes".formatted(restartCount));
+    }
+
+    void recordExport(NodeProcess node) throws IOException, InterruptedException {
+        Path file = cluster.getDirectory().resolve("export.jsonl");
+        long startMicros = recording.getTimeMicros();
+        cluster.startCommand(node, "export", file.toString()).awaitSuccess(TIMEOUT);
+        new KeyListings(recording).recordExport(file, startMicros);
+        Files.delete(file);
+        recording.logEvent("exported through " + node);
+    }
+
+    long sumMetric(String name) throws InterruptedException {
+        double sum = 0;
+        for (NodeAddress address : addresses) {
+            sum += NodeHttp.fetchMetric(address, name);
+        }
+        return Math.round(sum);
+    }
+
+    /** Expects success of every call to {@code nodes} that starts and ends during {@code action}. */
+    void expectServed(String situation, List<NodeProcess> nodes, Action action)
+            throws IOException, InterruptedException {
+        expectCalls("served while " + situation, nodes, action, Call::isSuccessful);
+    }
+
+    /** Expects an error reply within the request timeout for every call to {@code nodes} during the next seconds. */
+    void expectRefused(String situation, List<NodeProcess> nodes) throws IOException, InterruptedException {
+        expectCalls(
+                "refused in time while " + situation,
+                nodes,
+                () -> sleepSeconds(10),
+                call -> !call.isSuccessful() && call.endMicros() - call.startMicros() <= MAX_REPLY_MICROS);
+    }
+
+    void expectCalls(String expectation, List<NodeProcess> nodes, Action action, Predicate<Call> isExpected)
+            throws IOException, InterruptedException {
+        Set<String> nodeAddresses =
+                nodes.stream().map(node -> node.getAddress().toString()).collect(Collectors.toSet());
+        long startMicros = recording.getTimeMicros();
+        action.run();
+        List<Call> calls = recording.getCalls().stream()
+                .filter(call -> call.startMicros() >= startMicros && nodeAddresses.contains(call.node()))
+                .toList();
+        List<Call> unexpected = calls.stream().filter(isExpected.negate()).toList();
+        long maxMicros = calls.stream()
+                .mapToLong(call -> call.endMicros() - call.startMicros())
+                .max()
+                .orElse(0);
+        String summary = "%s: %d of %d calls, slowest %d ms"
+                .formatted(expectation, calls.size() - unexpected.size(), calls.size(), maxMicros / 1000);
+        if (calls.isEmpty() || !unexpected.isEmpty()) {
+            recording.addViolation(
+                    summary + ", but not " + unexpected.stream().limit(2).toList());
+        } else {
+            recording.logEvent(summary);
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package dev.tessaline.bench.audit;
+
+import dev.tessaline.core.ring.NodeAddress;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A RESP2 connection that never resends a command. Confined to one thread. */
+final class BlockingConnection implements Closeable {
+    private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+    private static final int READ_TIMEOUT_MILLIS = 20_000;
+
+    record ErrorReply(String code) {}
+
+    private final Socket socket = new Socket();
+    private final DataInputStream input;
+    private final OutputStream output;
+
+    BlockingConnection(NodeAddress address) throws IOException {
+        socket.connect(new InetSocketAddress(address.host(), address.port()), CONNECT_TIMEOUT_MILLIS);
+        socket.setSoTimeout(READ_TIMEOUT_MILLIS);
+        socket.setTcpNoDelay(true);
+        input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+        output = new BufferedOutputStream(socket.getOutputStream());
+    }
+
+    void writeCommand(String name, List<?> arguments) throws IOException {
+        writeLine("*" + (arguments.size() + 1));
+        writeArgument(name);
+        for (Object argument : arguments) {
+            writeArgument(argument);
+        }
+    }
+
+    /** Sends the buffered commands, and returns a byte array, a string, a list, an {@link ErrorReply} or null. */
+    @Nullable
+    Object readReply() throws IOException {
+        output.flush();
+        char type = (char) input.readUnsignedByte();
+        String line = readLine();
+        return switch (type) {
+            case '+', ':' -> line;
+            case '-' -> new ErrorReply(line.split(" ", 2)[0].intern());
+            case '$' -> line.equals("-1") ? null : readBulkString(Integer.parseInt(line));
+            case '*' -> readArray(Integer.parseInt(line));
+            default -> throw new IllegalStateException("expected a RESP2 reply, got " + type + line);
+        };
+    }
+
+    @Override
+    public void close() throws IOException {
+        socket.close();
+    }
+
+    private void writeArgument(Object argument) throws IOException {
+        byte[] bytes =
+                argument instanceof byte[] raw ? raw : argument.toString().getBytes(StandardCharsets.UTF_8);
+        writeLine("$" + bytes.length);
+        output.write(bytes);
+        writeLine("");
+    }
+
+    private void writeLine(String line) throws IOException {
+        output.write((line + "\r\n").getBytes(StandardCharsets.UTF_8));
+    }
+
+    private byte[] readBulkString(int length) throws IOException {
+        byte[] bytes = new byte[length];
+        input.readFully(bytes);
+        input.skipNBytes(2);
+        return bytes;
+    }
+
+    private List<@Nullable Object> readArray(int length) throws IOException {
+        List<@Nullable Object> elements = new ArrayList<>();
+        while (elements.size() < length) {
+            elements.add(readReply());
+        }
+        return elements;
+    }
+
+    private String readLine() throws IOException {
+        StringBuilder line = new StringBuilder();
+        for (int next = input.readUnsignedByte(); next != '\r'; next = input.readUnsignedByte()) {
+            line.append((char) next);
+        }
+        input.skipNBytes(1);
+        return line.toString();
+    }
+}

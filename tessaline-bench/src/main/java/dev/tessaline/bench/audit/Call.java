@@ -1,0 +1,44 @@
+package dev.tessaline.bench.audit;
+
+import java.util.Set;
+
+/**
+ * What one command asked of one key, and its result.
+ *
+ * @param access for a successful read, the value that it returned
+ * @param pipelineId equal for commands that were sent together, which are recorded in the order of sending
+ * @param startMicros Unix time before the command was created
+ * @param endMicros Unix time after its reply or the loss of the connection
+ * @param result {@link #OK}, {@link #DISCONNECTED} or the code of an error reply
+ */
+record Call(
+        Access access, String command, String node, long pipelineId, long startMicros, long endMicros, String result) {
+    static final String OK = "OK";
+    static final String DISCONNECTED = "DISCONNECTED";
+
+    private static final Set<String> REFUSALS = Set.of("NOQUORUM", "TRYAGAIN", "CLUSTERDOWN");
+
+    boolean isSuccessful() {
+        return result.equals(OK);
+    }
+
+    boolean isRefused() {
+        return REFUSALS.contains(result);
+    }
+
+    boolean isUncertain() {
+        return result.equals("UNCERTAIN") || result.equals(DISCONNECTED);
+    }
+
+    boolean isRead() {
+        return access.type() == Access.Type.READ;
+    }
+
+    Call withAccess(Access newAccess) {
+        return new Call(newAccess, command, node, pipelineId, startMicros, endMicros, result);
+    }
+
+    Call withResult(String newResult, long newEndMicros) {
+        return new Call(access, command, node, pipelineId, startMicros, newEndMicros, newResult);
+    }
+}

@@ -1,0 +1,188 @@
+package dev.tessaline.bench.audit;
+
+import static dev.tessaline.bench.audit.AuditedCluster.TIMEOUT;
+import static dev.tessaline.bench.audit.AuditedCluster.sleepSeconds;
+
+import dev.tessaline.bench.cluster.Commands;
+import dev.tessaline.bench.cluster.NodeHttp;
+import dev.tessaline.bench.cluster.NodeProcess;
+import dev.tessaline.bench.cluster.Polling;
+import java.io.File;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.List;
+import org.apache.commons.io.FileUtils;
+
+/** Scenarios that wipe, roll back, corrupt and fill data directories. */
+final class DiskScenarios {
+    static final Duration MAX_CLOCK_OFFSET = Duration.ofSeconds(10);
+
+    private static final int FLIPPED_BYTES_PER_FILE = 8;
+
+    private DiskScenarios() {}
+
+    static void runDamage(AuditedCluster audit) throws IOException, InterruptedException {
+        List<NodeProcess> nodes = audit.cluster.getNodes();
+        audit.testbed.takeDiskSnapshot(nodes.get(1));
+        damageNode(audit, nodes.get(0), "an empty disk", nodes.get(0)::deleteData);
+        damageNode(audit, nodes.get(1), "an old copy", () -> audit.testbed.restoreDiskSnapshot(nodes.get(1)));
+        damageNode(audit, nodes.get(2), "corrupt records", () -> flipBytes(getFile(nodes.get(2), "records")));
+        damageNode(audit, nodes.get(3), "corrupt metadata", () -> flipBytes(getFile(nodes.get(3), "metadata")));
+        damageNode(
+                audit, nodes.get(4), "no tables", () -> FileUtils.forceDelete(getFile(nodes.get(4), "records/tables")));
+        damageNode(audit, nodes.get(5), "a truncated log", () -> {
+            try (RandomAccessFile log = new RandomAccessFile(getFile(nodes.get(5), "records/ring.log"), "rw")) {
+                log.setLength(log.length() / 2);
+            }
+        });
+        damageNode(
+                audit, nodes.get(0), "no log", () -> FileUtils.forceDelete(getFile(nodes.get(0), "records/ring.log")));
+        damageNode(audit, nodes.get(1), "no records", () -> FileUtils.forceDelete(getFile(nodes.get(1), "records")));
+    }
+
+    /** A node loses writes while the only other rack that has them is down. It must not vote with the third rack. */
+    static void runRollbacks(AuditedCluster audit) throws IOException, InterruptedException {
+        NodeProcess node = audit.cluster.getNode(0);
+        loseRecentWrites(audit, node, "an empty disk", node::deleteData);
+        audit.testbed.takeDiskSnapshot(node);
+        loseRecentWrites(audit, node, "an old copy", () -> audit.testbed.restoreDiskSnapshot(node));
+
+        // A hard link keeps the marker's inode and creation time, as a block-level snapshot does.
+        Path marker = getFile(node, "MARKER").toPath();
+        Path oldMarker = Files.createLink(audit.cluster.getDirectory().resolve("MARKER.old"), marker);
+        audit.testbed.takeDiskSnapshot(node);
+        loseRecentWrites(audit, node, "a block-level snapshot", () -> {
+            audit.testbed.restoreDiskSnapshot(node);
+            Files.move(oldMarker, marker, StandardCopyOption.ATOMIC_MOVE);
+        });
+    }
+
+    private static void loseRecentWrites(
+            AuditedCluster audit, NodeProcess node, String description, AuditedCluster.Action damage)
+            throws IOException, InterruptedException {
+        audit.killNodes(audit.getRack(1));
+        sleepSeconds(5);
+        audit.killNodes(audit.getRack(2));
+        audit.killNodes(List.of(node));
+        damage.run();
+        audit.recording.logEvent(node + " returns with " + description);
+        node.start();
+        for (NodeProcess outdated : audit.getRack(1)) {
+            outdated.start();
+        }
+        node.waitUntilListening(TIMEOUT);
+        sleepSeconds(15);
+        if (NodeHttp.isReady(node.getAddress())) {
+            audit.recording.addViolation("%s is ready with %s and one witness".formatted(node, description));
+        }
+        audit.restoreCluster();
+    }
+
+    /** Moves two racks to tmpfs mounts, which exist only in the namespace of this process, and fills them in turn. */
+    static void runFullDisks(AuditedCluster audit) throws IOException, InterruptedException {
+        List<NodeProcess> nodes = audit.cluster.getNodesExcept(audit.getRack(2));
+        for (List<NodeProcess> rack : List.of(audit.getRack(0), audit.getRack(1))) {
+            audit.killNodes(rack);
+            for (NodeProcess node : rack) {
+                Commands.run(
+                        "mount",
+                        "-t",
+                        "tmpfs",
+                        "-o",
+                        "size=600m",
+                        "tmpfs",
+                        node.getDataDirectory().toString());
+            }
+            audit.restoreCluster();
+        }
+        audit.expectServed("the disks of one rack are full", audit.cluster.getNodes(), () -> {
+            fillDisks(audit.getRack(0));
+            sleepSeconds(30);
+        });
+        fillDisks(audit.getRack(1));
+        sleepSeconds(30);
+        audit.recording.logEvent(
+                "storage failures with two racks full: " + audit.sumMetric("replica_storage_failures_total"));
+        audit.killNodes(audit.getRack(0));
+        for (NodeProcess node : nodes) {
+            FileUtils.forceDelete(getFile(node, "filler"));
+        }
+        audit.restoreCluster();
+        sleepSeconds(10);
+        audit.killNodes(audit.getRack(2));
+        audit.expectServed("only the racks that were full are up", nodes, () -> sleepSeconds(5));
+    }
+
+    /** Clocks differ and jump throughout. Disks from before the deletes return after their tombstones are purged. */
+    static void runPurges(AuditedCluster audit) throws IOException, InterruptedException {
+        List<NodeProcess> nodes = audit.cluster.getNodes();
+        audit.testbed.takeDiskSnapshot(nodes.get(0));
+        audit.testbed.takeDiskSnapshot(nodes.get(1));
+        audit.killNodes(List.of(nodes.get(2)));
+        for (int round = 0; round < 10; round++) {
+            for (int index = 0; index < nodes.size(); index++) {
+                Duration offset = MAX_CLOCK_OFFSET.multipliedBy((index + round) % 3 - 1L);
+                audit.testbed
+                        .getPreloadedFaults()
+                        .setClockOffset(nodes.get(index).getAddress(), offset);
+            }
+            sleepSeconds(10);
+        }
+        waitForPurge(audit);
+        audit.restoreCluster();
+        for (NodeProcess node : nodes.subList(0, 2)) {
+            waitForPurge(audit);
+            damageNode(audit, node, "a copy from before the purges", () -> audit.testbed.restoreDiskSnapshot(node));
+        }
+    }
+
+    private static void waitForPurge(AuditedCluster audit) throws IOException, InterruptedException {
+        long purgedCount = audit.sumMetric("purged_tombstones_total");
+        Polling.waitUntil(
+                "tombstones are purged", TIMEOUT, () -> audit.sumMetric("purged_tombstones_total") > purgedCount);
+        audit.recording.logEvent(
+                "tombstones purged by the running nodes: " + audit.sumMetric("purged_tombstones_total"));
+    }
+
+    private static void damageNode(
+            AuditedCluster audit, NodeProcess node, String description, AuditedCluster.Action damage)
+            throws IOException, InterruptedException {
+        audit.expectServed(node + " returns with " + description, audit.cluster.getNodesExcept(List.of(node)), () -> {
+            sleepSeconds(3);
+            audit.killNodes(List.of(node));
+            damage.run();
+            audit.restoreCluster();
+        });
+    }
+
+    private static void fillDisks(List<NodeProcess> nodes) throws IOException, InterruptedException {
+        for (NodeProcess node : nodes) {
+            Path filler = getFile(node, "filler").toPath();
+            Commands.run("sh", "-c", "! cat /dev/zero > \"$0\"", filler.toString());
+            System.out.printf(
+                    "%s has %d bytes free%n", node, Files.getFileStore(filler).getUsableSpace());
+        }
+    }
+
+    private static void flipBytes(File directory) throws IOException {
+        for (File file : FileUtils.listFiles(directory, null, true)) {
+            try (RandomAccessFile content = new RandomAccessFile(file, "rw")) {
+                long stride = content.length() / FLIPPED_BYTES_PER_FILE + 1;
+                for (long offset = stride / 2; offset < content.length(); offset += stride) {
+                    content.seek(offset);
+                    int original = content.read();
+                    content.seek(offset);
+                    content.write(~original);
+                }
+            }
+        }
+    }
+
+    private static File getFile(NodeProcess node, String relativePath) {
+        return node.getDataDirectory().resolve(relativePath).toFile();
+    }
+}

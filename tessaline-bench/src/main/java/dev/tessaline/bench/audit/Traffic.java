@@ -1,0 +1,122 @@
+package dev.tessaline.bench.audit;
+
+import dev.tessaline.bench.cluster.Polling;
+import dev.tessaline.core.ring.NodeAddress;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+
+/** A group of client threads that move between random nodes. Confined to the controlling thread. */
+final class Traffic {
+    private static final int PIPELINES_PER_CONNECTION = 100;
+    private static final int KEYS_PER_BATCH = 200;
+    private static final Duration RECONNECT_DELAY = Duration.ofMillis(50);
+    private static final Duration BATCH_TIMEOUT = Duration.ofSeconds(60);
+
+    /** What a client does with one connection. */
+    private interface Session {
+        void runOn(NodeAddress address) throws IOException, InterruptedException;
+    }
+
+    private final Recording recording;
+    private final Supplier<List<NodeAddress>> addresses;
+    private final List<Thread> threads = new ArrayList<>();
+    private volatile boolean stopping;
+
+    /** The client threads call {@code addresses} before each connection. */
+    Traffic(Recording recording, Supplier<List<NodeAddress>> addresses) {
+        this.recording = recording;
+        this.addresses = addresses;
+    }
+
+    /** Writes the preloaded keys, then starts the clients of the ordinary mix and a scanner. */
+    void startStandardClients() throws IOException, InterruptedException {
+        runBatches(CommandMix.PRELOADED_KEYS, CommandMix::createSet);
+        CommandMix mix = new CommandMix(recording);
+        startClients(32, Duration.ofMillis(25), mix::createPipeline);
+        startClients(2, Duration.ofMillis(150), mix::createChurnPipeline);
+        KeyListings listings = new KeyListings(recording);
+        startThread(address -> {
+            if (listings.continueScan(address)) {
+                Thread.sleep(Duration.ofSeconds(3));
+            }
+        });
+    }
+
+    void startClients(int clientCount, Duration delay, Supplier<List<DataCommand>> source) {
+        for (int index = 0; index < clientCount; index++) {
+            startThread(address -> {
+                try (RecordingClient client = new RecordingClient(recording, address)) {
+                    for (int count = 0; count < PIPELINES_PER_CONNECTION && !stopping; count++) {
+                        client.runPipeline(source);
+                        Thread.sleep(delay);
+                    }
+                }
+            });
+        }
+    }
+
+    void stopClients() throws InterruptedException {
+        stopping = true;
+        for (Thread thread : threads) {
+            thread.join();
+        }
+    }
+
+    /** Reads every key that any command tried to write. */
+    void readBackKeys() throws IOException, InterruptedException {
+        List<String> keys = recording.getCalls().stream()
+                .filter(call -> !call.isRead())
+                .map(call -> call.access().key())
+                .distinct()
+                .toList();
+        recording.logEvent("read back %d keys".formatted(keys.size()));
+        runBatches(keys, DataCommand::createGet);
+    }
+
+    private void runBatches(List<String> keys, Function<List<String>, DataCommand> factory)
+            throws IOException, InterruptedException {
+        for (List<String> batch :
+                keys.stream().gather(Gatherers.windowFixed(KEYS_PER_BATCH)).toList()) {
+            Polling.waitUntil("the batch from key %s succeeds".formatted(batch.getFirst()), BATCH_TIMEOUT, () -> {
+                try (RecordingClient client = new RecordingClient(recording, chooseAddress())) {
+                    return client.runPipeline(() -> batch.stream()
+                            .map(key -> factory.apply(List.of(key)))
+                            .toList());
+                } catch (IOException _) {
+                    return false;
+                }
+            });
+        }
+    }
+
+    private void startThread(Session session) {
+        threads.add(Thread.ofPlatform().daemon().start(() -> {
+            try {
+                repeatSession(session);
+            } catch (InterruptedException | RuntimeException exception) {
+                recording.addViolation("a client failed: " + exception);
+            }
+        }));
+    }
+
+    private void repeatSession(Session session) throws InterruptedException {
+        while (!stopping) {
+            try {
+                session.runOn(chooseAddress());
+            } catch (IOException _) {
+                Thread.sleep(RECONNECT_DELAY);
+            }
+        }
+    }
+
+    private NodeAddress chooseAddress() {
+        List<NodeAddress> current = addresses.get();
+        return current.get(ThreadLocalRandom.current().nextInt(current.size()));
+    }
+}

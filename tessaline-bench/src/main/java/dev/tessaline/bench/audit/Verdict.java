@@ -1,0 +1,60 @@
+package dev.tessaline.bench.audit;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Checks a finished {@link Recording}, prints its counts, and adds the violations to it. */
+final class Verdict {
+    private static final int MAX_PRINTED_VIOLATIONS = 10;
+    private static final int KEYS_PER_FORGERY = 200;
+
+    private Verdict() {}
+
+    static void checkRecording(Recording recording, long maxSkewMillis) {
+        List<Call> calls = recording.getCalls();
+        printCounts(calls);
+        calls.stream()
+                .filter(call -> !call.isSuccessful() && !call.isRefused() && !call.isUncertain())
+                .limit(MAX_PRINTED_VIOLATIONS)
+                .forEach(call -> recording.addViolation("undocumented error: " + call));
+        Collection<List<Call>> histories = calls.stream()
+                .collect(Collectors.groupingBy(call -> call.access().key()))
+                .values();
+        List<Call> unexplained = findViolations(histories, maxSkewMillis);
+        System.out.printf(
+                "%d calls on %d keys; %d keys have no legal order%n",
+                calls.size(), histories.size(), unexplained.size());
+        unexplained.stream()
+                .limit(MAX_PRINTED_VIOLATIONS)
+                .forEach(call -> recording.addViolation("no order explains " + call));
+        for (Forgery forgery : Forgery.values()) {
+            List<List<Call>> doctored = histories.stream()
+                    .flatMap(history -> forgery.applyTo(history).stream())
+                    .limit(KEYS_PER_FORGERY)
+                    .toList();
+            int detectedCount = findViolations(doctored, maxSkewMillis).size();
+            System.out.printf("Doctored with %s: %d of %d keys detected%n", forgery, detectedCount, doctored.size());
+            if (detectedCount < doctored.size()) {
+                recording.addViolation("the checker accepted a record that was doctored with " + forgery);
+            }
+        }
+    }
+
+    private static List<Call> findViolations(Collection<List<Call>> histories, long maxSkewMillis) {
+        return histories.parallelStream()
+                .flatMap(history -> OrderSearch.findViolation(history, maxSkewMillis).stream())
+                .toList();
+    }
+
+    private static void printCounts(List<Call> calls) {
+        Map<String, Map<String, Long>> counts = new TreeMap<>();
+        for (Call call : calls) {
+            String command = call.command() + (call.access().hasExpiry() ? " PXAT" : "");
+            counts.computeIfAbsent(command, _ -> new TreeMap<>()).merge(call.result(), 1L, Long::sum);
+        }
+        counts.forEach((command, results) -> System.out.printf("%-9s %s%n", command, results));
+    }
+}
