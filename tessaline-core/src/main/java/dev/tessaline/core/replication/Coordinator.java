@@ -44,7 +44,7 @@ public final class Coordinator implements KeyValueService {
         PeerLatencies latencies = new PeerLatencies(settings, clock);
         Router router = new Router(transport, localProcess, cluster, ranges, localReplica, latencies);
         this.rounds = new RoundTable(environment, dispatcher, router, latencies, localReplica.getStateCache());
-        this.queue = new KeyQueue(settings, clock, new FlowControl(settings, latencies), this::startOperation);
+        this.queue = new KeyQueue(settings, environment, new FlowControl(settings, latencies), this::startOperation);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.store.VersionedValue;
 import java.util.List;
 
 /**
@@ -52,14 +53,26 @@ final class FlowControl {
         return usedWindowBytes < windowBytes;
     }
 
-    /** Takes the share of the window that a batch of {@code requests} is expected to need, and returns its size. */
-    int acquireWindow(List<ClientRequest> requests) {
+    /** Returns the share of the window that a batch of {@code requests} is expected to need. */
+    int estimateWindowShare(List<ClientRequest> requests) {
         int sizeBytes = requests.getFirst() instanceof ClientRequest.Get ? meanReadBytes : 0;
         for (int index = 0; index < requests.size(); index++) {
             sizeBytes = Math.max(sizeBytes, requests.get(index).getValueLength());
         }
-        usedWindowBytes += sizeBytes;
         return sizeBytes;
+    }
+
+    /**
+     * Returns the largest value that a batch with a share of {@code shareBytes} may read. The margin lets most reads succeed
+     * at the first attempt, and its sum over all batches is bounded.
+     */
+    int getMaxReadBytes(int shareBytes) {
+        long marginBytes = shareBytes + settings.maxPendingBytes() / settings.maxPendingRequests();
+        return Math.clamp(shareBytes + marginBytes, 1, VersionedValue.MAX_VALUE_BYTES);
+    }
+
+    void acquireWindow(int sizeBytes) {
+        usedWindowBytes += sizeBytes;
     }
 
     void releaseWindow(int sizeBytes) {

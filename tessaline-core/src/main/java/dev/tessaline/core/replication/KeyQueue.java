@@ -1,8 +1,11 @@
 package dev.tessaline.core.replication;
 
 import dev.tessaline.core.runtime.Clock;
+import dev.tessaline.core.runtime.Environment;
+import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,9 +22,12 @@ import java.util.function.Consumer;
  * batch that has started, because that batch's query may predate a write that the client has seen acknowledged.
  */
 final class KeyQueue {
+    private static final Duration EXPIRY_INTERVAL = Duration.ofMillis(50);
+
     private final RequestException overloaded = new RequestException(RequestException.Kind.TRYAGAIN);
     private final RequestException noQuorum = new RequestException(RequestException.Kind.NOQUORUM);
     private final RequestException uncertain = new RequestException(RequestException.Kind.UNCERTAIN);
+    private final EventLoop loop;
     private final Clock clock;
     private final FlowControl flowControl;
     private final Consumer<Batch> executor;
@@ -29,10 +35,13 @@ final class KeyQueue {
     private final long queryTimeoutNanos;
     private final Map<Key, Batch> batchesByKey = new HashMap<>();
     private final Queue<Batch> batchesAwaitingWindow = new ArrayDeque<>();
+    private boolean startingBatches;
+    private boolean expiryScheduled;
 
     /** {@code executor} starts an operation, which ends by completing or failing its batch. */
-    KeyQueue(ReplicationSettings settings, Clock clock, FlowControl flowControl, Consumer<Batch> executor) {
-        this.clock = clock;
+    KeyQueue(ReplicationSettings settings, Environment environment, FlowControl flowControl, Consumer<Batch> executor) {
+        this.loop = environment.loop();
+        this.clock = environment.clock();
         this.flowControl = flowControl;
         this.executor = executor;
         this.timeoutNanos = settings.requestTimeout().toNanos();
@@ -53,7 +62,38 @@ final class KeyQueue {
         } else {
             batch.successors.add(request);
             batchesAwaitingWindow.add(batch);
+            startWaitingBatches();
         }
+    }
+
+    /** Not reentrant, because a batch can finish while it is being started. */
+    private void startWaitingBatches() {
+        if (startingBatches) {
+            return;
+        }
+        startingBatches = true;
+        while (!batchesAwaitingWindow.isEmpty() && flowControl.isWindowOpen()) {
+            batchesAwaitingWindow.remove().startSuccessors();
+        }
+        startingBatches = false;
+        if (!batchesAwaitingWindow.isEmpty() && !expiryScheduled) {
+            expiryScheduled = true;
+            loop.schedule(EXPIRY_INTERVAL, this::expireWaitingRequests);
+        }
+    }
+
+    /** A request that has waited long for the window has too little time left for its query. */
+    private void expireWaitingRequests() {
+        startingBatches = true;
+        for (int remainingCount = batchesAwaitingWindow.size(); remainingCount > 0; remainingCount--) {
+            Batch batch = batchesAwaitingWindow.remove();
+            if (batch.retainSuccessors(queryTimeoutNanos / 2, overloaded)) {
+                batchesAwaitingWindow.add(batch);
+            }
+        }
+        startingBatches = false;
+        expiryScheduled = false;
+        startWaitingBatches();
     }
 
     private static boolean canShareBatch(ClientRequest previous, ClientRequest next) {
@@ -70,6 +110,7 @@ final class KeyQueue {
         private final ArrayDeque<ClientRequest> successors = new ArrayDeque<>(0);
         private List<ClientRequest> requests = List.of();
         private int windowBytes;
+        private int knownReadBytes;
 
         private Batch(Key key) {
             this.key = key;
@@ -91,7 +132,26 @@ final class KeyQueue {
             return requests.getFirst().startNanos() + queryTimeoutNanos;
         }
 
+        int getMaxReadBytes() {
+            return flowControl.getMaxReadBytes(windowBytes);
+        }
+
+        boolean tryExtendWindowShare(int additionalBytes) {
+            flowControl.releaseWindow(windowBytes);
+            boolean open = flowControl.isWindowOpen();
+            windowBytes += open ? additionalBytes : 0;
+            flowControl.acquireWindow(windowBytes);
+            return open;
+        }
+
+        /** Runs the requests again once the window has room for a value of {@code valueBytes}. Nothing was stored. */
+        void restartWithReadSize(int valueBytes) {
+            knownReadBytes = valueBytes;
+            failBeforeStore();
+        }
+
         void recordReadSize(int valueBytes) {
+            knownReadBytes = valueBytes;
             flowControl.recordReadSize(valueBytes);
         }
 
@@ -118,7 +178,8 @@ final class KeyQueue {
 
         private void start(List<ClientRequest> newRequests) {
             requests = newRequests;
-            windowBytes = flowControl.acquireWindow(newRequests);
+            windowBytes = Math.max(knownReadBytes, flowControl.estimateWindowShare(newRequests));
+            flowControl.acquireWindow(windowBytes);
             executor.accept(this);
         }
 
@@ -127,13 +188,7 @@ final class KeyQueue {
             if (retainSuccessors(queryTimeoutNanos, noQuorum)) {
                 batchesAwaitingWindow.add(this);
             }
-            while (!batchesAwaitingWindow.isEmpty() && flowControl.isWindowOpen()) {
-                Batch next = batchesAwaitingWindow.remove();
-                // A request that has waited long for the window has too little time left for its query.
-                if (next.equals(this) || next.retainSuccessors(queryTimeoutNanos / 2, overloaded)) {
-                    next.startSuccessors();
-                }
-            }
+            startWaitingBatches();
         }
 
         /** Fails the successors that have waited for {@code maxWaitNanos}. Returns false and frees the key if none is left. */

@@ -21,6 +21,9 @@ abstract class Operation {
 
     abstract void handleQueryTimeout();
 
+    /** Handles a query that ended because the value, of {@code valueBytes}, exceeds the batch's share of the window. */
+    abstract void handleLargeValue(int valueBytes);
+
     abstract void handleStored(VersionedValue value);
 
     /** Queries again after a purge fence refused a store, unless the time for queries is up. */

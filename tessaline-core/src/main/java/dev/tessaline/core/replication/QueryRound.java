@@ -28,7 +28,10 @@ final class QueryRound extends Round {
     @Override
     ReplicaRequest createRequest(long roundId) {
         return new ReplicaRequest.Query(
-                roundId, operation.batch.getKey(), includeValue, knownValue == null ? null : knownValue.version());
+                roundId,
+                operation.batch.getKey(),
+                includeValue ? operation.batch.getMaxReadBytes() : 0,
+                knownValue == null ? null : knownValue.version());
     }
 
     @Override
@@ -54,6 +57,14 @@ final class QueryRound extends Round {
         if (pair != null) {
             finish();
             operation.handleQueryResult(QueryResult.of(pair));
+            return;
+        }
+        for (ReplicaReply reply : replies) {
+            if (reply.body() instanceof ReplyBody.TooLarge(int valueBytes)) {
+                finish();
+                operation.handleLargeValue(valueBytes);
+                return;
+            }
         }
     }
 

@@ -77,6 +77,11 @@ final class RegisterOperation extends Operation {
     }
 
     @Override
+    void handleLargeValue(int valueBytes) {
+        batch.restartWithReadSize(valueBytes);
+    }
+
+    @Override
     void handleQueryTimeout() {
         batch.failBeforeStore();
     }

@@ -211,7 +211,7 @@ public final class Replica {
         void start() {
             if (!state.acceptsQueries()) {
                 replyNotOwner();
-            } else if (query.includeValue() && query.knownVersion() == null) {
+            } else if (query.isValueRequested() && query.knownVersion() == null) {
                 readValue();
             } else {
                 store.readHeader(query.key(), this);
@@ -220,7 +220,7 @@ public final class Replica {
 
         @Override
         public void onSuccess(@Nullable RecordHeader header) {
-            if (!query.includeValue() || header == null || header.tombstone()) {
+            if (!query.isValueRequested() || header == null || header.tombstone()) {
                 replyRecord(convertHeader(header));
             } else if (header.version().compareTo(Objects.requireNonNull(query.knownVersion())) == 0) {
                 replyUnderHorizon(new ReplyBody.Matched(horizon, purgeFence.getFloor(token)));
@@ -239,7 +239,11 @@ public final class Replica {
         }
 
         private void replyRecord(@Nullable VersionedValue value) {
-            replyUnderHorizon(new ReplyBody.Found(horizon, purgeFence.getFloor(token), value));
+            if (value != null && value.getValueLength() > query.maxValueBytes()) {
+                reply(new ReplyBody.TooLarge(value.getValueLength()));
+            } else {
+                replyUnderHorizon(new ReplyBody.Found(horizon, purgeFence.getFloor(token), value));
+            }
         }
 
         /** Like the range state, the horizon in a reply is the one that held while the record was read. */

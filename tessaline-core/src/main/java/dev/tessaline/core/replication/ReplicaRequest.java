@@ -13,20 +13,25 @@ sealed interface ReplicaRequest extends Message {
     long roundId();
 
     /**
-     * Reads one record. Layout: {@code roundId:8 key includeValue:1 knownVersion?}.
+     * Reads one record. Layout: {@code roundId:8 key maxValueBytes:varint knownVersion?}.
      *
+     * @param maxValueBytes the largest value that the coordinator has room for, or 0 if it needs only the version
      * @param knownVersion the version of a value that the coordinator already has
      */
     record Query(
             long roundId,
             Key key,
-            boolean includeValue,
+            int maxValueBytes,
             @Nullable Version knownVersion) implements ReplicaRequest {
         static final int TYPE = 80;
 
         static Query decode(WireReader reader) {
             return new Query(
-                    reader.readLong(), Key.decode(reader), reader.readBoolean(), reader.readNullable(Version::decode));
+                    reader.readLong(), Key.decode(reader), reader.readVarInt(), reader.readNullable(Version::decode));
+        }
+
+        boolean isValueRequested() {
+            return maxValueBytes > 0;
         }
 
         @Override
@@ -38,7 +43,7 @@ sealed interface ReplicaRequest extends Message {
         public void encode(WireWriter writer) {
             writer.writeLong(roundId);
             key.encode(writer);
-            writer.writeBoolean(includeValue);
+            writer.writeVarInt(maxValueBytes);
             writer.writeNullable(knownVersion);
         }
     }

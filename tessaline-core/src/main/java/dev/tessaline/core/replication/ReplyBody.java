@@ -24,6 +24,7 @@ sealed interface ReplyBody extends Encodable {
             case Found.TAG ->
                 new Found(reader.readVarLong(), reader.readVarLong(), reader.readNullable(VersionedValue::decode));
             case Matched.TAG -> new Matched(reader.readVarLong(), reader.readVarLong());
+            case TooLarge.TAG -> new TooLarge(reader.readVarInt(VersionedValue.MAX_VALUE_BYTES));
             case Status.TAG -> reader.readEnum(Status.values());
             case Scanned.TAG -> new Scanned(reader.readLong(), reader.readList(RecordHeader::decode));
             case NotOwner.TAG -> new NotOwner(reader.readList(NodeId::decode));
@@ -59,6 +60,17 @@ sealed interface ReplyBody extends Encodable {
             writer.writeByte(TAG);
             writer.writeVarLong(horizon);
             writer.writeVarLong(floor);
+        }
+    }
+
+    /** The value is larger than the query allowed. */
+    record TooLarge(int valueBytes) implements ReplyBody {
+        private static final int TAG = 5;
+
+        @Override
+        public void encode(WireWriter writer) {
+            writer.writeByte(TAG);
+            writer.writeVarInt(valueBytes);
         }
     }
 

@@ -35,6 +35,16 @@ final class SetNewerOperation extends Operation {
         new StoreRound(this, StoreRound.Kind.EVENT, value, result.sourceHorizon()).start(result.descriptor());
     }
 
+    /** A store has been sent, so the batch cannot wait for the window and then fail as "not applied". */
+    @Override
+    void handleLargeValue(int valueBytes) {
+        if (batch.tryExtendWindowShare(valueBytes)) {
+            repeatQuery();
+        } else {
+            batch.failAfterStore();
+        }
+    }
+
     @Override
     void handleQueryTimeout() {
         // A replica with a lower floor may have accepted the first store.

@@ -38,13 +38,14 @@ class ReplicationCodecTest {
     private static List<Sample> createSamples() {
         StateCache states = new StateCache();
         Stream<Sample> requests = Stream.of(
-                new Sample(new ReplicaRequest.Query(-1, KEY, true, VALUE.version()), ReplicaRequest.Query::decode),
+                new Sample(new ReplicaRequest.Query(-1, KEY, 100, VALUE.version()), ReplicaRequest.Query::decode),
                 new Sample(new ReplicaRequest.Store(2, KEY, VALUE, 5), ReplicaRequest.Store::decode),
                 new Sample(new ReplicaRequest.Scan(3, Long.MIN_VALUE, 10), ReplicaRequest.Scan::decode));
         Stream<Sample> replies = Stream.of(
                         new ReplyBody.Found(4, 0, VALUE),
                         new ReplyBody.Found(0, 0, null),
                         new ReplyBody.Matched(9, 8),
+                        new ReplyBody.TooLarge(1000),
                         ReplyBody.Status.BELOW_PURGE_FLOOR,
                         new ReplyBody.NotOwner(List.of(new NodeId(8))),
                         new ReplyBody.Scanned(6, List.of(new KeyedValue(KEY, VALUE).getHeader())))

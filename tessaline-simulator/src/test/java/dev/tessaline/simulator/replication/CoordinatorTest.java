@@ -181,6 +181,24 @@ class CoordinatorTest {
     }
 
     @Test
+    void unexpectedlyLargeValuesAreReadAFewAtATime() {
+        String value = "x".repeat(4 << 20);
+        List<Key> keys = IntStream.range(0, 12)
+                .mapToObj(index -> Key.of("large" + index))
+                .toList();
+        keys.forEach(key -> List.of(first, second, third).forEach(node -> node.plantRecord(key, 5, value)));
+        NetworkRule heldValues = network.hold(packet ->
+                packet.payload().length > value.length() && packet.source().equals(first.host));
+        second.host.crash();
+        List<CompletableFuture<String>> reads = keys.stream().map(outsider::get).toList();
+        third.host.pause(Duration.ofMillis(100));
+        cluster.simulation.runFor(Duration.ofMillis(90));
+        assertThat(heldValues.getMatchCount()).isBetween(1L, 2L);
+        heldValues.release();
+        reads.forEach(read -> assertThat(cluster.awaitResult(read)).hasSameSizeAs(value));
+    }
+
+    @Test
     void valueStaysExpiredForACoordinatorWithASlowerClock() {
         cluster.awaitResult(first.set(KEY, "value", START_MILLIS + 60_000));
         assertThat(cluster.awaitResult(first.get(KEY))).isEqualTo("value");
