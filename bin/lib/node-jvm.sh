@@ -5,8 +5,10 @@
 readonly DEFAULT_MEMORY_MIB=2048
 readonly SMALL_NODE_MAX_MIB=512
 readonly C1_ONLY_MAX_MIB=128
-# Both the heap and the network buffers must hold several values of the maximum size.
-readonly MIN_POOL_MIB=64
+# Both limits must allow several copies of values of the maximum size. A small node uses this
+# much only while it handles such values.
+readonly MIN_HEAP_MIB=256
+readonly MIN_DIRECT_MIB=384
 
 # Prints the memory setting from the arguments of `start`, or else from its config file.
 get_memory_setting() {
@@ -47,8 +49,8 @@ convert_to_mib() {
 add_node_jvm_options() {
   local memory_mib heap_mib direct_mib
   memory_mib=$(convert_to_mib "$(get_memory_setting "$@")")
-  heap_mib=$((memory_mib * 3 / 8 > MIN_POOL_MIB ? memory_mib * 3 / 8 : MIN_POOL_MIB))
-  direct_mib=$((memory_mib / 8 > MIN_POOL_MIB ? memory_mib / 8 : MIN_POOL_MIB))
+  heap_mib=$((memory_mib * 3 / 8 > MIN_HEAP_MIB ? memory_mib * 3 / 8 : MIN_HEAP_MIB))
+  direct_mib=$((memory_mib / 8 > MIN_DIRECT_MIB ? memory_mib / 8 : MIN_DIRECT_MIB))
   jvm_options+=("-Xmx${heap_mib}m" "-XX:MaxDirectMemorySize=${direct_mib}m" -XX:+ExitOnOutOfMemoryError)
   if ((memory_mib <= C1_ONLY_MAX_MIB)); then
     # The optimizing compiler's arenas would take such a node over 256 MB resident.

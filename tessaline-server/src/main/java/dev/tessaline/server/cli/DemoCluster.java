@@ -158,8 +158,14 @@ final class DemoCluster {
         if (!stopping) {
             System.err.printf(
                     "%s exited with code %d. Unless it left the cluster, this restarts it:%n  %s%n",
-                    node.name(), node.process().exitValue(), String.join(" ", node.command()));
+                    node.name(),
+                    node.process().exitValue(),
+                    node.command().stream().map(DemoCluster::quoteForShell).collect(Collectors.joining(" ")));
         }
+    }
+
+    private static String quoteForShell(String word) {
+        return word.matches("[\\w/=:,.-]+") ? word : "'" + word.replace("'", "'\\''") + "'";
     }
 
     private static String readLastLogLine(DemoNode node) {

@@ -61,8 +61,15 @@ public final class Main {
                     "error: arguments must be UTF-8; for binary data use `tessaline import` or a Redis client");
             System.exit(ExitCode.USAGE);
         }
-        boolean commandMissing = arguments.length == 0 || arguments[0].equals("help");
-        System.exit(createCommandLine(arguments).execute(commandMissing ? new String[] {"--help"} : arguments));
+        System.exit(createCommandLine(arguments).execute(expandHelpCommand(arguments)));
+    }
+
+    /** Turns {@code help COMMAND} into {@code COMMAND --help}, and no command into {@code --help}. */
+    private static String[] expandHelpCommand(String[] arguments) {
+        if (arguments.length > 0 && !arguments[0].equals("help")) {
+            return arguments;
+        }
+        return arguments.length > 1 ? new String[] {arguments[1], "--help"} : new String[] {"--help"};
     }
 
     static CommandLine createCommandLine(String... arguments) {

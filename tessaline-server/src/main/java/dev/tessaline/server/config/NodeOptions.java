@@ -207,6 +207,11 @@ public final class NodeOptions {
         return memoryBytes / 2;
     }
 
+    /** Returns the share of the memory that the limits on queues and buffers are derived from. */
+    public long getHeapMemoryBytes() {
+        return Math.max(MIN_MEMORY_BYTES, memoryBytes / 8 * 3);
+    }
+
     public int getDataLoopCount() {
         int maximum = Math.min(Runtime.getRuntime().availableProcessors(), MAX_DATA_LOOP_COUNT);
         return dataLoopCount != null ? dataLoopCount : Math.clamp(memoryBytes / MEMORY_BYTES_PER_DATA_LOOP, 1, maximum);

@@ -46,9 +46,17 @@ public final class TlsOptions {
             return null;
         }
         try {
-            return SslContextBuilder.forServer(
+            SslContext context = SslContextBuilder.forServer(
                             openPem("--tls-cert-file", certificateFile), openPem("--tls-key-file", keyFile))
                     .build();
+            TlsSelfTest.verifyHandshake(
+                    context,
+                    SslContextBuilder.forClient()
+                            .trustManager(openPem("--tls-cert-file", certificateFile))
+                            .endpointIdentificationAlgorithm(null)
+                            .build(),
+                    "--tls-key-file %s must be the key of --tls-cert-file %s".formatted(keyFile, certificateFile));
+            return context;
         } catch (SSLException | IllegalArgumentException failure) {
             throw createLoadFailure(
                     "--tls-cert-file %s and --tls-key-file %s".formatted(certificateFile, keyFile), failure);
@@ -64,7 +72,7 @@ public final class TlsOptions {
         Supplier<InputStream> key = () -> openPem("--peer-tls-key-file", peerKeyFile);
         Supplier<InputStream> authority = () -> openPem("--peer-tls-ca-file", peerAuthorityFile);
         try {
-            return new Tls(
+            Tls contexts = new Tls(
                     SslContextBuilder.forServer(certificate.get(), key.get())
                             .trustManager(authority.get())
                             .clientAuth(ClientAuth.REQUIRE)
@@ -75,6 +83,12 @@ public final class TlsOptions {
                             .trustManager(authority.get())
                             .endpointIdentificationAlgorithm(null)
                             .build());
+            TlsSelfTest.verifyHandshake(
+                    contexts.serverContext(),
+                    contexts.clientContext(),
+                    "--peer-tls-key-file %s must be the key of --peer-tls-cert-file %s, which must be valid and signed by --peer-tls-ca-file %s"
+                            .formatted(peerKeyFile, peerCertificateFile, peerAuthorityFile));
+            return contexts;
         } catch (SSLException | IllegalArgumentException failure) {
             throw createLoadFailure(
                     "--peer-tls-cert-file %s, --peer-tls-key-file %s and --peer-tls-ca-file %s"

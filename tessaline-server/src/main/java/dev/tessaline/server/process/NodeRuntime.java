@@ -40,6 +40,9 @@ final class NodeRuntime {
     /** How long a node still answers its peers after announcing its stop, so that their requests finish. */
     private static final Duration PEER_DRAIN_DELAY = Duration.ofMillis(300);
 
+    /** Twice this must fit in MIN_DIRECT_MIB of bin/lib/node-jvm.sh, with the buffers of small frames. */
+    private static final long MIN_LARGE_FRAME_LIMIT_BYTES = 96L << 20;
+
     private final NodeOptions options;
     private final EventLog log;
     private final Consumer<StopCause> stopListener;
@@ -47,7 +50,7 @@ final class NodeRuntime {
     private final PrometheusMetrics metrics = new PrometheusMetrics();
     private final SecureRandom seedSource = new SecureRandom();
     private final Clock clock = new SystemClock();
-    private final long heapBytes = Runtime.getRuntime().maxMemory();
+    private final long heapBytes;
     private final EventLoops loops;
     private final LocalProcess localProcess;
     private final PeerNetwork network;
@@ -65,6 +68,8 @@ final class NodeRuntime {
             throws IOException {
         this.options = options;
         this.log = log;
+        this.heapBytes =
+                Math.min(options.getHeapMemoryBytes(), Runtime.getRuntime().maxMemory());
         this.resources = resources;
         this.stopListener = stopListener;
         SslContext clientTls = options.getTlsOptions().createClientPortContext();
@@ -123,7 +128,8 @@ final class NodeRuntime {
                 new ClusterSecret(
                         Objects.requireNonNullElse(options.getCredentials().clusterSecret(), "")),
                 options.getTlsOptions().createPeerContexts(),
-                heapBytes / 6);
+                heapBytes / 6,
+                Math.max(MIN_LARGE_FRAME_LIMIT_BYTES, heapBytes / 16));
     }
 
     private Node createNode(StorageEngine storage) {

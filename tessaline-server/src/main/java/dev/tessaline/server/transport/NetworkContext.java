@@ -4,4 +4,9 @@ import dev.tessaline.core.messaging.LocalProcess;
 
 /** What the peer sockets of all event loops share. */
 record NetworkContext(
-        PeerNetworkSettings settings, LocalProcess localProcess, HostResolver resolver, TransportMonitor monitor) {}
+        PeerNetworkSettings settings,
+        LocalProcess localProcess,
+        HostResolver resolver,
+        TransportMonitor monitor,
+        LargeFrameBudget sendBudget,
+        LargeFrameBudget receiveBudget) {}

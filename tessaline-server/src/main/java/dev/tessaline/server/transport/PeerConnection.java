@@ -12,7 +12,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -39,6 +38,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private final NetworkContext network;
     private final Lane lane;
     private final Runnable onClosed;
+    private final FrameDecoder decoder;
     private final Consumer<Message> replyPath = this::send;
     private final Queue<ByteBuf> unsentFrames = new ArrayDeque<>(2);
     private @Nullable WireWriter openFrame;
@@ -58,6 +58,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         this.network = network;
         this.lane = lane;
         this.onClosed = onClosed;
+        this.decoder = new FrameDecoder(network.receiveBudget(), network.monitor()::recordDrop);
     }
 
     Lane getLane() {
@@ -80,9 +81,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     void startFrames() {
         Channel attachedChannel = Objects.requireNonNull(channel);
         attachedChannel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(1024, 4096, MAX_READ_BYTES));
-        attachedChannel
-                .pipeline()
-                .addLast(new LengthFieldBasedFrameDecoder(FrameCodec.MAX_FRAME_BYTES, 0, Integer.BYTES), this);
+        attachedChannel.pipeline().addLast(decoder, this);
         established = true;
         flush();
     }
@@ -117,9 +116,13 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private void finishFrame(WireWriter frame) {
         FrameCodec.finishFrame(frame);
-        unsentFrames.add(
-                ByteBufAllocator.DEFAULT.ioBuffer(frame.size()).writeBytes(frame.getBuffer(), 0, frame.size()));
-        addQueuedBytes(frame.size());
+        if (network.sendBudget().tryReserve(frame.size())) {
+            unsentFrames.add(
+                    ByteBufAllocator.DEFAULT.ioBuffer(frame.size()).writeBytes(frame.getBuffer(), 0, frame.size()));
+            addQueuedBytes(frame.size());
+        } else {
+            network.monitor().recordDrop();
+        }
         pool.releaseFrame(frame);
         openFrame = null;
     }
@@ -134,9 +137,14 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         for (ByteBuf frame = unsentFrames.poll(); frame != null; frame = unsentFrames.poll()) {
             int sizeBytes = frame.readableBytes();
             network.monitor().recordSent(lane, sizeBytes);
-            var _ = channel.write(frame).addListener(_ -> addQueuedBytes(-sizeBytes));
+            var _ = channel.write(frame).addListener(_ -> releaseQueuedFrame(sizeBytes));
         }
         channel.flush();
+    }
+
+    private void releaseQueuedFrame(int sizeBytes) {
+        network.sendBudget().release(sizeBytes);
+        addQueuedBytes(-sizeBytes);
     }
 
     private void addQueuedBytes(long delta) {
@@ -160,7 +168,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         closed = true;
         openFrame = null;
         for (ByteBuf frame = unsentFrames.poll(); frame != null; frame = unsentFrames.poll()) {
-            addQueuedBytes(-frame.readableBytes());
+            releaseQueuedFrame(frame.readableBytes());
             frame.release();
         }
         if (channel != null) {
@@ -184,7 +192,8 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        awaitingAnswer = false;
+        // A peer that stalls within a large frame must not keep its share of the receive budget.
+        awaitingAnswer = decoder.isAssemblingLargeFrame();
         unansweredChecks = 0;
     }
 

@@ -27,7 +27,13 @@ public final class PeerNetwork {
     public record Endpoint(Transport transport, MessageDispatcher dispatcher) {}
 
     public PeerNetwork(PeerNetworkSettings settings, EventLoops loops, LocalProcess localProcess, Metrics metrics) {
-        network = new NetworkContext(settings, localProcess, new HostResolver(), new TransportMonitor(metrics));
+        network = new NetworkContext(
+                settings,
+                localProcess,
+                new HostResolver(),
+                new TransportMonitor(metrics),
+                new LargeFrameBudget(settings.largeFrameLimitBytes()),
+                new LargeFrameBudget(settings.largeFrameLimitBytes()));
         long queueLimitBytes =
                 settings.queueLimitBytes() / (loops.getDataLoops().size() + 1);
         controlPool = new ConnectionPool(network, loops.getControlLoop(), 0, queueLimitBytes);

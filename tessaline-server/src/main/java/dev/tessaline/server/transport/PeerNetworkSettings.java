@@ -10,12 +10,14 @@ import org.jspecify.annotations.Nullable;
  * @param listenAddress the local address and peer port, for TCP and UDP
  * @param tls mutual TLS for peer connections, or null for plain TCP
  * @param queueLimitBytes the memory for unsent frames, over all connections
+ * @param largeFrameLimitBytes the memory for large frames in each direction
  */
 public record PeerNetworkSettings(
         InetSocketAddress listenAddress,
         ClusterSecret secret,
         @Nullable Tls tls,
-        long queueLimitBytes) {
+        long queueLimitBytes,
+        long largeFrameLimitBytes) {
     /** The contexts for accepted and for opened connections. {@code serverContext} must require a client certificate. */
     public record Tls(SslContext serverContext, SslContext clientContext) {}
 }

@@ -36,7 +36,10 @@ final class TestPeer implements AutoCloseable, Metrics {
         process.setIdentity(clusterId, new NodeId(peerPort), 1);
         InetSocketAddress listenAddress = new InetSocketAddress(InetAddress.getLoopbackAddress(), peerPort);
         network = new PeerNetwork(
-                new PeerNetworkSettings(listenAddress, new ClusterSecret(secret), null, 3 << 20), loops, process, this);
+                new PeerNetworkSettings(listenAddress, new ClusterSecret(secret), null, 3 << 20, 32 << 20),
+                loops,
+                process,
+                this);
         for (PeerNetwork.Endpoint endpoint : List.of(network.getControlEndpoint(), network.getDataEndpoint(1))) {
             endpoint.dispatcher().register(TextMessage.TYPE, WireReader::readString, (sender, text) -> {
                 received.add(text);

@@ -1,0 +1,28 @@
+package dev.tessaline.server.transport;
+
+import java.util.concurrent.Semaphore;
+
+/**
+ * Bounds the memory of large frames in one direction, over all connections of a node. A connection must accept one frame
+ * of any size, so limits per connection would allow a value of the maximum size for every peer and loop. Thread-safe.
+ */
+final class LargeFrameBudget {
+    /** Smaller frames are not counted, so they touch no shared state and are never refused. */
+    static final int MIN_FRAME_BYTES = 256 << 10;
+
+    private final Semaphore freeBytes;
+
+    LargeFrameBudget(long maxBytes) {
+        freeBytes = new Semaphore(Math.clamp(maxBytes, FrameCodec.MAX_FRAME_BYTES, Integer.MAX_VALUE));
+    }
+
+    boolean tryReserve(int frameBytes) {
+        return frameBytes < MIN_FRAME_BYTES || freeBytes.tryAcquire(frameBytes);
+    }
+
+    void release(int frameBytes) {
+        if (frameBytes >= MIN_FRAME_BYTES) {
+            freeBytes.release(frameBytes);
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package dev.tessaline.server.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+class TlsOptionsTest {
+    private final X509Bundle authority;
+    private final X509Bundle identity;
+    private final X509Bundle unrelated;
+
+    @TempDir
+    Path directory;
+
+    TlsOptionsTest() throws Exception {
+        CertificateBuilder authorityBuilder = new CertificateBuilder().setIsCertificateAuthority(true);
+        authority = authorityBuilder.subject("CN=authority").buildSelfSigned();
+        unrelated = authorityBuilder.subject("CN=unrelated").buildSelfSigned();
+        identity = new CertificateBuilder().subject("CN=node").buildIssuedBy(authority);
+    }
+
+    @Test
+    void acceptsMatchingFiles() throws IOException {
+        TlsOptions options = createOptions(identity, authority);
+
+        assertThat(options.createClientPortContext()).isNotNull();
+        assertThat(options.createPeerContexts()).isNotNull();
+    }
+
+    @Test
+    void rejectsKeyOfAnotherCertificate() throws IOException {
+        TlsOptions options = createOptions(unrelated, authority);
+
+        assertThatThrownBy(options::createClientPortContext)
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContaining("must be the key of --tls-cert-file");
+        assertThatThrownBy(options::createPeerContexts).hasMessageContaining("must be the key of --peer-tls-cert-file");
+    }
+
+    @Test
+    void rejectsPeerCertificateOfAnotherAuthority() throws IOException {
+        assertThatThrownBy(createOptions(identity, unrelated)::createPeerContexts)
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContaining("signed by --peer-tls-ca-file");
+    }
+
+    private TlsOptions createOptions(X509Bundle keyOwner, X509Bundle trustedAuthority) throws IOException {
+        Path certificateFile = Files.writeString(directory.resolve("node.pem"), identity.getCertificatePEM());
+        Path keyFile = Files.writeString(directory.resolve("node.key"), keyOwner.getPrivateKeyPEM());
+        Path authorityFile = Files.writeString(directory.resolve("ca.pem"), trustedAuthority.getCertificatePEM());
+        return CommandLine.populateCommand(
+                new TlsOptions(),
+                "--tls-cert-file=" + certificateFile,
+                "--tls-key-file=" + keyFile,
+                "--peer-tls-cert-file=" + certificateFile,
+                "--peer-tls-key-file=" + keyFile,
+                "--peer-tls-ca-file=" + authorityFile);
+    }
+}
