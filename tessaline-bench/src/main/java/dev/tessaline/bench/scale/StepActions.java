@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 
 /** What one host does during each kind of {@link Step}. */
 final class StepActions {
+    private static final Duration LISTEN_TIMEOUT = Duration.ofMinutes(1);
     private static final int PAUSE_SECONDS = 2;
     private static final int PAUSE_GROUP_COUNT = 10;
     private static final int CRASH_LOOP_PERIOD_SECONDS = 8;
@@ -65,7 +66,7 @@ final class StepActions {
             NodeAddress address = fleet.getAddress(0);
             Polling.waitUntil(
                     address + " is listening",
-                    Duration.ofSeconds(seconds),
+                    LISTEN_TIMEOUT,
                     () -> NodeHttp.fetchBody(address, "/metrics").isPresent());
             run.getProcesses()
                     .startCommand(
