@@ -17,12 +17,7 @@ import org.jspecify.annotations.Nullable;
  * write return the queried value without a write-back, because the store hides every older value.
  */
 final class RegisterOperation extends Operation {
-    /** Skips the check, to measure the most that a write in one round trip could gain. */
-    private static final boolean SKIP_CHECK = Boolean.getBoolean("tessaline.skipWriteCheck");
-
     private final Versions versions;
-    private @Nullable Version optimisticVersion;
-    private boolean checked = SKIP_CHECK;
     private ClientRequest.@Nullable Write lastWrite;
     /** The value that the next request of the batch observes, or null if the key has none. */
     private @Nullable VersionedValue current;
@@ -39,15 +34,7 @@ final class RegisterOperation extends Operation {
 
     @Override
     void start() {
-        if (batch.getRequests().size() == 1 && lastWrite != null && lastWrite.value() != null) {
-            // Experiment: store at this node's clock first. The query that follows stands for a flag
-            // in the store replies, which would say whether a replica held a higher version.
-            optimisticVersion = versions.createVersionAbove(0);
-            new StoreRound(this, StoreRound.Kind.WRITE, lastWrite.createRecord(optimisticVersion), 0)
-                    .start(rounds.getRouter().guessOwners(batch.getKey().getToken()));
-        } else {
-            QueryRound.start(this, startsWithRead());
-        }
+        QueryRound.start(this, startsWithRead());
     }
 
     private boolean startsWithRead() {
@@ -57,10 +44,6 @@ final class RegisterOperation extends Operation {
     @Override
     void handleQueryResult(QueryResult result) {
         VersionedValue latest = result.latest();
-        if (latest != null && latest.version().equals(optimisticVersion)) {
-            handleStored(latest);
-            return;
-        }
         if (startsWithRead()) {
             batch.recordReadSize(latest == null ? 0 : latest.getValueLength());
         }
@@ -79,11 +62,6 @@ final class RegisterOperation extends Operation {
 
     @Override
     void handleStored(VersionedValue value) {
-        if (optimisticVersion != null && !checked) {
-            checked = true;
-            QueryRound.start(this, false);
-            return;
-        }
         batch.complete(request -> answerRequest(request, value.version()));
     }
 
@@ -105,10 +83,6 @@ final class RegisterOperation extends Operation {
 
     @Override
     void handleQueryTimeout() {
-        if (optimisticVersion == null) {
-            batch.failBeforeStore();
-        } else {
-            batch.failAfterStore();
-        }
+        batch.failBeforeStore();
     }
 }
