@@ -31,12 +31,15 @@ has. Measured on the token maps of `SlotMapTest`:
 
 | Nodes | Keys whose hint is a replica | Slots per node | Runs in the map |
 |---|---|---|---|
-| 3 | 100% | 5,459-5,465 | 863 |
-| 7 | 100% | 2,334-2,347 | 1,234 |
-| 30 | 99.8% | 530-557 | 3,834 |
-| 99 | 98% | 150-171 | 10,036 |
-| 399 | 74% | 37-45 | 14,815 |
-| 999 | 44% | 15-19 | 15,829 |
+| 3 | 100.0% | 5,459-5,465 | 863 |
+| 7 | 100.0% | 2,324-2,350 | 969 |
+| 30 | 99.9% | 535-554 | 3,202 |
+| 99 | 98.6% | 158-170 | 9,810 |
+| 399 | 71.4% | 39-44 | 16,261 |
+| 999 | 33.5% | 15-17 | 16,380 |
+
+The first token allocator gave 74% at 399 nodes and 44% at 999. The present one balances data better by splitting long
+segments, which leaves each slot with more owners ([token-allocation.md](token-allocation.md)).
 
 A map took 5-26 ms to compute, so that runs on the control loop, and only on demand or after the cluster has settled.
 
