@@ -21,6 +21,7 @@ class ArchitectureTest {
     @Test
     void packagesAreAcyclic() {
         slices().matching("dev.tessaline.core.(*)..").should().beFreeOfCycles().check(CORE);
+        slices().matching("dev.tessaline.core.(**)").should().beFreeOfCycles().check(CORE);
     }
 
     @Test

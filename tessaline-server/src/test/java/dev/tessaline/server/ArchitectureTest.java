@@ -22,6 +22,7 @@ class ArchitectureTest {
                 .should()
                 .beFreeOfCycles()
                 .check(CLASSES);
+        slices().matching("dev.tessaline.server.(**)").should().beFreeOfCycles().check(CLASSES);
     }
 
     @ParameterizedTest

@@ -32,10 +32,6 @@ public final class LocalProcess {
         return identity.nodeId();
     }
 
-    public long getGeneration() {
-        return identity.generation();
-    }
-
     /** Returns the stamp for a message that is sent now. */
     public ProcessStamp createStamp() {
         ProcessStamp current = identity;

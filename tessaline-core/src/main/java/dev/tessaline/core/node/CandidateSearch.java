@@ -1,6 +1,7 @@
 package dev.tessaline.core.node;
 
 import dev.tessaline.core.messaging.Rpc;
+import dev.tessaline.core.node.identity.Candidate;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.wire.Empty;
 import java.util.Comparator;

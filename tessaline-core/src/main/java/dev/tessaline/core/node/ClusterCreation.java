@@ -1,7 +1,10 @@
 package dev.tessaline.core.node;
 
 import dev.tessaline.core.messaging.ProcessStamp;
-import dev.tessaline.core.node.InitProgress.Phase;
+import dev.tessaline.core.node.identity.Candidate;
+import dev.tessaline.core.node.identity.ClusterRoster;
+import dev.tessaline.core.node.status.InitProgress;
+import dev.tessaline.core.node.status.InitProgress.Phase;
 import dev.tessaline.core.ring.ClusterIdentity;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;

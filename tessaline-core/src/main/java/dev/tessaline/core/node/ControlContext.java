@@ -3,6 +3,7 @@ package dev.tessaline.core.node;
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.Rpc;
 import dev.tessaline.core.messaging.RpcMethod;
+import dev.tessaline.core.node.identity.Candidate;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.runtime.EventLog;
 import dev.tessaline.core.runtime.EventLoop;

@@ -3,6 +3,8 @@ package dev.tessaline.core.node;
 import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.node.NodeMessages.Description;
 import dev.tessaline.core.node.NodeMessages.Hello;
+import dev.tessaline.core.node.identity.Candidate;
+import dev.tessaline.core.node.identity.ClusterRoster;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.wire.Empty;
 import java.time.Duration;

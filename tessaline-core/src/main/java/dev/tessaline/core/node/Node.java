@@ -2,7 +2,8 @@ package dev.tessaline.core.node;
 
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.Rpc;
-import dev.tessaline.core.ownership.PublishedRanges;
+import dev.tessaline.core.node.identity.PeerProgressTable;
+import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.replication.Coordinator;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.store.DiskInspection;

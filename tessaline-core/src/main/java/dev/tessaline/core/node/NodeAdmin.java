@@ -1,8 +1,12 @@
 package dev.tessaline.core.node;
 
 import dev.tessaline.core.liveness.MembershipService;
-import dev.tessaline.core.node.ClusterStatus.MemberStatus;
-import dev.tessaline.core.node.KeyLocation.ReplicaLocation;
+import dev.tessaline.core.node.status.ClusterStatus;
+import dev.tessaline.core.node.status.ClusterStatus.MemberStatus;
+import dev.tessaline.core.node.status.InitProgress;
+import dev.tessaline.core.node.status.KeyLocation;
+import dev.tessaline.core.node.status.KeyLocation.ReplicaLocation;
+import dev.tessaline.core.node.status.PlannedMove;
 import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
@@ -183,7 +187,7 @@ public final class NodeAdmin {
                         () -> new AdminException("no member is named '%s'; status lists the members".formatted(name)));
         if (membership.isUp(member.id())) {
             throw new AdminException(
-                    "node %s is UP, and only a DOWN node can be removed; run 'tessaline leave --host %s' instead"
+                    "node %s is UP, and only a DOWN node can be removed; run 'tessaline leave --host %s' instead, or if it has just stopped, retry in 10 s"
                             .formatted(name, member.address()));
         }
         return member;

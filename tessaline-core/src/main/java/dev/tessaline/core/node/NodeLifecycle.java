@@ -2,8 +2,12 @@ package dev.tessaline.core.node;
 
 import dev.tessaline.core.liveness.MembershipService;
 import dev.tessaline.core.node.NodeListener.StopReason;
+import dev.tessaline.core.node.identity.ClusterRoster;
+import dev.tessaline.core.node.identity.IdentityRecord;
+import dev.tessaline.core.node.identity.PeerProgressTable;
+import dev.tessaline.core.node.identity.Progress;
 import dev.tessaline.core.ownership.OwnershipService;
-import dev.tessaline.core.ownership.StartMode;
+import dev.tessaline.core.ownership.persistence.StartMode;
 import dev.tessaline.core.ring.ClusterIdentity;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeState;
@@ -216,7 +220,7 @@ final class NodeLifecycle {
         context.persist(batch, () -> {
             applyIdentity(record);
             context.getLog()
-                    .info("starting as %s in rack %s: state %s, generation %d, data directory %s"
+                    .info("starting as %s in rack %s: state %s, generation %d, start mode %s"
                             .formatted(
                                     local.name(),
                                     context.settings().rackName(),

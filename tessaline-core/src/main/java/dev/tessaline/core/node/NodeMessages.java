@@ -2,7 +2,10 @@ package dev.tessaline.core.node;
 
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.RpcMethod;
-import dev.tessaline.core.ownership.OwnershipStatus;
+import dev.tessaline.core.node.identity.Candidate;
+import dev.tessaline.core.node.identity.ClusterRoster;
+import dev.tessaline.core.node.identity.Progress;
+import dev.tessaline.core.ownership.status.OwnershipStatus;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.RangeSet;

@@ -2,8 +2,8 @@ package dev.tessaline.core.node;
 
 import dev.tessaline.core.liveness.MembershipService;
 import dev.tessaline.core.ownership.OwnershipService;
-import dev.tessaline.core.ownership.PublishedRanges;
-import dev.tessaline.core.ownership.StartMode;
+import dev.tessaline.core.ownership.descriptor.PublishedRanges;
+import dev.tessaline.core.ownership.persistence.StartMode;
 import dev.tessaline.core.repair.RepairService;
 import dev.tessaline.core.replication.Coordinator;
 import dev.tessaline.core.replication.Replica;

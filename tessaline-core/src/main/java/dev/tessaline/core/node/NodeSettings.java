@@ -1,5 +1,6 @@
 package dev.tessaline.core.node;
 
+import dev.tessaline.core.node.identity.Candidate;
 import dev.tessaline.core.ring.NodeAddress;
 import java.util.List;
 

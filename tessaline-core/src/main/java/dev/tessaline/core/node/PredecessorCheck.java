@@ -2,6 +2,8 @@ package dev.tessaline.core.node;
 
 import dev.tessaline.core.node.NodeMessages.Hello;
 import dev.tessaline.core.node.NodeMessages.ProgressReport;
+import dev.tessaline.core.node.identity.PeerProgressTable;
+import dev.tessaline.core.node.identity.Progress;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;

@@ -1,9 +1,10 @@
 package dev.tessaline.core.node;
 
-import dev.tessaline.core.node.ClusterStatus.MemberReport;
-import dev.tessaline.core.node.ClusterStatus.MemberStatus;
 import dev.tessaline.core.node.NodeMessages.StatusSummary;
-import dev.tessaline.core.ownership.OwnershipStatus;
+import dev.tessaline.core.node.status.ClusterStatus;
+import dev.tessaline.core.node.status.ClusterStatus.MemberReport;
+import dev.tessaline.core.node.status.ClusterStatus.MemberStatus;
+import dev.tessaline.core.ownership.status.OwnershipStatus;
 import dev.tessaline.core.ring.ClusterIdentity;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.Member;

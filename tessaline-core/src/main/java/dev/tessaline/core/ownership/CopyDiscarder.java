@@ -1,5 +1,7 @@
 package dev.tessaline.core.ownership;
 
+import dev.tessaline.core.ownership.descriptor.Role;
+import dev.tessaline.core.ownership.status.OwnershipEvent;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;

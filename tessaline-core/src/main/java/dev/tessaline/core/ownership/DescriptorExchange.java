@@ -2,6 +2,11 @@ package dev.tessaline.core.ownership;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tessaline.core.messaging.Rpc;
+import dev.tessaline.core.ownership.descriptor.Entry;
+import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
+import dev.tessaline.core.ownership.descriptor.Role;
+import dev.tessaline.core.ownership.message.OwnershipRpc;
+import dev.tessaline.core.ownership.message.RangeBatch;
 import dev.tessaline.core.ring.IntervalMap;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;

@@ -1,5 +1,11 @@
 package dev.tessaline.core.ownership;
 
+import dev.tessaline.core.ownership.descriptor.Entry;
+import dev.tessaline.core.ownership.message.RangeRequest;
+import dev.tessaline.core.ownership.persistence.Stage;
+import dev.tessaline.core.ownership.status.MoveKind;
+import dev.tessaline.core.ownership.status.WaitCause;
+
 /** Records an owner's entry with the witnesses, and then writes the successor that a restart or a reservation needs. */
 final class EntryRecorder implements RangeProcedure {
     private final OwnershipContext context;

@@ -1,5 +1,13 @@
 package dev.tessaline.core.ownership;
 
+import dev.tessaline.core.ownership.descriptor.Entry;
+import dev.tessaline.core.ownership.descriptor.Epoch;
+import dev.tessaline.core.ownership.descriptor.Role;
+import dev.tessaline.core.ownership.message.RangeReport;
+import dev.tessaline.core.ownership.persistence.Stage;
+import dev.tessaline.core.ownership.status.MoveKind;
+import dev.tessaline.core.ownership.status.OwnershipEvent;
+import dev.tessaline.core.ownership.status.WaitCause;
 import dev.tessaline.core.ring.IntervalMap;
 import dev.tessaline.core.ring.NodeId;
 

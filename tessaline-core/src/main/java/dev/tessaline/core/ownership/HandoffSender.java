@@ -1,5 +1,13 @@
 package dev.tessaline.core.ownership;
 
+import dev.tessaline.core.ownership.descriptor.ProcessRef;
+import dev.tessaline.core.ownership.descriptor.Role;
+import dev.tessaline.core.ownership.message.RangeReport;
+import dev.tessaline.core.ownership.message.RangeRequest;
+import dev.tessaline.core.ownership.persistence.Stage;
+import dev.tessaline.core.ownership.status.MoveKind;
+import dev.tessaline.core.ownership.status.OwnershipEvent;
+import dev.tessaline.core.ownership.status.WaitCause;
 import java.util.Collection;
 
 /** The old owner's side of a handoff: steps 1 and 3, the abort, and the wait for the new owner's confirmation. */

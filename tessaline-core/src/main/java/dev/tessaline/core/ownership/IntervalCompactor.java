@@ -1,5 +1,12 @@
 package dev.tessaline.core.ownership;
 
+import dev.tessaline.core.ownership.descriptor.Entry;
+import dev.tessaline.core.ownership.descriptor.Epoch;
+import dev.tessaline.core.ownership.descriptor.PublishedRanges;
+import dev.tessaline.core.ownership.descriptor.Term;
+import dev.tessaline.core.ownership.persistence.RangeRecord;
+import dev.tessaline.core.ownership.persistence.Stage;
+import dev.tessaline.core.ownership.status.OwnershipEvent;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,5 +1,6 @@
 package dev.tessaline.core.ownership;
 
+import dev.tessaline.core.ownership.persistence.Stage;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.MembershipControl;
 import dev.tessaline.core.ring.NodeState;

@@ -1,5 +1,10 @@
 package dev.tessaline.core.ownership;
 
+import dev.tessaline.core.ownership.descriptor.Claim;
+import dev.tessaline.core.ownership.descriptor.Entry;
+import dev.tessaline.core.ownership.descriptor.Role;
+import dev.tessaline.core.ownership.message.RangeReport;
+import dev.tessaline.core.ownership.message.RangeRequest;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.TokenMap;
 import java.util.ArrayList;

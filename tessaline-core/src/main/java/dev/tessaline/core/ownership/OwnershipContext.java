@@ -1,5 +1,7 @@
 package dev.tessaline.core.ownership;
 
+import dev.tessaline.core.ownership.descriptor.ProcessRef;
+import dev.tessaline.core.ownership.status.OwnershipEvents;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;

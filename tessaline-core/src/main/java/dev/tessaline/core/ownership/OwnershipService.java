@@ -1,6 +1,18 @@
 package dev.tessaline.core.ownership;
 
 import dev.tessaline.core.messaging.Rpc;
+import dev.tessaline.core.ownership.descriptor.Entry;
+import dev.tessaline.core.ownership.descriptor.ProcessRef;
+import dev.tessaline.core.ownership.descriptor.PublishedRanges;
+import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
+import dev.tessaline.core.ownership.descriptor.Role;
+import dev.tessaline.core.ownership.message.OwnershipRpc;
+import dev.tessaline.core.ownership.persistence.RangeRecord;
+import dev.tessaline.core.ownership.persistence.RangeRecordCodec;
+import dev.tessaline.core.ownership.persistence.Stage;
+import dev.tessaline.core.ownership.persistence.StartMode;
+import dev.tessaline.core.ownership.status.OwnershipEvents;
+import dev.tessaline.core.ownership.status.OwnershipStatus;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.IntervalMap;

@@ -1,5 +1,7 @@
 package dev.tessaline.core.ownership;
 
+import dev.tessaline.core.ownership.message.RangeReport;
+import dev.tessaline.core.ownership.message.RangeRequest;
 import dev.tessaline.core.ring.NodeId;
 import org.jspecify.annotations.Nullable;
 

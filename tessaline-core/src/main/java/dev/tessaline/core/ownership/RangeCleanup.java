@@ -1,5 +1,10 @@
 package dev.tessaline.core.ownership;
 
+import dev.tessaline.core.ownership.message.RangeReport;
+import dev.tessaline.core.ownership.message.RangeRequest;
+import dev.tessaline.core.ownership.persistence.Stage;
+import dev.tessaline.core.ownership.status.MoveKind;
+import dev.tessaline.core.ownership.status.WaitCause;
 import dev.tessaline.core.ring.Member;
 
 /** Finishes with a range in which this node has no role: closes its abandoned claims and deletes its copy (step 5). */

@@ -1,6 +1,10 @@
 package dev.tessaline.core.ownership;
 
 import dev.tessaline.core.messaging.Rpc;
+import dev.tessaline.core.ownership.message.OwnershipRpc;
+import dev.tessaline.core.ownership.message.RangeBatch;
+import dev.tessaline.core.ownership.message.RangeReport;
+import dev.tessaline.core.ownership.message.RangeRequest;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;

@@ -1,5 +1,9 @@
 package dev.tessaline.core.ownership;
 
+import dev.tessaline.core.ownership.descriptor.PublishedRanges;
+import dev.tessaline.core.ownership.descriptor.ReplicaState;
+import dev.tessaline.core.ownership.persistence.RangeRecord;
+import dev.tessaline.core.ownership.persistence.RangeRecordCodec;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.IntervalSnapshot;
 import dev.tessaline.core.runtime.EventLog;

@@ -1,5 +1,7 @@
 package dev.tessaline.core.ownership;
 
+import dev.tessaline.core.ownership.status.MoveKind;
+import dev.tessaline.core.ownership.status.WaitCause;
 import dev.tessaline.core.ring.MembershipControl;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.NodeState;

@@ -2,6 +2,14 @@ package dev.tessaline.core.ownership;
 
 import dev.tessaline.core.messaging.Rpc;
 import dev.tessaline.core.messaging.Sender;
+import dev.tessaline.core.ownership.descriptor.Claim;
+import dev.tessaline.core.ownership.descriptor.Entry;
+import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
+import dev.tessaline.core.ownership.descriptor.Role;
+import dev.tessaline.core.ownership.message.OwnershipRpc;
+import dev.tessaline.core.ownership.message.RangeBatch;
+import dev.tessaline.core.ownership.message.RangeReport;
+import dev.tessaline.core.ownership.message.RangeRequest;
 import dev.tessaline.core.ring.Interval;
 import java.util.ArrayList;
 import java.util.List;

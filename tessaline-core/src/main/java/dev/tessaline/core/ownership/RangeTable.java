@@ -1,5 +1,6 @@
 package dev.tessaline.core.ownership;
 
+import dev.tessaline.core.ownership.persistence.RangeRecord;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import java.util.ArrayList;

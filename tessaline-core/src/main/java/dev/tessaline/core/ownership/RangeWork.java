@@ -1,5 +1,8 @@
 package dev.tessaline.core.ownership;
 
+import dev.tessaline.core.ownership.descriptor.Claim;
+import dev.tessaline.core.ownership.status.MoveKind;
+import dev.tessaline.core.ownership.status.WaitCause;
 import dev.tessaline.core.ring.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,5 +1,11 @@
 package dev.tessaline.core.ownership;
 
+import dev.tessaline.core.ownership.descriptor.Claim;
+import dev.tessaline.core.ownership.message.RangeReport;
+import dev.tessaline.core.ownership.message.RangeRequest;
+import dev.tessaline.core.ownership.status.MoveKind;
+import dev.tessaline.core.ownership.status.OwnershipEvent;
+import dev.tessaline.core.ownership.status.WaitCause;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import java.time.Duration;

@@ -1,5 +1,11 @@
 package dev.tessaline.core.ownership;
 
+import dev.tessaline.core.ownership.descriptor.Entry;
+import dev.tessaline.core.ownership.descriptor.Role;
+import dev.tessaline.core.ownership.message.RangeRequest;
+import dev.tessaline.core.ownership.status.MoveKind;
+import dev.tessaline.core.ownership.status.OwnershipEvent;
+import dev.tessaline.core.ownership.status.WaitCause;
 import java.util.List;
 
 /**

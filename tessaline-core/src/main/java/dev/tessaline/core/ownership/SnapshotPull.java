@@ -1,5 +1,7 @@
 package dev.tessaline.core.ownership;
 
+import dev.tessaline.core.ownership.descriptor.ReplicaState;
+import dev.tessaline.core.ownership.status.MoveKind;
 import dev.tessaline.core.ring.NodeId;
 import java.util.function.Predicate;
 

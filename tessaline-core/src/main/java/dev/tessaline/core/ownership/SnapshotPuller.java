@@ -1,5 +1,8 @@
 package dev.tessaline.core.ownership;
 
+import dev.tessaline.core.ownership.descriptor.ReplicaState;
+import dev.tessaline.core.ownership.status.MoveKind;
+import dev.tessaline.core.ownership.status.WaitCause;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;

@@ -1,5 +1,10 @@
 package dev.tessaline.core.ownership;
 
+import dev.tessaline.core.ownership.descriptor.PublishedRanges;
+import dev.tessaline.core.ownership.status.MoveKind;
+import dev.tessaline.core.ownership.status.MoveStatus;
+import dev.tessaline.core.ownership.status.OwnershipStatus;
+import dev.tessaline.core.ownership.status.WaitCause;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;

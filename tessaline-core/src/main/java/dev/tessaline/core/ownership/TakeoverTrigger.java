@@ -1,5 +1,14 @@
 package dev.tessaline.core.ownership;
 
+import dev.tessaline.core.ownership.descriptor.Entry;
+import dev.tessaline.core.ownership.descriptor.ProcessRef;
+import dev.tessaline.core.ownership.descriptor.Role;
+import dev.tessaline.core.ownership.message.RangeReport;
+import dev.tessaline.core.ownership.message.RangeRequest;
+import dev.tessaline.core.ownership.status.MoveKind;
+import dev.tessaline.core.ownership.status.OwnershipEvent;
+import dev.tessaline.core.ownership.status.WaitCause;
+
 /**
  * Lets the target of a range watch its rack's owner, and starts a takeover if the rack has none. Silence is never a
  * reason. A wrong decision costs a transfer but no safety, because a takeover fences the old owner.

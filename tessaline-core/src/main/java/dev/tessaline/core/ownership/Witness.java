@@ -1,5 +1,8 @@
 package dev.tessaline.core.ownership;
 
+import dev.tessaline.core.ownership.descriptor.Entry;
+import dev.tessaline.core.ownership.descriptor.ReplicaState;
+import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.ring.NodeId;
 
 /** The owner of a range in another rack, as of the reply in which it accepted a Record. */

@@ -1,6 +1,6 @@
 package dev.tessaline.core.repair;
 
-import dev.tessaline.core.ownership.ReplicaState;
+import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;

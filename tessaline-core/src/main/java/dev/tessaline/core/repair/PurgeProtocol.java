@@ -2,7 +2,7 @@ package dev.tessaline.core.repair;
 
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.RpcMethod;
-import dev.tessaline.core.ownership.ReplicaState;
+import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.store.KeyedValue;

@@ -1,6 +1,6 @@
 package dev.tessaline.core.repair;
 
-import dev.tessaline.core.ownership.ReplicaState;
+import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.repair.PurgeProtocol.Reply;
 import dev.tessaline.core.repair.PurgeProtocol.Request;
 import dev.tessaline.core.repair.PurgeProtocol.Step;

@@ -2,8 +2,8 @@ package dev.tessaline.core.repair;
 
 import dev.tessaline.core.messaging.Rpc;
 import dev.tessaline.core.messaging.RpcMethod;
-import dev.tessaline.core.ownership.Entry;
-import dev.tessaline.core.ownership.ReplicaState;
+import dev.tessaline.core.ownership.descriptor.Entry;
+import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.repair.CopyProtocol.Chunk;
 import dev.tessaline.core.repair.CopyProtocol.ChunkRequest;
 import dev.tessaline.core.repair.CopyProtocol.CompareReply;

@@ -1,8 +1,8 @@
 package dev.tessaline.core.repair;
 
 import dev.tessaline.core.messaging.Rpc;
-import dev.tessaline.core.ownership.PublishedRanges;
-import dev.tessaline.core.ownership.ReplicaState;
+import dev.tessaline.core.ownership.descriptor.PublishedRanges;
+import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Environment;

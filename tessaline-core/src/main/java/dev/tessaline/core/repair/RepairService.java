@@ -2,8 +2,8 @@ package dev.tessaline.core.repair;
 
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.Rpc;
-import dev.tessaline.core.ownership.PublishedRanges;
 import dev.tessaline.core.ownership.RangeTransfer;
+import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.replication.PurgeFence;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.runtime.Environment;

@@ -1,9 +1,9 @@
 package dev.tessaline.core.repair;
 
 import dev.tessaline.core.messaging.LocalProcess;
-import dev.tessaline.core.ownership.Entry;
-import dev.tessaline.core.ownership.PublishedRanges;
-import dev.tessaline.core.ownership.ReplicaState;
+import dev.tessaline.core.ownership.descriptor.Entry;
+import dev.tessaline.core.ownership.descriptor.PublishedRanges;
+import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;

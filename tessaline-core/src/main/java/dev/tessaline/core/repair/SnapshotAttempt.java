@@ -1,8 +1,8 @@
 package dev.tessaline.core.repair;
 
 import dev.tessaline.core.ownership.RangeTransfer;
-import dev.tessaline.core.ownership.ReplicaState;
-import dev.tessaline.core.ownership.Role;
+import dev.tessaline.core.ownership.descriptor.ReplicaState;
+import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.repair.CopyProtocol.Description;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.IntervalMap;

@@ -1,7 +1,7 @@
 package dev.tessaline.core.repair;
 
 import dev.tessaline.core.ownership.RangeTransfer;
-import dev.tessaline.core.ownership.ReplicaState;
+import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;

@@ -1,7 +1,7 @@
 package dev.tessaline.core.repair;
 
-import dev.tessaline.core.ownership.Entry;
-import dev.tessaline.core.ownership.ReplicaState;
+import dev.tessaline.core.ownership.descriptor.Entry;
+import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.IntervalSnapshot;
 import dev.tessaline.core.ring.NodeId;

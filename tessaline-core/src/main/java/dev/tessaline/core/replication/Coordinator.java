@@ -3,7 +3,7 @@ package dev.tessaline.core.replication;
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.MessageDispatcher;
 import dev.tessaline.core.messaging.Transport;
-import dev.tessaline.core.ownership.PublishedRanges;
+import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Clock;

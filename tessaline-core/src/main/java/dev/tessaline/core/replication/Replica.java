@@ -2,8 +2,8 @@ package dev.tessaline.core.replication;
 
 import dev.tessaline.core.messaging.MessageDispatcher;
 import dev.tessaline.core.messaging.Sender;
-import dev.tessaline.core.ownership.PublishedRanges;
-import dev.tessaline.core.ownership.ReplicaState;
+import dev.tessaline.core.ownership.descriptor.PublishedRanges;
+import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.IntervalSnapshot;
 import dev.tessaline.core.ring.TokenRange;

@@ -1,8 +1,8 @@
 package dev.tessaline.core.replication;
 
-import dev.tessaline.core.ownership.Entry;
-import dev.tessaline.core.ownership.RangeDescriptor;
-import dev.tessaline.core.ownership.ReplicaState;
+import dev.tessaline.core.ownership.descriptor.Entry;
+import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
+import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ring.NodeId;
 
 /** A reply, attributed to the member that sent it. */

@@ -1,7 +1,7 @@
 package dev.tessaline.core.replication;
 
-import dev.tessaline.core.ownership.Entry;
-import dev.tessaline.core.ownership.Role;
+import dev.tessaline.core.ownership.descriptor.Entry;
+import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.wire.WireFormatException;

@@ -2,7 +2,7 @@ package dev.tessaline.core.replication;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import dev.tessaline.core.ownership.ReplicaState;
+import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.wire.WireReader;
 import java.util.Arrays;
 import java.util.IdentityHashMap;

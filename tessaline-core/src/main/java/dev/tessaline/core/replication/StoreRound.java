@@ -1,7 +1,7 @@
 package dev.tessaline.core.replication;
 
-import dev.tessaline.core.ownership.Entry;
-import dev.tessaline.core.ownership.RangeDescriptor;
+import dev.tessaline.core.ownership.descriptor.Entry;
+import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.store.VersionedValue;

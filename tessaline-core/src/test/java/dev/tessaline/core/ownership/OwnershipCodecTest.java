@@ -3,6 +3,10 @@ package dev.tessaline.core.ownership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tessaline.core.ownership.message.OwnershipRpc;
+import dev.tessaline.core.ownership.message.RangeBatch;
+import dev.tessaline.core.ownership.persistence.RangeRecord;
+import dev.tessaline.core.ownership.persistence.RangeRecordCodec;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.IntervalMap;
 import dev.tessaline.core.ring.IntervalSnapshot;

@@ -2,6 +2,12 @@ package dev.tessaline.core.ownership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessaline.core.ownership.descriptor.Claim;
+import dev.tessaline.core.ownership.descriptor.Entry;
+import dev.tessaline.core.ownership.descriptor.Epoch;
+import dev.tessaline.core.ownership.descriptor.ProcessRef;
+import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
+import dev.tessaline.core.ownership.descriptor.Term;
 import dev.tessaline.core.ring.NodeId;
 import java.util.List;
 import net.jqwik.api.ForAll;

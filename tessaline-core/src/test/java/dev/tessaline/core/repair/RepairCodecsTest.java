@@ -3,7 +3,7 @@ package dev.tessaline.core.repair;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tessaline.core.ownership.ReplicaState;
+import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.IntervalMap;
 import dev.tessaline.core.ring.NodeId;

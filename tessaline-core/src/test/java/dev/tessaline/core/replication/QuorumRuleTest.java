@@ -2,14 +2,14 @@ package dev.tessaline.core.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tessaline.core.ownership.Claim;
-import dev.tessaline.core.ownership.Entry;
-import dev.tessaline.core.ownership.Epoch;
-import dev.tessaline.core.ownership.ProcessRef;
-import dev.tessaline.core.ownership.RangeDescriptor;
-import dev.tessaline.core.ownership.ReplicaState;
-import dev.tessaline.core.ownership.Role;
-import dev.tessaline.core.ownership.Term;
+import dev.tessaline.core.ownership.descriptor.Claim;
+import dev.tessaline.core.ownership.descriptor.Entry;
+import dev.tessaline.core.ownership.descriptor.Epoch;
+import dev.tessaline.core.ownership.descriptor.ProcessRef;
+import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
+import dev.tessaline.core.ownership.descriptor.ReplicaState;
+import dev.tessaline.core.ownership.descriptor.Role;
+import dev.tessaline.core.ownership.descriptor.Term;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.store.Version;

@@ -1,7 +1,7 @@
 package dev.tessaline.server.admin;
 
-import dev.tessaline.core.node.ClusterStatus;
 import dev.tessaline.core.node.NodeAdmin;
+import dev.tessaline.core.node.status.ClusterStatus;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;

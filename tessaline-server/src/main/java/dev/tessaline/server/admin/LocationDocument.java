@@ -1,6 +1,6 @@
 package dev.tessaline.server.admin;
 
-import dev.tessaline.core.node.KeyLocation;
+import dev.tessaline.core.node.status.KeyLocation;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.server.admin.StatusDocument.Liveness;
 import java.util.HexFormat;

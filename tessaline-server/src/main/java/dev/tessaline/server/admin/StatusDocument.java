@@ -1,9 +1,9 @@
 package dev.tessaline.server.admin;
 
-import dev.tessaline.core.node.ClusterStatus;
-import dev.tessaline.core.node.ClusterStatus.MemberReport;
-import dev.tessaline.core.node.ClusterStatus.MemberStatus;
-import dev.tessaline.core.ownership.MoveStatus;
+import dev.tessaline.core.node.status.ClusterStatus;
+import dev.tessaline.core.node.status.ClusterStatus.MemberReport;
+import dev.tessaline.core.node.status.ClusterStatus.MemberStatus;
+import dev.tessaline.core.ownership.status.MoveStatus;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.NodeState;

@@ -2,8 +2,8 @@ package dev.tessaline.server.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tessaline.core.node.InitProgress;
-import dev.tessaline.core.node.PlannedMove;
+import dev.tessaline.core.node.status.InitProgress;
+import dev.tessaline.core.node.status.PlannedMove;
 import dev.tessaline.server.admin.AdminOperation;
 import dev.tessaline.server.admin.Json;
 import dev.tessaline.server.admin.StatusDocument;

@@ -1,6 +1,6 @@
 package dev.tessaline.server.cli;
 
-import dev.tessaline.core.node.InitProgress;
+import dev.tessaline.core.node.status.InitProgress;
 import dev.tessaline.server.admin.StatusDocument;
 import dev.tessaline.server.client.NodeClient;
 import java.util.Optional;

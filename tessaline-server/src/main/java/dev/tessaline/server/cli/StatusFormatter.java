@@ -1,6 +1,6 @@
 package dev.tessaline.server.cli;
 
-import dev.tessaline.core.node.PlannedMove;
+import dev.tessaline.core.node.status.PlannedMove;
 import dev.tessaline.server.admin.StatusDocument;
 import dev.tessaline.server.admin.StatusDocument.MoveRow;
 import dev.tessaline.server.admin.StatusDocument.NodeRow;

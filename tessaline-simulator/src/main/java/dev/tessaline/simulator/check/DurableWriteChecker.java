@@ -1,7 +1,7 @@
 package dev.tessaline.simulator.check;
 
-import dev.tessaline.core.ownership.ProcessRef;
-import dev.tessaline.core.ownership.Role;
+import dev.tessaline.core.ownership.descriptor.ProcessRef;
+import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.simulator.node.NodeRegistry;

@@ -1,7 +1,7 @@
 package dev.tessaline.simulator.check;
 
-import dev.tessaline.core.ownership.Entry;
-import dev.tessaline.core.ownership.ProcessRef;
+import dev.tessaline.core.ownership.descriptor.Entry;
+import dev.tessaline.core.ownership.descriptor.ProcessRef;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Version;

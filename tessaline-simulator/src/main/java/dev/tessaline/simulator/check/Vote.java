@@ -1,9 +1,9 @@
 package dev.tessaline.simulator.check;
 
-import dev.tessaline.core.ownership.Claim;
-import dev.tessaline.core.ownership.Entry;
-import dev.tessaline.core.ownership.RangeDescriptor;
-import dev.tessaline.core.ownership.ReplicaState;
+import dev.tessaline.core.ownership.descriptor.Claim;
+import dev.tessaline.core.ownership.descriptor.Entry;
+import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
+import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.simulator.node.NodeRegistry;
 import dev.tessaline.simulator.node.SimulatedNode;

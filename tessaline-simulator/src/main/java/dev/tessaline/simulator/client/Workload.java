@@ -1,6 +1,6 @@
 package dev.tessaline.simulator.client;
 
-import dev.tessaline.core.ownership.RangeDescriptor;
+import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.simulator.node.NodeRegistry;
 import dev.tessaline.simulator.node.SimulatedNode;

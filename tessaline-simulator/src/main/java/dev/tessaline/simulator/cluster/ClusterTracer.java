@@ -1,7 +1,7 @@
 package dev.tessaline.simulator.cluster;
 
-import dev.tessaline.core.node.ClusterStatus;
-import dev.tessaline.core.ownership.ReplicaState;
+import dev.tessaline.core.node.status.ClusterStatus;
+import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.KeyedValue;

@@ -1,9 +1,9 @@
 package dev.tessaline.simulator.cluster;
 
 import dev.tessaline.core.node.AdminException;
-import dev.tessaline.core.node.ClusterStatus;
-import dev.tessaline.core.node.InitProgress;
 import dev.tessaline.core.node.NodeAdmin;
+import dev.tessaline.core.node.status.ClusterStatus;
+import dev.tessaline.core.node.status.InitProgress;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;

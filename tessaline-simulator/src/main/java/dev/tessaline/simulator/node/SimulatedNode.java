@@ -6,7 +6,7 @@ import dev.tessaline.core.node.NodeAdmin;
 import dev.tessaline.core.node.NodeListener;
 import dev.tessaline.core.node.NodeSettings;
 import dev.tessaline.core.node.ProtocolSettings;
-import dev.tessaline.core.ownership.ReplicaState;
+import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.IntervalSnapshot;
 import dev.tessaline.core.ring.Member;

@@ -6,6 +6,7 @@ import static dev.tessaline.core.ownership.OwnershipScenario.getRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.tessaline.core.ownership.persistence.RangeRecord;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.simulator.cluster.SimulatedCluster;

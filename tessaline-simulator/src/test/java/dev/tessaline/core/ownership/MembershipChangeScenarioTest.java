@@ -8,6 +8,7 @@ import static dev.tessaline.core.ownership.OwnershipScenario.matchGossip;
 import static dev.tessaline.core.ownership.OwnershipScenario.matchRangeMessages;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessaline.core.ownership.status.OwnershipEvent;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.simulator.client.Call;
 import dev.tessaline.simulator.client.Workload;

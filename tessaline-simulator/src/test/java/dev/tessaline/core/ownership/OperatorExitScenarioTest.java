@@ -6,6 +6,9 @@ import static dev.tessaline.core.ownership.OwnershipScenario.TOKEN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.node.NodeAdmin;
+import dev.tessaline.core.ownership.persistence.Stage;
+import dev.tessaline.core.ownership.status.MoveKind;
+import dev.tessaline.core.ownership.status.MoveStatus;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.RangeSet;

@@ -4,6 +4,9 @@ import static dev.tessaline.core.ownership.OwnershipScenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.messaging.RpcMethod;
+import dev.tessaline.core.ownership.descriptor.ReplicaState;
+import dev.tessaline.core.ownership.message.OwnershipRpc;
+import dev.tessaline.core.ownership.status.OwnershipEvent;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenChoices;

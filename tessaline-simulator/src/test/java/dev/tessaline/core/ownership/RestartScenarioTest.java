@@ -6,6 +6,8 @@ import static dev.tessaline.core.ownership.OwnershipScenario.getRecord;
 import static dev.tessaline.core.ownership.OwnershipScenario.matchTransferRequests;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessaline.core.ownership.persistence.Stage;
+import dev.tessaline.core.ownership.status.OwnershipEvent;
 import dev.tessaline.simulator.disk.DiskImage;
 import dev.tessaline.simulator.disk.SimulatedDisk;
 import dev.tessaline.simulator.environment.NetworkRule;

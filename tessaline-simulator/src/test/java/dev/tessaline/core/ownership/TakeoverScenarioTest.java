@@ -14,6 +14,9 @@ import static dev.tessaline.core.ownership.OwnershipScenario.matchRequests;
 import static dev.tessaline.core.ownership.OwnershipScenario.matchTransferRequests;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
+import dev.tessaline.core.ownership.message.RangeRequest;
+import dev.tessaline.core.ownership.status.OwnershipEvent;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.simulator.disk.DiskImage;
 import dev.tessaline.simulator.disk.SimulatedDisk;

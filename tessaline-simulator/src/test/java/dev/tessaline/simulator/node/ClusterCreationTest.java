@@ -3,8 +3,8 @@ package dev.tessaline.simulator.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tessaline.core.node.InitProgress;
-import dev.tessaline.core.node.InitProgress.Phase;
+import dev.tessaline.core.node.status.InitProgress;
+import dev.tessaline.core.node.status.InitProgress.Phase;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;

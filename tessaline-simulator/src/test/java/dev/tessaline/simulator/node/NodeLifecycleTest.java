@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessaline.core.node.AdminException;
-import dev.tessaline.core.node.ClusterStatus;
 import dev.tessaline.core.node.NodeListener.StopReason;
+import dev.tessaline.core.node.status.ClusterStatus;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.NodeState;

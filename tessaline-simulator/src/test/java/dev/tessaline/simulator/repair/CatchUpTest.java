@@ -4,8 +4,8 @@ import static dev.tessaline.simulator.repair.RepairOnlyCluster.createState;
 import static dev.tessaline.simulator.repair.RepairOnlyCluster.setVotingOwners;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tessaline.core.ownership.ReplicaState;
-import dev.tessaline.core.ownership.Role;
+import dev.tessaline.core.ownership.descriptor.ReplicaState;
+import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.simulator.disk.DiskImage;

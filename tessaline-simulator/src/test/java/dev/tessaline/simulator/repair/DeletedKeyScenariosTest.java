@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tessaline.core.liveness.MembershipSettings;
 import dev.tessaline.core.node.ProtocolSettings;
 import dev.tessaline.core.ownership.OwnershipSettings;
-import dev.tessaline.core.ownership.Role;
+import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.repair.RepairSettings;
 import dev.tessaline.core.replication.ReplicationSettings;
 import dev.tessaline.core.store.Key;

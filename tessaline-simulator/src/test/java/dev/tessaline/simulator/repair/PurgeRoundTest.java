@@ -5,11 +5,11 @@ import static dev.tessaline.simulator.repair.RepairOnlyCluster.createState;
 import static dev.tessaline.simulator.repair.RepairOnlyCluster.setVotingOwners;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tessaline.core.ownership.Entry;
-import dev.tessaline.core.ownership.Epoch;
-import dev.tessaline.core.ownership.ProcessRef;
-import dev.tessaline.core.ownership.ReplicaState;
-import dev.tessaline.core.ownership.Role;
+import dev.tessaline.core.ownership.descriptor.Entry;
+import dev.tessaline.core.ownership.descriptor.Epoch;
+import dev.tessaline.core.ownership.descriptor.ProcessRef;
+import dev.tessaline.core.ownership.descriptor.ReplicaState;
+import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;

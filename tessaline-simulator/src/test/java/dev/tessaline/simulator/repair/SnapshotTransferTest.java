@@ -4,8 +4,8 @@ import static dev.tessaline.simulator.repair.RepairOnlyCluster.SETTINGS;
 import static dev.tessaline.simulator.repair.RepairOnlyCluster.createState;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tessaline.core.ownership.ReplicaState;
-import dev.tessaline.core.ownership.Role;
+import dev.tessaline.core.ownership.descriptor.ReplicaState;
+import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.repair.RepairSettings;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;

@@ -2,12 +2,12 @@ package dev.tessaline.simulator.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tessaline.core.ownership.Entry;
-import dev.tessaline.core.ownership.Epoch;
-import dev.tessaline.core.ownership.ProcessRef;
-import dev.tessaline.core.ownership.RangeDescriptor;
-import dev.tessaline.core.ownership.ReplicaState;
-import dev.tessaline.core.ownership.Role;
+import dev.tessaline.core.ownership.descriptor.Entry;
+import dev.tessaline.core.ownership.descriptor.Epoch;
+import dev.tessaline.core.ownership.descriptor.ProcessRef;
+import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
+import dev.tessaline.core.ownership.descriptor.ReplicaState;
+import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.replication.ReplicationSettings;
 import dev.tessaline.core.replication.RequestException.Kind;
 import dev.tessaline.core.replication.ScanPage;

@@ -2,11 +2,11 @@ package dev.tessaline.simulator.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tessaline.core.ownership.Entry;
-import dev.tessaline.core.ownership.PublishedRanges;
-import dev.tessaline.core.ownership.RangeDescriptor;
-import dev.tessaline.core.ownership.ReplicaState;
-import dev.tessaline.core.ownership.Role;
+import dev.tessaline.core.ownership.descriptor.Entry;
+import dev.tessaline.core.ownership.descriptor.PublishedRanges;
+import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
+import dev.tessaline.core.ownership.descriptor.ReplicaState;
+import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.replication.Coordinator;
 import dev.tessaline.core.replication.PurgeFence;
 import dev.tessaline.core.replication.Replica;

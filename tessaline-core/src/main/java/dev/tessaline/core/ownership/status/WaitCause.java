@@ -1,0 +1,46 @@
+package dev.tessaline.core.ownership.status;
+
+/** What unfinished work on a range waits for. */
+public enum WaitCause {
+    WITNESS(
+            true,
+            "the peer does not answer as the owner in its rack; restart it, or if two racks lost the range,"
+                    + " run recover --accept-data-loss"),
+    BOTH_WITNESSES(
+            true,
+            "the peer does not answer as the owner in its rack, and a copied directory or"
+                    + " --require-both-witnesses needs it; restart it, or if it lost its disk, restart this node without that flag"
+                    + " or run recover --accept-data-loss"),
+    VOTING_WITNESS(true, "the peer has not caught up after its restart"),
+    CLAIMANT(
+            true,
+            "the peer does not answer for its unfinished takeover; restart it, or if it lost its disk too,"
+                    + " run recover --accept-data-loss"),
+    OWNER(true, "the peer does not answer as the voting owner in this rack; restart, replace or remove it"),
+    TARGET(true, "the peer should receive the range but does not accept it; restart, replace or remove it"),
+    RETAINED_COPY(true, "the peer is UP and may have a copy, but does not answer"),
+    METADATA_WRITE(true, "this node cannot write its ownership metadata; free disk space or replace the disk"),
+    STALLED_SNAPSHOT(true, "the transfer from the peer makes no progress; check that node and both disks"),
+    SNAPSHOT(false, "transferring records"),
+    HANDOFF_QUEUE(false, "queued for a handoff"),
+    TAKEOVER(false, "waiting for a takeover by the peer to finish"),
+    SURVEY(false, "looking for retained copies"),
+    DISCARD(false, "deleting the old copy");
+
+    private final boolean blocking;
+    private final String description;
+
+    WaitCause(boolean blocking, String description) {
+        this.blocking = blocking;
+        this.description = description;
+    }
+
+    /** Returns whether a long wait for this cause means that something has failed. */
+    public boolean isBlocking() {
+        return blocking;
+    }
+
+    public String getDescription() {
+        return description;
+    }
+}
