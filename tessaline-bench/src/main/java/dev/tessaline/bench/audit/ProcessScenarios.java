@@ -69,6 +69,11 @@ final class ProcessScenarios {
             sleepSeconds(15);
             traffic.stopClients();
         });
+        Traffic singleClient =
+                new Traffic(audit.recording, () -> audit.getAddresses().subList(0, 1));
+        singleClient.startClients(1, Duration.ofMillis(100), mix::createLargePipeline);
+        pauseNode(audit, audit.cluster.getNode(1), 10);
+        singleClient.stopClients();
         Traffic largeValues = new Traffic(audit.recording, audit::getAddresses);
         largeValues.startClients(48, Duration.ofMillis(100), mix::createLargePipeline);
         largeValues.startClients(2, Duration.ofMillis(500), mix::createUnevenReads);

@@ -31,6 +31,11 @@ final class BufferBudget {
             return usedBytes;
         }
 
+        /** Returns the most that this account can reserve, which needs all others to be empty. */
+        long getMaxBytes() {
+            return maxUnitCount * UNIT_BYTES;
+        }
+
         boolean canReserve(long byteCount) {
             long unitCount = (usedBytes + byteCount) / UNIT_BYTES;
             return unitCount == 0 || usedUnitCount.get() + unitCount - usedBytes / UNIT_BYTES <= maxUnitCount;

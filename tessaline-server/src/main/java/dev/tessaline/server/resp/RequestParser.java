@@ -151,8 +151,10 @@ final class RequestParser {
             throw refuseRequest(
                     "ERR value must be at most %d bytes, got %d".formatted(VersionedValue.MAX_VALUE_BYTES, length));
         }
-        if (reservedBytes + sizeBytes > MAX_REQUEST_BYTES) {
-            throw refuseRequest("ERR command must be at most %d bytes; split it".formatted(MAX_REQUEST_BYTES));
+        // A command that exceeds the whole budget can never succeed, so TRYAGAIN would be repeated forever.
+        long maxRequestBytes = Math.min(MAX_REQUEST_BYTES, account.getMaxBytes());
+        if (reservedBytes + sizeBytes > maxRequestBytes) {
+            throw refuseRequest("ERR command must be at most %d bytes; split it".formatted(maxRequestBytes));
         }
         if (!account.tryReserve(sizeBytes)) {
             throw refuseRequest("TRYAGAIN the node's client buffers are full; the command was not applied");

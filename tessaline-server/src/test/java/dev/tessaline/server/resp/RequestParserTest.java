@@ -64,6 +64,13 @@ class RequestParserTest {
     @Test
     void skipsARequestThatExceedsTheBudget() throws ProtocolException {
         String input = TestServer.encodeCommand("SET", "x".repeat(2 << 20), "PING\r\n") + "ECHO next\r\n";
+        assertThat(parseInPieces(input, budget.openAccount())).containsExactly(List.of("ERR"), List.of("ECHO", "next"));
+    }
+
+    @Test
+    void asksForARetryWhileOtherConnectionsHoldTheBudget() throws ProtocolException {
+        budget.openAccount().reserve(800 << 10);
+        String input = TestServer.encodeCommand("SET", "x".repeat(500 << 10), "PING\r\n") + "ECHO next\r\n";
         assertThat(parseInPieces(input, budget.openAccount()))
                 .containsExactly(List.of("TRYAGAIN"), List.of("ECHO", "next"));
     }
