@@ -6,6 +6,8 @@
 | An exception on the control loop, repeated after each restart. | Message fuzzing | A decoded term counter near 2^63 was persisted, and the next claim overflowed it. | Decoding rejects counters and sequences above a third of that. |
 | The log showed a range being taken over and then its copy being discarded. | Corrupting a real node's files | A batch of log lines was printed in enum order. The data was intact. | Lines follow the order of first occurrence. |
 | Five partitions of 2 s aborted 29 handoffs, although the timeout is 5 s. | `joinerThatIsCutOffRepeatedlyResumesItsTransfers` | A lost request for the purge fence took 3 s to time out, and the retry waited 1 s more. I first took the aborts for harmless and the assertion for too strict, but a second assertion showed a pending range being dropped. | The retry interval runs from the start of the attempt. Both assertions stay. |
+| A rack had no owner for ever, while status showed every node ready. | Random schedules (seed 94288 at fe18495) | An owner was replaced while cut off, and its co-owners departed or forgot the range, so nobody told it. It became the target again and kept voting under its old entry. | The descriptor exchange also asks the token map's targets of the other racks. |
+| `recover` never finished, or took many minutes for a few hundred records. | Random schedules (seed 42858 at fe18495 and 22 others) | It merged all copies at once. A copy with a high purge floor made it erase its own, and an old copy then made it forget that floor, for ever. | Copies are merged one at a time, voting ones first. |
 
 One scenario was wrong rather than the system. `leaverStaysWhileItIsPending` cut the range messages between the owner and
 the pending leaver, and expected the leaver to stay. The owner could still abort, hand the range to another node and

@@ -2,7 +2,6 @@ package dev.tessaline.core.ownership;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tessaline.core.messaging.Rpc;
-import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.ownership.message.OwnershipRpc;
@@ -10,6 +9,7 @@ import dev.tessaline.core.ownership.message.RangeBatch;
 import dev.tessaline.core.ring.IntervalMap;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.TokenMap;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.wire.Empty;
 import java.util.ArrayDeque;
@@ -68,8 +68,8 @@ final class DescriptorExchange {
         if (remainingPeers.isEmpty()) {
             table.getRanges().stream()
                     .filter(range -> range.getRole() == Role.OWNER)
-                    .flatMap(range -> range.getDescriptor().entries().stream())
-                    .map(Entry::owner)
+                    .flatMap(range ->
+                            context.getWitnessRacks().stream().flatMap(rack -> listCoOwners(range, rack).stream()))
                     .distinct()
                     .filter(owner -> context.findPeer(owner) != null)
                     .forEach(remainingPeers::add);
@@ -101,7 +101,19 @@ final class DescriptorExchange {
         }
         return table.getRanges().stream()
                 .filter(range -> range.getRole() == Role.OWNER
-                        && range.getDescriptor().getEntry(member.rack()).owner().equals(peer))
+                        && listCoOwners(range, member.rack()).contains(peer))
                 .toList();
+    }
+
+    /**
+     * Returns the owner that the descriptor names for {@code rack}, and the one that the token map suggests. After a long
+     * absence, every named owner may have departed or forgotten the range, and only the latter knows what has changed.
+     */
+    private List<NodeId> listCoOwners(LocalRange range, int rack) {
+        NodeId owner = range.getDescriptor().getEntry(rack).owner();
+        TokenMap tokenMap = context.clusterView().getTokenMap();
+        return tokenMap.getNodeCount(rack) == 0
+                ? List.of(owner)
+                : List.of(owner, tokenMap.getTarget(range.getTokens().first(), rack));
     }
 }

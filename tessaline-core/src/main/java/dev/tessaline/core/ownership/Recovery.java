@@ -97,13 +97,15 @@ final class Recovery implements RangeProcedure {
             // The source died, or deleted its copy because its own rack has recovered and now holds the records.
             work.resetPulls(MoveKind.RECOVERY);
             range.dirty = true;
-        } else {
-            if (pulls.isEmpty()) {
-                survey.copyHolders().forEach(holder -> puller.startPull(range, MoveKind.RECOVERY, holder, _ -> true));
-            }
-            if (puller.awaitPulls(range, MoveKind.RECOVERY)) {
-                takeover.becomeOwner(range, claim);
-            }
+        } else if (puller.awaitPulls(range, MoveKind.RECOVERY)) {
+            // One copy at a time: concurrent transfers from copies with different purge floors would undo each other.
+            survey.copyHolders().stream()
+                    .filter(holder ->
+                            pulls.stream().noneMatch(pull -> pull.source().equals(holder)))
+                    .findFirst()
+                    .ifPresentOrElse(
+                            holder -> puller.startPull(range, MoveKind.RECOVERY, holder, _ -> true),
+                            () -> takeover.becomeOwner(range, claim));
         }
     }
 
@@ -113,7 +115,10 @@ final class Recovery implements RangeProcedure {
             for (NodeId node : locator.listCandidates(range, rack, SURVEY_WIDTH)) {
                 RangeReport report = client.askPeer(range, node, request);
                 if (report != null && report.record().holdsData()) {
-                    survey.copyHolders().add(node);
+                    // Voting copies go first, since merging a copy with a higher purge floor erases what was merged
+                    // before.
+                    survey.copyHolders()
+                            .add(report.voting() ? 0 : survey.copyHolders().size(), node);
                 } else if (report == null
                         && !context.isLocal(node)
                         && context.clusterView().isUp(node)) {
