@@ -10,3 +10,5 @@
 | 1,000 real processes, and the simulator | After a rack restart, about 300 nodes were still not ready a minute later, and many were DOWN | Each finished transfer recomputed the order of about 500 others: 96% of the CPU time in the simulator | That ordering was removed from the transfer scheduler |
 | Five simulated years | Idle nodes sent 6 messages a second on TCP, so their connections never closed | After a replacement, repair never returned to datagram probes for some peers | Fixed in repair; the scenario requires zero such messages |
 | Allocation experiment | One node at 1.5 times the mean after leaves | See token-allocation.md | |
+| Random schedules (seed 92239 at fe18495) | A clean restart was judged stale, and dropped its roles | After an undetected rollback the node had reused a generation. Its entry won the tie by hash, so it never raised the generation, and peers kept the higher log position of the earlier process | A peer refuses such an entry from its node, and sends back the one that it holds |
+| Random schedules (seed 88964 at fe18495) | A joiner failed a request in its first second | Its entry equalled the stored one, so it neither pushed it nor sped up its rounds, and did not yet know the range's new owners | The first entry is always pushed |

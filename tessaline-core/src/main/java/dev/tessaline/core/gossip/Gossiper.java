@@ -82,7 +82,7 @@ public final class Gossiper {
         dispatcher.register(BucketHashes.TYPE, BucketHashes::decode, createHandler(reconciler::answerBucketHashes));
         dispatcher.register(Digests.TYPE, Digests::decode, createHandler(reconciler::answerDigests));
         dispatcher.register(Request.TYPE, Request::decode, createHandler(reconciler::answerRequest));
-        dispatcher.register(Deltas.TYPE, Deltas::decode, (_, message) -> applyDeltas(message));
+        dispatcher.register(Deltas.TYPE, Deltas::decode, this::applyDeltas);
         dispatcher.register(ReceiptRequest.TYPE, (sender, _) -> sendReceipt(sender));
         dispatcher.register(Receipt.TYPE, Receipt::decode, (_, receipt) -> handleReceipt(receipt));
         scheduleRound(Duration.ofNanos(
@@ -92,7 +92,10 @@ public final class Gossiper {
             throw new IllegalArgumentException("generation must exceed %d, which an earlier process used, got %d"
                     .formatted(stored.member().generation(), local.generation()));
         }
-        publishEntry(GossipEntry.of(local));
+        // A joiner's entry is in its stored table already, and is news all the same.
+        mergeEntry(GossipEntry.of(local));
+        pushEntryToPeers(localId, CHANGE_PUSH_COUNT);
+        activateRounds();
         contactSeed();
     }
 
@@ -155,7 +158,7 @@ public final class Gossiper {
         };
     }
 
-    private void applyDeltas(Deltas message) {
+    private void applyDeltas(Sender sender, Deltas message) {
         listener.onContact();
         for (Delta delta : message.deltas()) {
             NodeId id = delta.digest().id();
@@ -163,9 +166,25 @@ public final class Gossiper {
             if (entry != null && id.equals(localId)) {
                 handleLocalEntry(entry);
             } else if (entry != null) {
-                mergeEntry(entry);
+                handlePeerEntry(sender.getNodeId(), entry);
             }
         }
+    }
+
+    /** A process that reuses a generation is told so, and is refused until it raises it, even if its digest is newer. */
+    private void handlePeerEntry(NodeId senderId, GossipEntry entry) {
+        Member member = entry.member();
+        GossipEntry held = table.findEntry(member.id());
+        if (held != null
+                && !member.state().isDeparted()
+                && member.generation() == held.member().generation()
+                && isSuperseded(member, held.member())) {
+            pushEntry(member.id(), member);
+            if (senderId.equals(member.id())) {
+                return;
+            }
+        }
+        mergeEntry(entry);
     }
 
     private void handleLocalEntry(GossipEntry peerCopy) {
