@@ -11,3 +11,5 @@
 | Simulator, seed 2787 | A `GET` returned a value whose `DEL` had completed. | One replica answered with the old value. The tombstone was then purged, and a second replica answered "no record", so the old value looked like the latest. Fencing stores was not enough. | Query replies carry the purge floor, and a reply whose horizon is below the other floor is outdated. |
 | Independent audit | One connection ended a node with `OutOfMemoryError`: 300 small reads, then a pipeline of reads of 110 values of 8 MiB. | Both windows only estimated a read's size from earlier reads. | A query states the largest value that it has room for. A replica with a larger one returns its length, and the read waits for that much room. |
 | Reading the code for that fix | A request could get no reply by its timeout. | Requests that waited for the window were checked only when it opened. | A timer expires them. |
+| Simulator, seed 12060 | A request got no reply by its timeout. | Requests that waited for the window were checked only when it opened. | A timer expires them. |
+| Simulator, 8 of 144,000 seeds | After a pause of the coordinator, an error came one hedge delay late. | A queued query reply started a store round after the deadline, and the shared timer first visits a round after the hedge delay. | A round that starts that close to its deadline gets a timer of its own. |

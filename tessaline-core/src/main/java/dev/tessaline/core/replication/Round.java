@@ -84,6 +84,13 @@ abstract class Round {
         startNanos = table.getTimeNanos();
         lastResendNanos = startNanos;
         id = table.addRound(this);
+        if (deadlineNanos - startNanos < table.getLatencies().getHedgeDelayNanos()) {
+            // The table's timer first visits a round after the hedge delay, which is too late for this one.
+            table.getLoop()
+                    .schedule(
+                            Duration.ofNanos(Math.max(0, deadlineNanos - startNanos)),
+                            () -> handleTimer(table.getTimeNanos()));
+        }
         // All contacts are added first, because the local replica may answer during the first send.
         initialNodes.forEach(this::addContact);
         int contactCount = contacts.size();
