@@ -7,7 +7,7 @@ public enum Check {
     /** A read returns the newest acknowledged value or a later one. */
     P2_FRESH_READ,
     /** A request is answered by its deadline, succeeds only with a quorum, and is not applied if it is refused. */
-    P3_HONEST_REPLY,
+    P3_REPLY_OUTCOME,
     /** Each start has a new generation, and peers come to know the present process. */
     P4_PROCESS_IDENTITY,
     /** Within 30 s of the end of faults, all live nodes have one token map. */

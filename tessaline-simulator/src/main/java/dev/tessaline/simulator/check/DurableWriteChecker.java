@@ -13,9 +13,9 @@ final class DurableWriteChecker {
     private DurableWriteChecker() {}
 
     /** Checks one acknowledgement. Pending nodes count only if no replica changed state during the write. */
-    static void checkWrite(NodeRegistry nodes, KeyLedger ledger, Version version, boolean votesUnchanged) {
-        List<SimulatedNode> holders = ledger.findHolders(version);
-        List<Vote> votes = ledger.getVotes();
+    static void checkWrite(NodeRegistry nodes, KeyTracker tracker, Version version, boolean votesUnchanged) {
+        List<SimulatedNode> holders = tracker.findHolders(version);
+        List<Vote> votes = tracker.getVotes();
         long pendingCount = votesUnchanged
                 ? votes.stream()
                         .filter(vote -> isUndisputedPending(nodes, votes, vote))
@@ -27,19 +27,19 @@ final class DurableWriteChecker {
             throw new CheckFailure(
                     Check.P1_DURABLE_WRITE,
                     "key %s has %d replicas, but %s was acknowledged when only %s had stored it"
-                            .formatted(ledger.getKey(), replicaCount, version, holders));
+                            .formatted(tracker.getKey(), replicaCount, version, holders));
         }
     }
 
     /** Checks that two racks hold a version that was acknowledged or read while no replica changed state. */
-    static void checkStoredByTwoRacks(KeyLedger ledger, Version version) {
-        List<SimulatedNode> holders = ledger.findHolders(version);
-        if (ledger.getQuorums().stream()
+    static void checkStoredByTwoRacks(KeyTracker tracker, Version version) {
+        List<SimulatedNode> holders = tracker.findHolders(version);
+        if (tracker.getQuorums().stream()
                 .noneMatch(quorum -> isHeldByRack(quorum.first(), holders) && isHeldByRack(quorum.second(), holders))) {
             throw new CheckFailure(
                     Check.P1_DURABLE_WRITE,
                     "key %s completed %s when %s had stored it, which are not two owners with their pending nodes among %s"
-                            .formatted(ledger.getKey(), version, holders, ledger.getVotes()));
+                            .formatted(tracker.getKey(), version, holders, tracker.getVotes()));
         }
     }
 

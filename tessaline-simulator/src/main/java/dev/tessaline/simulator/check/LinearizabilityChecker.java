@@ -53,7 +53,7 @@ public final class LinearizabilityChecker {
         return switch (kind) {
             case LOST_WRITE -> Check.P1_DURABLE_WRITE;
             case STALE_READ -> Check.P2_FRESH_READ;
-            case REFUSED_WRITE_APPLIED -> Check.P3_HONEST_REPLY;
+            case REFUSED_WRITE_APPLIED -> Check.P3_REPLY_OUTCOME;
             case REVIVED_KEY -> Check.REVIVED_KEY;
             case UNKNOWN_VALUE, NOT_LINEARIZABLE -> Check.P6_LINEARIZABILITY;
         };

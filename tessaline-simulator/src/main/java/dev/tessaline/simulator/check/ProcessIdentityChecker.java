@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  * peers are unreachable cannot know its earlier generations, so it is required only to displace them in the end.
  */
 public final class ProcessIdentityChecker {
-    private final Map<SimulatedHost, Sighting> lastSightings = new HashMap<>();
+    private final Map<SimulatedHost, Observation> lastObservations = new HashMap<>();
 
-    private record Sighting(ProcessStamp stamp, DiskImage image) {}
+    private record Observation(ProcessStamp stamp, DiskImage image) {}
 
     public void checkPacket(Packet packet) {
         ProcessStamp stamp = packet.stamp();
@@ -27,7 +27,7 @@ public final class ProcessIdentityChecker {
             return;
         }
         DiskImage image = packet.source().getDisk().getImage();
-        Sighting last = lastSightings.put(packet.source(), new Sighting(stamp, image));
+        Observation last = lastObservations.put(packet.source(), new Observation(stamp, image));
         if (last == null || !last.image.equals(image)) {
             return;
         }

@@ -11,10 +11,10 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a ledger for each key that clients use, and runs the state checkers whenever their inputs change. */
+/** Keeps a tracker for each key that clients use, and runs the state checkers whenever their inputs change. */
 public final class ReplicaMonitor implements NodeObserver {
     private final NodeRegistry nodes;
-    private final Map<Key, KeyLedger> ledgers = new LinkedHashMap<>();
+    private final Map<Key, KeyTracker> trackers = new LinkedHashMap<>();
 
     public ReplicaMonitor(NodeRegistry nodes) {
         this.nodes = nodes;
@@ -22,62 +22,62 @@ public final class ReplicaMonitor implements NodeObserver {
 
     /** Records that a client is about to send a request for {@code key}. */
     public Request beginRequest(Key key) {
-        return new Request(ledgers.computeIfAbsent(key, this::createLedger));
+        return new Request(trackers.computeIfAbsent(key, this::createTracker));
     }
 
     @Override
     public void onDataLossAccepted() {
-        ledgers.clear();
+        trackers.clear();
     }
 
     @Override
     public void onRangesChanged(SimulatedNode node) {
-        for (KeyLedger ledger : ledgers.values()) {
-            if (ledger.refreshVotes(nodes, node)) {
-                StaleQuorumChecker.checkKey(ledger);
+        for (KeyTracker tracker : trackers.values()) {
+            if (tracker.refreshVotes(nodes, node)) {
+                StaleQuorumChecker.checkKey(tracker);
             }
         }
     }
 
     @Override
     public void onRecordStored(SimulatedNode node, KeyedValue record) {
-        KeyLedger ledger = ledgers.get(record.key());
-        if (ledger != null) {
-            ledger.recordStore(node, record.value());
-            StaleQuorumChecker.checkKey(ledger);
+        KeyTracker tracker = trackers.get(record.key());
+        if (tracker != null) {
+            tracker.recordStore(node, record.value());
+            StaleQuorumChecker.checkKey(tracker);
         }
     }
 
     @Override
     public void onRecordsErased(SimulatedNode node) {
-        ledgers.values().forEach(StaleQuorumChecker::checkKey);
+        trackers.values().forEach(StaleQuorumChecker::checkKey);
     }
 
-    private KeyLedger createLedger(Key key) {
-        KeyLedger ledger = new KeyLedger(key, nodes);
+    private KeyTracker createTracker(Key key) {
+        KeyTracker tracker = new KeyTracker(key, nodes);
         for (SimulatedNode node : nodes.getAllNodes()) {
             VersionedValue value = node.getStoredValue(key);
             if (value != null) {
-                ledger.recordStore(node, value);
+                tracker.recordStore(node, value);
             }
         }
-        return ledger;
+        return tracker;
     }
 
     /** A client request in progress. */
     public final class Request {
-        private final KeyLedger ledger;
+        private final KeyTracker tracker;
         private final long initialVoteChangeCount;
         private final Version minimumVersion;
 
-        private Request(KeyLedger ledger) {
-            this.ledger = ledger;
-            this.initialVoteChangeCount = ledger.getVoteChangeCount();
-            this.minimumVersion = ledger.getCompletedVersion();
+        private Request(KeyTracker tracker) {
+            this.tracker = tracker;
+            this.initialVoteChangeCount = tracker.getVoteChangeCount();
+            this.minimumVersion = tracker.getCompletedVersion();
         }
 
         public void completeWrite(Version version) {
-            DurableWriteChecker.checkWrite(nodes, ledger, version, areVotesUnchanged());
+            DurableWriteChecker.checkWrite(nodes, tracker, version, areVotesUnchanged());
             completeRequest(version);
         }
 
@@ -86,7 +86,7 @@ public final class ReplicaMonitor implements NodeObserver {
                 throw new CheckFailure(
                         Check.P2_FRESH_READ,
                         "a read of key %s returned %s after %s had completed"
-                                .formatted(ledger.getKey(), value, minimumVersion));
+                                .formatted(tracker.getKey(), value, minimumVersion));
             }
             completeRequest(value == null ? null : value.version());
         }
@@ -94,20 +94,20 @@ public final class ReplicaMonitor implements NodeObserver {
         /** {@code version} is null for a read that found no value. */
         private void completeRequest(@Nullable Version version) {
             if (areVotesUnchanged()) {
-                HonestReplyChecker.checkQuorumExists(ledger);
+                ReplyOutcomeChecker.checkQuorumExists(tracker);
             }
             if (version == null) {
                 return;
             }
             if (areVotesUnchanged()) {
-                DurableWriteChecker.checkStoredByTwoRacks(ledger, version);
+                DurableWriteChecker.checkStoredByTwoRacks(tracker, version);
             }
-            ledger.recordCompletion(version);
-            StaleQuorumChecker.checkKey(ledger);
+            tracker.recordCompletion(version);
+            StaleQuorumChecker.checkKey(tracker);
         }
 
         private boolean areVotesUnchanged() {
-            return ledger.getVoteChangeCount() == initialVoteChangeCount;
+            return tracker.getVoteChangeCount() == initialVoteChangeCount;
         }
     }
 }

@@ -7,22 +7,22 @@ import org.jspecify.annotations.Nullable;
 final class StaleQuorumChecker {
     private StaleQuorumChecker() {}
 
-    static void checkKey(KeyLedger ledger) {
-        for (Quorum quorum : ledger.getQuorums()) {
-            VersionedValue latest = quorum.readLatest(ledger.getKey());
-            if (!isFresh(ledger, latest)) {
+    static void checkKey(KeyTracker tracker) {
+        for (Quorum quorum : tracker.getQuorums()) {
+            VersionedValue latest = quorum.readLatest(tracker.getKey());
+            if (!isFresh(tracker, latest)) {
                 throw new CheckFailure(
-                        ledger.isDeleted() ? Check.REVIVED_KEY : Check.STALE_QUORUM,
+                        tracker.isDeleted() ? Check.REVIVED_KEY : Check.STALE_QUORUM,
                         "key %s completed %s, but a read could return %s from%s"
-                                .formatted(ledger.getKey(), ledger.getCompletedVersion(), latest, quorum));
+                                .formatted(tracker.getKey(), tracker.getCompletedVersion(), latest, quorum));
             }
         }
     }
 
-    private static boolean isFresh(KeyLedger ledger, @Nullable VersionedValue latest) {
+    private static boolean isFresh(KeyTracker tracker, @Nullable VersionedValue latest) {
         if (latest == null || latest.isTombstone()) {
-            return ledger.mayBeAbsent();
+            return tracker.mayBeAbsent();
         }
-        return latest.version().compareTo(ledger.getCompletedVersion()) >= 0;
+        return latest.version().compareTo(tracker.getCompletedVersion()) >= 0;
     }
 }

@@ -51,7 +51,8 @@ public final class Call {
     void complete(Outcome newOutcome) {
         if (outcome != null) {
             throw new CheckFailure(
-                    Check.P3_HONEST_REPLY, "a request was answered with %s and then %s".formatted(outcome, newOutcome));
+                    Check.P3_REPLY_OUTCOME,
+                    "a request was answered with %s and then %s".formatted(outcome, newOutcome));
         }
         outcome = newOutcome;
         listeners.forEach(Runnable::run);

@@ -5,7 +5,7 @@ import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.EventLoop;
-import dev.tessaline.simulator.check.HonestReplyChecker;
+import dev.tessaline.simulator.check.ReplyOutcomeChecker;
 import dev.tessaline.simulator.environment.SimulatedLoop;
 import dev.tessaline.simulator.node.NodeObserver;
 import dev.tessaline.simulator.node.NodeRegistry;
@@ -53,7 +53,7 @@ final class Connections implements NodeObserver {
                 });
         loop.execute(() -> {
             request.accept(node.getNode().getCoordinator(loopIndex), callback);
-            HonestReplyChecker.watchDeadline(loop, requestTimeout, call::isDone);
+            ReplyOutcomeChecker.watchDeadline(loop, requestTimeout, call::isDone);
         });
     }
 

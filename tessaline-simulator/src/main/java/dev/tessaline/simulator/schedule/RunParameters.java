@@ -37,7 +37,10 @@ record RunParameters(
         RunProfile profile = RunProfile.draw(random);
         boolean severe = profile.isSevere();
         ProtocolSettings protocol = new ProtocolSettings(
-                MembershipSettings.DEFAULT, drawOwnership(random), drawReplication(random), drawRepair(random, severe));
+                MembershipSettings.DEFAULT,
+                drawOwnership(random),
+                drawReplication(random, severe),
+                drawRepair(random, severe));
         return new RunParameters(
                 profile,
                 random.drawInt(3, 7),
@@ -65,8 +68,9 @@ record RunParameters(
                 false);
     }
 
-    private static ReplicationSettings drawReplication(RandomChoices random) {
-        return ReplicationSettings.DEFAULT.withRequestTimeout(random.drawMillis(1000, 10_000));
+    private static ReplicationSettings drawReplication(RandomChoices random, boolean severe) {
+        ReplicationSettings settings = ReplicationSettings.DEFAULT.withRequestTimeout(random.drawMillis(1000, 10_000));
+        return (severe && random.drawBoolean(0.2)) ? settings.withMaxPendingBytes(random.drawInt(50, 400)) : settings;
     }
 
     private static RepairSettings drawRepair(RandomChoices random, boolean severe) {

@@ -24,10 +24,6 @@ public final class Scheduler {
         return Duration.ofNanos(nowNanos);
     }
 
-    public long getScheduledEventCount() {
-        return nextSequence;
-    }
-
     public Cancellable schedule(Duration delay, Runnable task) {
         return scheduleAt(nowNanos + delay.toNanos(), task);
     }

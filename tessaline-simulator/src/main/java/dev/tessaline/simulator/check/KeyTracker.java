@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 
 /** What clients have been told about one key, and which versions of it have reached which disks. */
-final class KeyLedger {
+final class KeyTracker {
     private static final Version NO_VERSION = new Version(Long.MIN_VALUE, 0);
 
     private final Key key;
@@ -23,7 +23,7 @@ final class KeyLedger {
     private List<Quorum> quorums;
     private long voteChangeCount;
 
-    KeyLedger(Key key, NodeRegistry nodes) {
+    KeyTracker(Key key, NodeRegistry nodes) {
         this.key = key;
         this.votes = Vote.collectVotes(nodes, key.getToken());
         this.quorums = Quorum.findQuorums(votes);
@@ -41,7 +41,7 @@ final class KeyLedger {
     }
 
     void recordStore(SimulatedNode node, VersionedValue value) {
-        highestStoredVersions.merge(node, value.version(), KeyLedger::selectHigher);
+        highestStoredVersions.merge(node, value.version(), KeyTracker::selectHigher);
         if (value.isTombstone()) {
             highestTombstoneVersion = selectHigher(highestTombstoneVersion, value.version());
         }
