@@ -51,7 +51,9 @@ public final class NodeAdmin {
                 .register(
                         NodeMessages.RECOVER,
                         (_, request, reply) -> reply.accept(
-                                lifecycle.isStarted() ? services.getOwnership().recover(request) : RangeSet.EMPTY));
+                                lifecycle.isStarted()
+                                        ? services.getOwnership().recoverRanges(request)
+                                        : RangeSet.EMPTY));
     }
 
     /** Creates a cluster of {@code expectedCount} blank nodes. The caller repeats the call until the phase is final. */

@@ -69,23 +69,23 @@ final class StatusCollector {
         List<Member> upMembers =
                 members.stream().filter(member -> view.isUp(member.id())).toList();
         summaryPoll.collectReplies(upMembers, Empty.INSTANCE, summaries -> {
-            List<Member> unsettled = members.stream()
+            List<Member> unsettledMembers = members.stream()
                     .filter(member -> !isSettled(summaries.get(member.id()), tokenMap))
                     .toList();
             ownershipPoll.collectReplies(
-                    unsettled.stream()
+                    unsettledMembers.stream()
                             .filter(member -> summaries.containsKey(member.id()))
                             .toList(),
                     Empty.INSTANCE,
-                    details -> completeCallers(
-                            createStatus(cluster, new Replies(tokenMap, members, unsettled, summaries, details))));
+                    details -> completeCallers(createStatus(
+                            cluster, new Replies(tokenMap, members, unsettledMembers, summaries, details))));
         });
     }
 
     private record Replies(
             TokenMap tokenMap,
             List<Member> members,
-            List<Member> unsettled,
+            List<Member> unsettledMembers,
             Map<NodeId, StatusSummary> summaries,
             Map<NodeId, OwnershipStatus> details) {}
 
@@ -131,7 +131,7 @@ final class StatusCollector {
     private static RangeSet findRangesWithoutVoter(Replies replies, int rack) {
         List<TokenRange> targetRanges = new ArrayList<>();
         List<TokenRange> votingRanges = new ArrayList<>();
-        for (Member member : replies.unsettled) {
+        for (Member member : replies.unsettledMembers) {
             if (member.rack() == rack) {
                 OwnershipStatus detail = replies.details.get(member.id());
                 targetRanges.addAll(

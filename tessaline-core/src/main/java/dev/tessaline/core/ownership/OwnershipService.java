@@ -152,7 +152,7 @@ public final class OwnershipService {
      *
      * @return the part of {@code ranges} that this node is the target of
      */
-    public RangeSet recover(RangeSet ranges) {
+    public RangeSet recoverRanges(RangeSet ranges) {
         if (components == null) {
             return RangeSet.EMPTY;
         }

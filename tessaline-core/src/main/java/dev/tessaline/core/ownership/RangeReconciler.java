@@ -109,7 +109,7 @@ final class RangeReconciler {
         }
     }
 
-    /** Stops at the first transition, so that each procedure sees a state with which those before it are content. */
+    /** Stops at the first transition, so that each procedure sees a state that those before it leave unchanged. */
     private void runProcedures(LocalRange range) {
         if (range.discarding) {
             range.getWork().waitFor(MoveKind.CLEANUP, WaitCause.DISCARD, NodeId.NONE);

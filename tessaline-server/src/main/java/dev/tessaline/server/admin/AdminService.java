@@ -9,7 +9,7 @@ import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.server.resp.AdminHandler;
-import dev.tessaline.server.resp.Reply;
+import dev.tessaline.server.resp.protocol.Reply;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

@@ -3,13 +3,14 @@ package dev.tessaline.server.admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tessaline.server.transport.EventLoops;
+import dev.tessaline.server.transport.Sockets;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -58,24 +59,12 @@ public final class HttpServer implements Closeable {
     }
 
     public void bind(InetSocketAddress address) throws IOException {
-        Throwable cause = new ServerBootstrap()
+        ChannelFuture binding = new ServerBootstrap()
                 .group(loop)
                 .channel(EventLoops.SERVER_CHANNEL)
-                .childHandler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        acceptConnection(channel);
-                    }
-                })
-                .bind(address)
-                .awaitUninterruptibly()
-                .cause();
-        if (cause != null) {
-            throw new IOException(
-                    "cannot listen for HTTP on %s:%d (client port + 2000): %s"
-                            .formatted(address.getHostString(), address.getPort(), cause.getMessage()),
-                    cause);
-        }
+                .childHandler(Sockets.createInitializer(this::acceptConnection))
+                .bind(address);
+        Sockets.awaitBind(binding, "HTTP (client port + 2000)", address);
     }
 
     private void acceptConnection(Channel channel) {

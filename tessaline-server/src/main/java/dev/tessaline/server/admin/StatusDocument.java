@@ -127,12 +127,12 @@ public record StatusDocument(
     private static List<MoveRow> createMoveRows(List<MemberStatus> nodes) {
         Map<NodeId, String> namesById =
                 nodes.stream().map(MemberStatus::member).collect(Collectors.toMap(Member::id, Member::name));
-        Comparator<MoveStatus> urgency =
+        Comparator<MoveStatus> priority =
                 Comparator.comparing(MoveStatus::blocked).thenComparingLong(MoveStatus::ageMillis);
         return nodes.stream()
                 .flatMap(node -> getMoves(node).stream()
                         .map(move -> Map.entry(node.member().name(), move)))
-                .sorted(Map.Entry.comparingByValue(urgency.reversed()))
+                .sorted(Map.Entry.comparingByValue(priority.reversed()))
                 .limit(MAX_MOVE_ROW_COUNT)
                 .map(entry -> createMoveRow(entry.getKey(), entry.getValue(), namesById))
                 .toList();

@@ -2,6 +2,12 @@ package dev.tessaline.server.resp;
 
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.runtime.EventLoop;
+import dev.tessaline.server.resp.protocol.BufferBudget;
+import dev.tessaline.server.resp.protocol.CommandException;
+import dev.tessaline.server.resp.protocol.ProtocolException;
+import dev.tessaline.server.resp.protocol.Reply;
+import dev.tessaline.server.resp.protocol.ReplyWriter;
+import dev.tessaline.server.resp.protocol.RequestParser;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;

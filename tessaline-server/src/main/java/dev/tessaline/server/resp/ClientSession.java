@@ -1,5 +1,6 @@
 package dev.tessaline.server.resp;
 
+import dev.tessaline.server.resp.slots.RedirectPolicy;
 import org.jspecify.annotations.Nullable;
 
 /** The settings that a client has chosen for its connection. Confined to that connection's loop. */

@@ -1,5 +1,7 @@
 package dev.tessaline.server.resp;
 
+import dev.tessaline.server.resp.protocol.CommandException;
+import dev.tessaline.server.resp.protocol.Reply;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;

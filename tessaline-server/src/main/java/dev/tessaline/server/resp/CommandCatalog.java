@@ -1,5 +1,6 @@
 package dev.tessaline.server.resp;
 
+import dev.tessaline.server.resp.protocol.Reply;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -3,6 +3,7 @@ package dev.tessaline.server.resp;
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.server.resp.ClientSession.Access;
 import dev.tessaline.server.resp.Command.Category;
+import dev.tessaline.server.resp.protocol.CommandException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +27,7 @@ final class CommandTable {
                 .flatMap(List::stream)
                 .forEach(command -> register(command, server.getMetrics().registerCommandTimer(command.name())));
         Stream.of(
-                        new ConnectionCommands(server.getCredentials()).getCommands(),
+                        new ConnectionCommands(server.getAuthenticator()).getCommands(),
                         new ServerCommands(server, adminHandler).getCommands(),
                         new ClusterCommands(server).getCommands(),
                         new CommandCatalog(this::getCommands).getCommands(),

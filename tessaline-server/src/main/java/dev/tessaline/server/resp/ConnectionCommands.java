@@ -2,6 +2,8 @@ package dev.tessaline.server.resp;
 
 import dev.tessaline.server.resp.ClientSession.Access;
 import dev.tessaline.server.resp.Command.Category;
+import dev.tessaline.server.resp.protocol.CommandException;
+import dev.tessaline.server.resp.protocol.Reply;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -11,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class ConnectionCommands {
     private static final Reply PONG = Reply.ofStatus("PONG");
 
-    private final Credentials credentials;
+    private final Authenticator credentials;
 
-    ConnectionCommands(Credentials credentials) {
+    ConnectionCommands(Authenticator credentials) {
         this.credentials = credentials;
     }
 
@@ -101,7 +103,7 @@ final class ConnectionCommands {
                             + " Are you sure your configuration is correct?");
         }
         request.getSession().access = credentials.authenticate(
-                hasUser ? request.getText(1) : Credentials.DEFAULT_USER,
+                hasUser ? request.getText(1) : Authenticator.DEFAULT_USER,
                 request.getArguments().getLast());
         request.complete(Reply.OK);
     }

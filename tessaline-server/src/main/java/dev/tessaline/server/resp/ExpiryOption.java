@@ -1,6 +1,7 @@
 package dev.tessaline.server.resp;
 
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.server.resp.protocol.CommandException;
 import java.util.Locale;
 import java.util.function.LongSupplier;
 

@@ -7,6 +7,8 @@ import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.server.resp.protocol.CommandException;
+import dev.tessaline.server.resp.protocol.Reply;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

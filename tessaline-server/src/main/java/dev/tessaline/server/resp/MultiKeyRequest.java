@@ -1,6 +1,8 @@
 package dev.tessaline.server.resp;
 
 import dev.tessaline.core.replication.RequestException;
+import dev.tessaline.server.resp.protocol.Reply;
+import dev.tessaline.server.resp.protocol.RequestParser;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;

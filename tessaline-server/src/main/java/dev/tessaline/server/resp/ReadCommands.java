@@ -5,6 +5,7 @@ import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.resp.Command.Category;
 import dev.tessaline.server.resp.Command.KeyLayout;
+import dev.tessaline.server.resp.protocol.Reply;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;

@@ -2,6 +2,11 @@ package dev.tessaline.server.resp;
 
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.server.resp.protocol.CommandException;
+import dev.tessaline.server.resp.protocol.Decimals;
+import dev.tessaline.server.resp.protocol.Reply;
+import dev.tessaline.server.resp.protocol.ReplyEncoder;
+import dev.tessaline.server.resp.protocol.RequestParser;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;

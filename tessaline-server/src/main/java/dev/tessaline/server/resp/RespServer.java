@@ -6,12 +6,14 @@ import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Metrics;
+import dev.tessaline.server.resp.protocol.Reply;
+import dev.tessaline.server.resp.slots.SlotHints;
 import dev.tessaline.server.transport.EventLoops;
 import dev.tessaline.server.transport.NettyEventLoop;
+import dev.tessaline.server.transport.Sockets;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
@@ -57,29 +59,17 @@ public final class RespServer implements AutoCloseable {
 
     /** Starts to accept connections, and returns the bound address. */
     public InetSocketAddress bind(InetSocketAddress address) throws BindException {
-        ChannelFuture result = new ServerBootstrap()
+        ChannelFuture binding = new ServerBootstrap()
                 .group(loops.getControlLoop().getNettyLoop(), loops.getDataGroup())
                 .channel(EventLoops.SERVER_CHANNEL)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
-                .childHandler(new ChannelInitializer<Channel>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        acceptConnection(channel);
-                    }
-                })
-                .bind(address)
-                .awaitUninterruptibly();
-        if (!result.isSuccess()) {
-            throw new BindException("cannot listen for clients on %s:%d: %s"
-                    .formatted(
-                            address.getHostString(),
-                            address.getPort(),
-                            result.cause().getMessage()));
-        }
-        listeners.add(result.channel());
-        return (InetSocketAddress) result.channel().localAddress();
+                .childHandler(Sockets.createInitializer(this::acceptConnection))
+                .bind(address);
+        Channel listener = Sockets.awaitBind(binding, "clients", address);
+        listeners.add(listener);
+        return (InetSocketAddress) listener.localAddress();
     }
 
     /**
@@ -126,7 +116,9 @@ public final class RespServer implements AutoCloseable {
                 .scheduleRepeatedly(
                         STALL_CHECK_INTERVAL,
                         () -> connection.checkStall(
-                                state.getBudget().isScarce() ? MAX_STALLED_CHECKS_UNDER_PRESSURE : MAX_STALLED_CHECKS));
+                                state.getBudget().isOverHalfFull()
+                                        ? MAX_STALLED_CHECKS_UNDER_PRESSURE
+                                        : MAX_STALLED_CHECKS));
         var _ = channel.closeFuture().addListener(_ -> {
             stallCheck.cancel();
             state.getConnectionCount().decrementAndGet();

@@ -4,6 +4,8 @@ import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.ScanPage;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.server.resp.protocol.CommandException;
+import dev.tessaline.server.resp.protocol.Reply;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,7 @@
 package dev.tessaline.server.resp;
 
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.server.resp.protocol.Reply;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;

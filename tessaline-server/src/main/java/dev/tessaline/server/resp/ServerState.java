@@ -4,6 +4,9 @@ import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.runtime.Metrics;
+import dev.tessaline.server.resp.protocol.BufferBudget;
+import dev.tessaline.server.resp.protocol.CommandException;
+import dev.tessaline.server.resp.slots.SlotHints;
 import dev.tessaline.server.transport.EventLoops;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -18,7 +21,7 @@ final class ServerState {
 
     private final EventLoops loops;
     private final Clock clock;
-    private final Credentials credentials;
+    private final Authenticator authenticator;
     private final BufferBudget budget;
     private final ClientMetrics metrics;
     private final AtomicInteger connectionCount = new AtomicInteger();
@@ -28,7 +31,7 @@ final class ServerState {
     ServerState(RespSettings settings, EventLoops loops, Clock clock, Metrics metrics) {
         this.loops = loops;
         this.clock = clock;
-        this.credentials = new Credentials(settings);
+        this.authenticator = new Authenticator(settings);
         this.budget = new BufferBudget(settings.maxBufferedBytes());
         this.metrics = new ClientMetrics(metrics, connectionCount);
     }
@@ -51,7 +54,7 @@ final class ServerState {
     }
 
     ClientSession createSession() {
-        return new ClientSession(lastSessionId.incrementAndGet(), credentials.getInitialAccess());
+        return new ClientSession(lastSessionId.incrementAndGet(), authenticator.getInitialAccess());
     }
 
     EventLoop getControlLoop() {
@@ -70,8 +73,8 @@ final class ServerState {
         return TimeUnit.MICROSECONDS.toMillis(clock.getWallTimeMicros());
     }
 
-    Credentials getCredentials() {
-        return credentials;
+    Authenticator getAuthenticator() {
+        return authenticator;
     }
 
     BufferBudget getBudget() {

@@ -2,6 +2,8 @@ package dev.tessaline.server.resp;
 
 import dev.tessaline.server.resp.Command.Category;
 import dev.tessaline.server.resp.Command.KeyLayout;
+import dev.tessaline.server.resp.protocol.CommandException;
+import dev.tessaline.server.resp.protocol.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

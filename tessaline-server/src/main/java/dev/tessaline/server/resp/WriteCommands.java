@@ -7,6 +7,8 @@ import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.resp.Command.Category;
 import dev.tessaline.server.resp.Command.KeyLayout;
+import dev.tessaline.server.resp.protocol.CommandException;
+import dev.tessaline.server.resp.protocol.Reply;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;

@@ -9,16 +9,21 @@ import javax.crypto.spec.SecretKeySpec;
 public final class ClusterSecret {
     private static final String ALGORITHM = "HmacSHA256";
 
-    private final SecretKeySpec key;
+    private final String key;
 
     public ClusterSecret(String secret) {
-        key = new SecretKeySpec(("tessaline peer key:" + secret).getBytes(StandardCharsets.UTF_8), ALGORITHM);
+        key = "tessaline peer key:" + secret;
     }
 
     Mac createMac() {
+        return createMac(key);
+    }
+
+    /** Returns an HMAC-SHA256 under the UTF-8 bytes of {@code key}. */
+    public static Mac createMac(String key) {
         try {
             Mac mac = Mac.getInstance(ALGORITHM);
-            mac.init(key);
+            mac.init(new SecretKeySpec(key.getBytes(StandardCharsets.UTF_8), ALGORITHM));
             return mac;
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("the Java platform must provide " + ALGORITHM, e);

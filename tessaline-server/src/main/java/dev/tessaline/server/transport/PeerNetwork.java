@@ -10,9 +10,7 @@ import dev.tessaline.core.runtime.Metrics;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -57,25 +55,15 @@ public final class PeerNetwork {
         awaitBind(new ServerBootstrap()
                 .group(controlPool.getLoop().getNettyLoop())
                 .channel(EventLoops.SERVER_CHANNEL)
-                .childHandler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        channel.pipeline().addLast(new Handshake(network, null, PeerNetwork.this::assignChannel));
-                    }
-                })
+                .childHandler(Sockets.createInitializer(
+                        channel -> channel.pipeline().addLast(new Handshake(network, null, this::assignChannel))))
                 .bind(network.settings().listenAddress()));
         awaitBind(datagrams.bind());
     }
 
     private void awaitBind(ChannelFuture future) throws IOException {
-        Throwable cause = future.awaitUninterruptibly().cause();
-        if (cause != null) {
-            InetSocketAddress address = network.settings().listenAddress();
-            throw new IOException(
-                    "cannot listen for peers on %s:%d (client port + 1000): %s"
-                            .formatted(address.getHostString(), address.getPort(), cause.getMessage()),
-                    cause);
-        }
+        Sockets.awaitBind(
+                future, "peers (client port + 1000)", network.settings().listenAddress());
     }
 
     private void sendFromControlLoop(Lane lane, NodeAddress destination, Message message) {

@@ -8,6 +8,7 @@ import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.TokenAllocator;
 import dev.tessaline.core.ring.TokenChoices;
 import dev.tessaline.core.ring.TokenMap;
+import dev.tessaline.server.resp.slots.SlotMap;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -15,12 +16,12 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /** A cluster view that a test changes directly. */
-final class TestCluster implements ClusterView {
-    final List<Member> members = new ArrayList<>();
+public final class TestCluster implements ClusterView {
+    public final List<Member> members = new ArrayList<>();
     final Set<NodeId> downNodes = new HashSet<>();
     private TokenMap tokenMap = TokenMap.EMPTY;
 
-    TestCluster(int nodeCount) {
+    public TestCluster(int nodeCount) {
         IntStream.range(0, nodeCount).forEach(_ -> addNode(NodeState.NORMAL));
     }
 
@@ -35,7 +36,7 @@ final class TestCluster implements ClusterView {
         return members.getLast();
     }
 
-    SlotMap computeSlotMap() {
+    public SlotMap computeSlotMap() {
         return SlotMap.compute(tokenMap, List.copyOf(members));
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Metrics;
+import dev.tessaline.server.resp.protocol.Reply;
 import dev.tessaline.server.transport.EventLoops;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -20,7 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A {@link RespServer} with one data loop on a free loopback port, over a {@link MemoryService}. */
-final class TestServer implements AutoCloseable, Clock {
+public final class TestServer implements AutoCloseable, Clock {
     static final long NOW_MILLIS = 1_700_000_000_000L;
 
     private final AtomicReference<Throwable> fatalError = new AtomicReference<>();
@@ -70,7 +71,7 @@ final class TestServer implements AutoCloseable, Clock {
         assertThat(fatalError).hasNullValue();
     }
 
-    static String encodeCommand(String... arguments) {
+    public static String encodeCommand(String... arguments) {
         return Stream.of(arguments)
                 .map(argument -> "$" + argument.length() + "\r\n" + argument + "\r\n")
                 .collect(Collectors.joining("", "*" + arguments.length + "\r\n", ""));

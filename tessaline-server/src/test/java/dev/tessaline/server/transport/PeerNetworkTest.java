@@ -121,7 +121,7 @@ class PeerNetworkTest {
         int port = server.address.getPeerPort();
 
         assertThatThrownBy(() -> startPeer(port, 1, "secret"))
-                .hasMessageContaining(":" + port + " (client port + 1000)");
+                .hasMessageContainingAll("(client port + 1000)", ":" + port + ": ");
     }
 
     private void assertRejected() throws InterruptedException {

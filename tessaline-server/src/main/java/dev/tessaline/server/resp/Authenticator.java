@@ -1,19 +1,20 @@
 package dev.tessaline.server.resp;
 
 import dev.tessaline.server.resp.ClientSession.Access;
+import dev.tessaline.server.resp.protocol.CommandException;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the passwords of the two users, {@code default} and {@code admin}. Thread-safe. */
-final class Credentials {
+final class Authenticator {
     static final String DEFAULT_USER = "default";
     private static final String ADMIN_USER = "admin";
 
     private final @Nullable String clientPassword;
     private final @Nullable String adminPassword;
 
-    Credentials(RespSettings settings) {
+    Authenticator(RespSettings settings) {
         this.clientPassword = settings.clientPassword();
         this.adminPassword = settings.adminPassword();
     }
@@ -37,8 +38,8 @@ final class Credentials {
         return adminPassword == null ? Access.ADMIN : Access.DATA;
     }
 
-    /** The time that this takes depends only on the length of {@code offered}. */
-    private static boolean matches(byte[] offered, String expected) {
-        return MessageDigest.isEqual(offered, expected.getBytes(StandardCharsets.UTF_8));
+    /** The time that this takes depends only on the length of {@code actual}. */
+    private static boolean matches(byte[] actual, String expected) {
+        return MessageDigest.isEqual(actual, expected.getBytes(StandardCharsets.UTF_8));
     }
 }

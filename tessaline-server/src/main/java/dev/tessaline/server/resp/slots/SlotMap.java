@@ -1,4 +1,4 @@
-package dev.tessaline.server.resp;
+package dev.tessaline.server.resp.slots;
 
 import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.Member;
@@ -16,7 +16,7 @@ import java.util.Map;
  * <p>Slots are assigned in order. A candidate's score is the share of the slot's tokens that it replicates, less a penalty
  * for each slot that it already has, plus a bonus for continuing its run, which keeps the encoded map short.
  */
-final class SlotMap {
+public final class SlotMap {
     /** A node that is this fraction of its fair share ahead of another loses a slot that it fully replicates to it. */
     private static final double IMBALANCE_TOLERANCE = 0.2;
 
@@ -34,7 +34,7 @@ final class SlotMap {
     record Run(int firstSlot, int lastSlot, Member node) {}
 
     /** Assigns every slot to one of {@code coordinators}, which must not be empty. */
-    static SlotMap compute(TokenMap tokenMap, List<Member> coordinators) {
+    public static SlotMap compute(TokenMap tokenMap, List<Member> coordinators) {
         Map<NodeId, Candidate> candidates = new LinkedHashMap<>();
         coordinators.forEach(member -> candidates.put(member.id(), new Candidate(member)));
         double fairShare = (double) KeyTokens.SLOT_COUNT / coordinators.size();

@@ -1,4 +1,4 @@
-package dev.tessaline.server.resp;
+package dev.tessaline.server.resp.protocol;
 
 import dev.tessaline.core.store.VersionedValue;
 import io.netty.buffer.ByteBuf;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A request is a flat array of bulk strings or an inline line, so nested input is a protocol error. A request that is
  * well-formed but too large is refused as soon as a length shows it, and the rest of it is discarded unbuffered.
  */
-final class RequestParser {
+public final class RequestParser {
     static final int MAX_ARGUMENT_COUNT = 1 << 20;
     static final int MAX_REQUEST_BYTES = 64 << 20;
 
@@ -38,12 +38,12 @@ final class RequestParser {
 
     private long reservedBytes;
 
-    RequestParser(BufferBudget.Account account) {
+    public RequestParser(BufferBudget.Account account) {
         this.account = account;
     }
 
     /** Returns the heap that {@code arguments} occupy. */
-    static long getSizeBytes(List<byte[]> arguments) {
+    public static long getSizeBytes(List<byte[]> arguments) {
         long sizeBytes = 0;
         for (byte[] argument : arguments) {
             sizeBytes += argument.length + ARGUMENT_OVERHEAD_BYTES;
@@ -51,7 +51,7 @@ final class RequestParser {
         return sizeBytes;
     }
 
-    boolean hasPartialRequest() {
+    public boolean hasPartialRequest() {
         return remainingArgumentCount > 0 || lineLength > 0;
     }
 
@@ -60,8 +60,7 @@ final class RequestParser {
      *
      * @throws CommandException if the request is too large; parsing may continue
      */
-    @Nullable
-    List<byte[]> readRequest(ByteBuf input, boolean authenticated) throws ProtocolException {
+    public @Nullable List<byte[]> readRequest(ByteBuf input, boolean authenticated) throws ProtocolException {
         while (input.isReadable()) {
             if (remainingArgumentBytes > 0) {
                 readArgumentBytes(input);

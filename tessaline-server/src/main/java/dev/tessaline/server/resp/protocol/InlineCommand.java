@@ -1,4 +1,4 @@
-package dev.tessaline.server.resp;
+package dev.tessaline.server.resp.protocol;
 
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;

@@ -1,33 +1,33 @@
-package dev.tessaline.server.resp;
+package dev.tessaline.server.resp.protocol;
 
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Bounds the heap that client connections hold for requests and replies. Thread-safe. */
-final class BufferBudget {
+public final class BufferBudget {
     /** Accounts draw whole units, rounded down. So small requests touch no shared state and are never refused. */
     private static final int UNIT_BYTES = 32 << 10;
 
     private final long maxUnitCount;
     private final AtomicLong usedUnitCount = new AtomicLong();
 
-    BufferBudget(long maxBytes) {
+    public BufferBudget(long maxBytes) {
         this.maxUnitCount = maxBytes / UNIT_BYTES;
     }
 
-    boolean isScarce() {
+    public boolean isOverHalfFull() {
         return usedUnitCount.get() > maxUnitCount / 2;
     }
 
-    Account openAccount() {
+    public Account openAccount() {
         return new Account();
     }
 
     /** The share of one connection. Confined to that connection's loop. */
-    final class Account {
+    public final class Account {
         private long usedBytes;
         private boolean closed;
 
-        long getUsedBytes() {
+        public long getUsedBytes() {
             return usedBytes;
         }
 
@@ -36,12 +36,12 @@ final class BufferBudget {
             return maxUnitCount * UNIT_BYTES;
         }
 
-        boolean canReserve(long byteCount) {
+        public boolean canReserve(long byteCount) {
             long unitCount = (usedBytes + byteCount) / UNIT_BYTES;
             return unitCount == 0 || usedUnitCount.get() + unitCount - usedBytes / UNIT_BYTES <= maxUnitCount;
         }
 
-        boolean tryReserve(long byteCount) {
+        public boolean tryReserve(long byteCount) {
             boolean available = !closed && canReserve(byteCount);
             if (available) {
                 reserve(byteCount);
@@ -50,7 +50,7 @@ final class BufferBudget {
         }
 
         /** Counts memory that is already allocated, even beyond the budget. */
-        void reserve(long byteCount) {
+        public void reserve(long byteCount) {
             if (closed) {
                 return;
             }
@@ -61,11 +61,11 @@ final class BufferBudget {
             }
         }
 
-        void release(long byteCount) {
+        public void release(long byteCount) {
             reserve(-byteCount);
         }
 
-        void close() {
+        public void close() {
             release(usedBytes);
             closed = true;
         }

@@ -1,4 +1,4 @@
-package dev.tessaline.server.resp;
+package dev.tessaline.server.resp.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

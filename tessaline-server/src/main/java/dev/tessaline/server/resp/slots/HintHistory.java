@@ -1,4 +1,4 @@
-package dev.tessaline.server.resp;
+package dev.tessaline.server.resp.slots;
 
 import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.NodeId;

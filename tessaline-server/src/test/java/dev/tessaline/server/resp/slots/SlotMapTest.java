@@ -1,9 +1,10 @@
-package dev.tessaline.server.resp;
+package dev.tessaline.server.resp.slots;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.server.resp.TestCluster;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;

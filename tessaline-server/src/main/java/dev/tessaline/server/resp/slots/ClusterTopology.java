@@ -1,9 +1,11 @@
-package dev.tessaline.server.resp;
+package dev.tessaline.server.resp.slots;
 
 import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.server.resp.protocol.Reply;
+import dev.tessaline.server.resp.protocol.ReplyEncoder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** One slot map as the replies of CLUSTER SLOTS, SHARDS, NODES and INFO, each encoded once. Confined to the control loop. */
-final class ClusterTopology {
+public final class ClusterTopology {
     /** Redis node ids have 40 hexadecimal digits, and ours have 16. */
     private static final String NODE_ID_PADDING = "0".repeat(24);
 
@@ -32,11 +34,11 @@ final class ClusterTopology {
         return slotMap;
     }
 
-    Reply getLocalId() {
+    public Reply getLocalId() {
         return Reply.ofText(formatId(local));
     }
 
-    Reply getSlots() {
+    public Reply getSlots() {
         return encodeOnce(
                 "slots",
                 () -> Reply.ofArray(slotMap.getRuns().stream()
@@ -44,7 +46,7 @@ final class ClusterTopology {
                         .toList()));
     }
 
-    Reply getShards() {
+    public Reply getShards() {
         return encodeOnce(
                 "shards",
                 () -> Reply.ofArray(groupRuns().values().stream()
@@ -53,7 +55,7 @@ final class ClusterTopology {
     }
 
     /** Lists the local node even if it has no slots, because clients require a line flagged {@code myself}. */
-    Reply getNodes() {
+    public Reply getNodes() {
         return encodeOnce("nodes", () -> {
             Map<NodeId, List<SlotMap.Run>> runsByNode = groupRuns();
             StringBuilder text =
@@ -66,7 +68,7 @@ final class ClusterTopology {
     }
 
     /** The state is always {@code ok}: some clients refuse all commands otherwise, although most keys are available. */
-    Reply getInfo() {
+    public Reply getInfo() {
         return Reply.ofVerbatim(String.join(
                 "\r\n",
                 "cluster_state:ok",

@@ -1,4 +1,4 @@
-package dev.tessaline.server.resp;
+package dev.tessaline.server.resp.slots;
 
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.Member;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The map is computed when a client asks for it, and once the cluster has been unchanged for a while. Redirects begin
  * only then, so a redirected client gets the new map from whichever node it asks.
  */
-final class SlotHints {
+public final class SlotHints {
     private static final Duration SETTLING_TIME = Duration.ofSeconds(5);
 
     private final EventLoop controlLoop;
@@ -31,7 +31,7 @@ final class SlotHints {
     private @Nullable ClusterTopology topology;
     private Cancellable settlingTimer = () -> {};
 
-    SlotHints(EventLoop controlLoop, ClusterView cluster, NodeId localId) {
+    public SlotHints(EventLoop controlLoop, ClusterView cluster, NodeId localId) {
         this.controlLoop = controlLoop;
         this.cluster = cluster;
         this.localId = localId;
@@ -40,7 +40,7 @@ final class SlotHints {
     /** Everything that the map depends on. */
     private record Inputs(long tokenMapDigest, Map<NodeId, NodeAddress> coordinatorAddresses) {}
 
-    void start() {
+    public void start() {
         cluster.addListener(this::handleClusterChange);
         handleClusterChange();
         // Clients may have loaded the present map from another node.
@@ -48,11 +48,11 @@ final class SlotHints {
     }
 
     /** Any thread may call this method. */
-    HintHistory getHistory() {
+    public HintHistory getHistory() {
         return history;
     }
 
-    ClusterTopology getTopology() {
+    public ClusterTopology getTopology() {
         if (topology == null) {
             List<Member> coordinators = selectCoordinators();
             SlotMap slotMap = SlotMap.compute(cluster.getTokenMap(), coordinators);

@@ -1,4 +1,4 @@
-package dev.tessaline.server.resp;
+package dev.tessaline.server.resp.protocol;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -7,7 +7,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 
 /** Serializes replies as RESP2 or RESP3. */
-final class ReplyEncoder {
+public final class ReplyEncoder {
     private static final int CRLF = '\r' << 8 | '\n';
     private static final byte[] VERBATIM_FORMAT = "txt:".getBytes(US_ASCII);
     /** A type byte, a signed 64-bit decimal, a verbatim format and two line terminators. */
@@ -31,7 +31,7 @@ final class ReplyEncoder {
     }
 
     /** Returns an equivalent reply that is cheap to send many times. */
-    static Reply encodeInAdvance(Reply reply) {
+    public static Reply encodeInAdvance(Reply reply) {
         return new Reply.Encoded(encodeReply(reply, false), encodeReply(reply, true));
     }
 
@@ -42,7 +42,7 @@ final class ReplyEncoder {
     }
 
     /** Returns an upper bound of the serialized size of {@code reply} in either protocol version. */
-    static long getMaxSizeBytes(Reply reply) {
+    public static long getMaxSizeBytes(Reply reply) {
         return switch (reply) {
             case Reply.Bulk(byte[] bytes) -> (long) bytes.length + MAX_FRAMING_BYTES;
             case Reply.Encoded(byte[] resp2Bytes, byte[] resp3Bytes) -> Math.max(resp2Bytes.length, resp3Bytes.length);

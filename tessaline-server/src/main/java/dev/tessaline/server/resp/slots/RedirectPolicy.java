@@ -1,4 +1,4 @@
-package dev.tessaline.server.resp;
+package dev.tessaline.server.resp.slots;
 
 import dev.tessaline.core.ring.NodeAddress;
 import java.util.ArrayList;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Such a connection is redirected for a few of the slots that have moved, and for those always, which keeps the
  * commands on one key in order. All other keys are served as usual.
  */
-final class RedirectPolicy {
+public final class RedirectPolicy {
     private static final int FIRST_RUN_EVIDENCE_BITS = 32;
     private static final int LATER_RUN_EVIDENCE_BITS = 64;
     private static final int SLOTS_PER_BLOCK = 64;
@@ -37,13 +37,12 @@ final class RedirectPolicy {
     /** The maps that are consistent with every key of the current run. */
     private int mapMask = ALL_MAPS;
 
-    void setEnabled(boolean newValue) {
+    public void setEnabled(boolean newValue) {
         enabled = newValue;
     }
 
     /** Observes a command on {@code slot}. Returns where to redirect it, or null to serve it here. */
-    @Nullable
-    NodeAddress findRedirect(HintHistory history, int slot) {
+    public @Nullable NodeAddress findRedirect(HintHistory history, int slot) {
         if (!enabled) {
             return null;
         }

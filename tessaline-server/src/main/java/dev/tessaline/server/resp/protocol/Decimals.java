@@ -1,12 +1,12 @@
-package dev.tessaline.server.resp;
+package dev.tessaline.server.resp.protocol;
 
 import java.util.OptionalLong;
 
 /** Parses integers as Redis does: no plus sign, leading zero, negative zero or white space. */
-final class Decimals {
+public final class Decimals {
     private Decimals() {}
 
-    static OptionalLong parseLong(byte[] text, int startIndex, int endIndex) {
+    public static OptionalLong parseLong(byte[] text, int startIndex, int endIndex) {
         boolean negative = startIndex < endIndex && text[startIndex] == '-';
         int firstDigitIndex = negative ? startIndex + 1 : startIndex;
         if (firstDigitIndex >= endIndex || (text[firstDigitIndex] == '0' && endIndex - startIndex > 1)) {

@@ -1,4 +1,4 @@
-package dev.tessaline.server.resp;
+package dev.tessaline.server.resp.protocol;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Serializes the replies of one connection and passes them to its channel no faster than the client reads them. The rest
  * waits on the heap, where the connection's account bounds it. Confined to that connection's loop.
  */
-final class ReplyWriter {
+public final class ReplyWriter {
     private static final int CHUNK_BYTES = 64 << 10;
     private static final int INITIAL_CHUNK_BYTES = 4 << 10;
 
@@ -21,13 +21,13 @@ final class ReplyWriter {
     private @Nullable ByteBuf chunk;
     private boolean progressed;
 
-    ReplyWriter(Channel channel, BufferBudget.Account account) {
+    public ReplyWriter(Channel channel, BufferBudget.Account account) {
         this.channel = channel;
         this.account = account;
     }
 
     /** Appends a reply. The caller must call {@link #flush} before it returns to the event loop. */
-    void writeReply(Reply reply, boolean resp3) {
+    public void writeReply(Reply reply, boolean resp3) {
         int maxSizeBytes = Math.toIntExact(ReplyEncoder.getMaxSizeBytes(reply));
         if (chunk != null && chunk.readableBytes() + maxSizeBytes > CHUNK_BYTES) {
             submitChunk();
@@ -40,7 +40,7 @@ final class ReplyWriter {
         ReplyEncoder.writeReply(chunk, reply, resp3);
     }
 
-    void flush() {
+    public void flush() {
         submitChunk();
         channel.flush();
         while (!backlog.isEmpty() && channel.isWritable()) {
@@ -54,22 +54,22 @@ final class ReplyWriter {
         }
     }
 
-    void discardBacklog() {
+    public void discardBacklog() {
         backlog.forEach(ByteBuf::release);
         backlog.clear();
     }
 
-    boolean hasBacklog() {
+    public boolean hasBacklog() {
         return !backlog.isEmpty();
     }
 
     /** Returns whether replies are waiting for the client to read. */
-    boolean isBlocked() {
+    public boolean isBlocked() {
         return hasBacklog() || !channel.isWritable();
     }
 
     /** Returns whether the channel has accepted any bytes since the last call. */
-    boolean pollProgress() {
+    public boolean pollProgress() {
         boolean result = progressed;
         progressed = false;
         return result;
