@@ -1,0 +1,78 @@
+# The storage engine
+
+## Problem
+
+Every vehicle overwrites its key about every 27 s, and each client operation costs about three replica reads and one
+replica write. An LSM tree pays for every overwrite again in each compaction, although the value is dead by then, and
+merging by version adds a read before each write. Data is far larger than memory, so memory alone is no answer.
+
+All figures are from `StorageBenchmark` (command in docs/storage.md): 560-byte values, 4 pinned vCPUs of a 32-vCPU
+machine that other work kept at a load of 30 to 100, with a shared disk. CPU is that of the whole process. Latencies on
+that machine were mostly noise.
+
+## Options
+
+| 5 M keys, 4 GiB, three runs each | RocksDB alone | Log in memory, RocksDB behind it |
+|---|---|---|
+| First load, writes/s | 79,000-92,000 | 312,000-510,000 |
+| Overwrites, writes/s | 35,000-39,000 | 400,000-532,000 |
+| CPU per overwrite at that rate | 40-43 µs | 2.5-3.1 µs |
+| CPU per overwrite at 30,000/s | 36-39 µs | 9.5-11.4 µs |
+| Uniform reads/s, one at a time | 4,000-5,000 | 617,000-687,000 |
+
+"RocksDB alone" is the first engine (commit dca098c, also in the baseline) with 256 MiB memtables and a 2 GiB block
+cache, tuned for this comparison: no change log, filters outside the cache, a memtable filter. The two sets of runs were
+consecutive, not alternating. Its read figure is a latency rather than a capacity: compactions had emptied the block
+cache, and each miss woke two threads. At 30,000/s the log's cost is mostly the sync itself, shared by few writes.
+
+The log won, and the first engine was removed. It has one remaining advantage: its change log held headers only, so a
+small node reached back 4 M changes, where the log reaches back one lap.
+
+Considered and not built:
+
+- **A cache in front of RocksDB.** It removes the reads, but not the write-ahead log, memtable and compactions.
+- **Segment files.** One file with modular positions needs no recycling, renaming or directory syncs, and lets memory and
+  disk share offsets, so a frame is written straight from where readers find it.
+- **An order-preserving hash index**, for scans. At 1,000 nodes a node may own a hundredth of a slot, and all its keys
+  would crowd into a hundredth of that table. One unordered table per slot, sorted on demand, has no such case.
+- **Ingesting streamed chunks as table files.** It would write each byte once rather than at least twice. But it breaks
+  the rule that makes everything else simple, that the log decides any key it holds, and a receiver has just erased the
+  range, which hides the tables until a checkpoint passes. The price is a miss: small rows are ingested at 400,000/s,
+  about 240 MB/s, against a goal of 300. Large values reach 440 MB/s.
+
+## Each change
+
+| Change | Before | After |
+|---|---|---|
+| Populate the log's first lap in the background, and overlap the cache misses of a group (measured together, two alternating runs): first load of 1 M keys | 244,000-373,000/s | 548,000-551,000/s |
+| The same pair, at 150,000/s after the first lap, where only the second can matter | 3.8-3.9 µs | 3.2-3.3 µs |
+| Log too small (1 GiB, 4 M keys): filters outside the block cache, compactions at normal priority, 8 KiB blocks | 53,000/s, 66 µs | 65,000/s, 49 µs |
+| Log too small: skip the read when the version is above every version in the tables | 65,000/s, 49 µs | 168,000/s, 17 µs |
+| Sort only the lowest tokens of a slot per page: scan of 500,000 keys under one tag | 122,000/s | 345,000/s (148,000/s at 2 M keys) |
+
+## What did not help
+
+- **Compactions at the lowest CPU priority**, meant to protect latency. In the one run with it, version reads took 71% of
+  the CPU and compactions 14%; our reading is that level-0 files piled up and made each read dearer still.
+- **Direct I/O for flushes and compactions.** Ingest CPU fell from 7.5 to 5.9 µs per row, but the rate fell from 390,000
+  to 332,000/s and a following scan from 493,000 to 266,000/s.
+- **Half-size memtables with 16 KiB blocks**, to overlap copying with flushing: 332,000/s against 390,000/s.
+- **A side array of table lengths**, to save one of a lookup's three cache misses: 733,000-803,000 reads/s against
+  677,000-784,000. The ranges overlap, so it was dropped.
+- **Pacing** showed no gain here: 3.3-3.4 µs per write unpaced, 3.0-3.6 at 1 ms, 3.1-3.2 at 2 ms, probably because the
+  busy disk paced the commits by itself. It stays at 1 ms to bound syncs and wake-ups on a fast, idle disk; that benefit
+  is reasoned, not measured.
+
+A wrong guess: the design assumed 0.3 µs per read and under 1 µs per write. Profiles on this virtual machine were
+dominated by two things that the estimate had too low or left out: cache misses in the index, and the first touch of a
+page, which was over a quarter of all CPU time.
+
+## Tests
+
+`StorageModelTest` compares reads, three kinds of scan and the change log with a sorted map while a 0.9 MB log wraps,
+across restarts, resizes and writes torn by sector. `KilledProcessTest` kills a writing process, and
+`ConcurrentReadTest` reads without locks while the log wraps. `DiskFaultTest` and `DiskFaultIT` cover corruption and full
+disks. A longer run:
+
+    ./mvnw -pl tessaline-server -am test -Dtest='dev.tessaline.server.storage.*Test' -Dsurefire.failIfNoSpecifiedTests=false \
+      -Dtessaline.storage.seeds=150 -Dtessaline.storage.kills=60 -Dtessaline.storage.batches=4000 -Dtessaline.storage.readers=12
