@@ -85,15 +85,18 @@ final class Probe {
         return silenceNanos >= settings.maxRetryInterval().toNanos();
     }
 
-    /** Returns the uptime at which the request is due to be sent. No client waits for an answered poll, so it is slow. */
+    /** Returns the uptime at which the request is due to be sent. A conclusive reply is refreshed slowly. */
     long getSendNanos(OwnershipSettings settings) {
-        boolean answeredPoll = request instanceof RangeRequest.Poll && reply != null && !awaitingReply;
-        return answeredPoll
+        return reply != null && !awaitingReply && isConclusive(reply)
                 ? sendNanos - retryIntervalNanos + settings.maxRetryInterval().toNanos()
                 : sendNanos;
     }
 
-    void markSent(long nowNanos, OwnershipSettings settings) {
+    private boolean isConclusive(RangeReport report) {
+return request instanceof RangeRequest.Poll || (request instanceof RangeRequest.RecordEntry && report.accepted() && report.voting());
+}
+
+void markSent(long nowNanos, OwnershipSettings settings) {
         long maxIntervalNanos = settings.maxRetryInterval().toNanos();
         if (awaitingReply) {
             silenceNanos += retryIntervalNanos;

@@ -41,6 +41,9 @@ final class RangeWork {
     /** Whether the snapshots of the running restart were requested after its entry was fully recorded. */
     boolean restartFullyRecorded;
 
+/** Whether {@link RestartAdmission} has let the restart begin. */
+boolean restartAdmitted;
+
     /** Whether a handoff would start as soon as another one ends. */
     boolean awaitsHandoffCapacity;
 
@@ -64,7 +67,7 @@ final class RangeWork {
         claim = other.claim;
         takeoverSources = other.takeoverSources;
         oldCopyDiscarded = other.oldCopyDiscarded;
-        restartFullyRecorded = other.restartFullyRecorded;
+        restartFullyRecorded = other.restartFullyRecorded; restartAdmitted = other.restartAdmitted;
         awaitsHandoffCapacity = other.awaitsHandoffCapacity;
         copyPrepared = other.copyPrepared;
         recoveryRequested = other.recoveryRequested;

@@ -23,7 +23,8 @@ public enum WaitCause {
     STALLED_SNAPSHOT(true, "the transfer from the peer makes no progress; check that node and both disks"),
     SNAPSHOT(false, "transferring records"),
     HANDOFF_QUEUE(false, "queued for a handoff"),
-    TAKEOVER(false, "waiting for a takeover by the peer to finish"),
+    RESTART_QUEUE(false, "queued to catch up after a restart"),
+TAKEOVER(false, "waiting for a takeover by the peer to finish"),
     SURVEY(false, "looking for retained copies"),
     DISCARD(false, "deleting the old copy");
 

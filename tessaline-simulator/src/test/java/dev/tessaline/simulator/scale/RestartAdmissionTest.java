@@ -1,0 +1,41 @@
+package dev.tessaline.simulator.scale;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.tessaline.core.messaging.Lane;
+import dev.tessaline.simulator.cluster.SimulatedCluster;
+import dev.tessaline.simulator.environment.NetworkRule;
+import dev.tessaline.simulator.environment.Packet;
+import dev.tessaline.simulator.environment.SimulatedHost;
+import dev.tessaline.simulator.node.SimulatedNode;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class RestartAdmissionTest {
+    private final SimulatedCluster cluster = FullNodeScenarios.createCluster(1, 120, 24);
+    private final SimulatedNode node = cluster.getNode("a5");
+
+    @Test
+    void restartedNodeContactsItsWitnessesInTurnAndVotesAgain() {
+        Set<SimulatedHost> contactedHosts = new HashSet<>();
+        cluster.getNetwork().addSendListener(packet -> {
+            if (isControlRequest(packet)) {
+                contactedHosts.add(packet.destination());
+            }
+        });
+        NetworkRule heldRequests = cluster.getNetwork().hold(this::isControlRequest);
+        node.restart();
+        cluster.runFor(Duration.ofMillis(900));
+        assertThat(contactedHosts).hasSizeBetween(32, 33);
+
+        heldRequests.release();
+        cluster.getSimulation().runUntil("the node is ready", Duration.ofSeconds(1), node::isReady);
+
+        assertThat(contactedHosts).hasSizeGreaterThan(40);
+    }
+
+    private boolean isControlRequest(Packet packet) {
+        return packet.source().equals(node.getHost()) && packet.lane() == Lane.CONTROL && !packet.isReply();
+    }
+}
