@@ -47,7 +47,7 @@ final class HostCollector {
         return new HostReport(
                 step,
                 run.getStartMillis(),
-                run.getFleet().listMembers().size(),
+                run.getLayout().listMembers().size(),
                 run.getMarks(),
                 events,
                 nodes,
@@ -62,7 +62,7 @@ final class HostCollector {
                 .map(line -> line.substring(line.lastIndexOf(' ') + 1))
                 .orElse("none");
         NodeSample initial = initialSamples.getOrDefault(node, NodeSample.createStopped(run.getStartMillis()));
-        NodeReport report = sample.createReport(Fleet.getName(node), initial, run.isFaulty(node), digest);
+        NodeReport report = sample.createReport(HostLayout.getName(node), initial, run.isFaulty(node), digest);
         if (report.steady()) {
             recordEvents(lines);
         }
@@ -86,12 +86,12 @@ final class HostCollector {
     private NodeSample sampleNode(int node) throws IOException, InterruptedException {
         Optional<ProcessHandle> process = run.getProcesses().findProcess(node);
         return process.isPresent()
-                ? NodeSample.take(process.get(), run.getFleet().getAddress(node))
+                ? NodeSample.take(process.get(), run.getLayout().getAddress(node))
                 : NodeSample.createStopped(System.currentTimeMillis());
     }
 
     private double fetchOwnershipRatio() throws InterruptedException {
-        return NodeHttp.fetchStatus(run.getFleet().getAddress(0)).stream()
+        return NodeHttp.fetchStatus(run.getLayout().getAddress(0)).stream()
                 .flatMap(status -> status.nodes().stream())
                 .collect(Collectors.groupingBy(
                         ClusterStatus.NodeStatus::rack,

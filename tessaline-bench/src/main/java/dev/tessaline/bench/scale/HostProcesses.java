@@ -26,17 +26,17 @@ final class HostProcesses {
         this.startArguments = startArguments;
     }
 
-    void startNode(Fleet fleet, int node) throws IOException {
-        NodeAddress address = fleet.getAddress(node);
-        List<String> arguments = new ArrayList<>(List.of("start", "--name", Fleet.getName(node)));
+    void startNode(HostLayout layout, int node) throws IOException {
+        NodeAddress address = layout.getAddress(node);
+        List<String> arguments = new ArrayList<>(List.of("start", "--name", HostLayout.getName(node)));
         Collections.addAll(
                 arguments,
                 "--rack",
-                "rack" + Fleet.getRack(node),
+                "rack" + HostLayout.getRack(node),
                 "--data-dir",
                 getPath(node, "").toString());
         Collections.addAll(arguments, "--listen", address.host(), "--port", Integer.toString(address.port()));
-        Collections.addAll(arguments, "--seeds", fleet.formatSeeds());
+        Collections.addAll(arguments, "--seeds", layout.formatSeeds());
         arguments.addAll(startArguments);
         Process process = launchCommand(arguments, getLogFile(node));
         Files.writeString(getPath(node, ".pid"), Long.toString(process.pid()));
@@ -100,6 +100,6 @@ final class HostProcesses {
     }
 
     private Path getPath(int node, String suffix) {
-        return directory.resolve(Fleet.getName(node) + suffix);
+        return directory.resolve(HostLayout.getName(node) + suffix);
     }
 }

@@ -24,10 +24,10 @@ final class HostRun {
     private final long endMillis;
     private final Map<String, Long> marks = new TreeMap<>();
     private final Set<Integer> faultyNodes = new HashSet<>();
-    private Fleet fleet;
+    private HostLayout layout;
 
-    HostRun(Fleet fleet, int hostIndex, HostProcesses processes, long startMillis, long endMillis) {
-        this.fleet = fleet;
+    HostRun(HostLayout layout, int hostIndex, HostProcesses processes, long startMillis, long endMillis) {
+        this.layout = layout;
         this.hostIndex = hostIndex;
         this.processes = processes;
         this.startMillis = startMillis;
@@ -46,7 +46,7 @@ final class HostRun {
     /** Starts those of {@code nodes} that belong to this host. */
     void startNodes(List<Integer> nodes) throws IOException {
         for (int node : selectLocal(nodes)) {
-            processes.startNode(fleet, node);
+            processes.startNode(layout, node);
             recordMark(HostReport.LAUNCHED);
         }
     }
@@ -62,12 +62,13 @@ final class HostRun {
     /** Starts this host's share of the next joins and leaves, and returns its leavers. */
     List<Integer> startChanges(int joinCount, int leaveCount) throws IOException {
         List<Integer> leavers = new ArrayList<>(listLocalMembers());
-        int firstJoiner = fleet.getStartedCount();
-        fleet = fleet.withChanges(joinCount, leaveCount);
+        int firstJoiner = layout.getStartedCount();
+        layout = layout.withChanges(joinCount, leaveCount);
         leavers.removeAll(listLocalMembers());
-        startNodes(IntStream.range(firstJoiner, fleet.getStartedCount()).boxed().toList());
+        startNodes(
+                IntStream.range(firstJoiner, layout.getStartedCount()).boxed().toList());
         for (int node : leavers) {
-            processes.startCommand("leave", "--host", fleet.getAddress(node).toString());
+            processes.startCommand("leave", "--host", layout.getAddress(node).toString());
         }
         return leavers;
     }
@@ -76,7 +77,7 @@ final class HostRun {
     void awaitReady(List<Integer> leavers) throws InterruptedException {
         Queue<Integer> awaited = new ArrayDeque<>(listLocalMembers());
         while (System.currentTimeMillis() < endMillis) {
-            while (!awaited.isEmpty() && NodeHttp.isReady(fleet.getAddress(awaited.element()))) {
+            while (!awaited.isEmpty() && NodeHttp.isReady(layout.getAddress(awaited.element()))) {
                 awaited.remove();
             }
             if (awaited.isEmpty()
@@ -100,24 +101,24 @@ final class HostRun {
 
     /** Draws members, the same on every host and others in each step. The first of each host is spared for clients. */
     List<Integer> drawMembers(int count) {
-        List<Integer> candidates = new ArrayList<>(fleet.listMembers());
-        candidates.removeIf(node -> node < fleet.hosts().size());
+        List<Integer> candidates = new ArrayList<>(layout.listMembers());
+        candidates.removeIf(node -> node < layout.hosts().size());
         Collections.shuffle(candidates, new SplittableRandom(startMillis));
         return candidates.subList(0, Math.min(count, candidates.size()));
     }
 
     List<Integer> listLocalMembers() {
-        return selectLocal(fleet.listMembers());
+        return selectLocal(layout.listMembers());
     }
 
     List<Integer> selectLocal(List<Integer> nodes) {
         return nodes.stream()
-                .filter(node -> fleet.getHostIndex(node) == hostIndex)
+                .filter(node -> layout.getHostIndex(node) == hostIndex)
                 .toList();
     }
 
-    Fleet getFleet() {
-        return fleet;
+    HostLayout getLayout() {
+        return layout;
     }
 
     int getHostIndex() {

@@ -28,11 +28,11 @@ final class PacketFilter implements AutoCloseable {
     }
 
     /** Returns the matches for all peer traffic from one set of hosts to another. */
-    static List<String> matchHosts(Fleet fleet, List<String> sources, List<String> destinations)
+    static List<String> matchHosts(HostLayout layout, List<String> sources, List<String> destinations)
             throws UnknownHostException {
         String hosts = "ip saddr %s ip daddr %s".formatted(formatAddresses(sources), formatAddresses(destinations));
-        String ports = fleet.getAddress(0).getPeerPort() + "-"
-                + fleet.getAddress(2 * fleet.getStartedCount()).getPeerPort();
+        String ports = layout.getAddress(0).getPeerPort() + "-"
+                + layout.getAddress(2 * layout.getStartedCount()).getPeerPort();
         return List.of(hosts + " th dport " + ports, hosts + " th sport " + ports);
     }
 

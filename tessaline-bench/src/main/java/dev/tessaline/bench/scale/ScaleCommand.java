@@ -75,7 +75,7 @@ public final class ScaleCommand implements Callable<Integer> {
         for (Step step : steps) {
             if (step.kind() == Step.Kind.START) {
                 deleteCluster(processes);
-                saveFleet(new Fleet(hosts, firstPort, founderCount, 0, 0));
+                saveLayout(new HostLayout(hosts, firstPort, founderCount, 0, 0));
             }
             runStep(step, processes, startMillis);
             startMillis += (step.seconds() + settleSeconds + SAMPLING_SECONDS) * 1000L;
@@ -104,16 +104,16 @@ public final class ScaleCommand implements Callable<Integer> {
     private void runStep(Step step, HostProcesses processes, long startMillis)
             throws IOException, InterruptedException {
         int totalSeconds = step.seconds() + settleSeconds;
-        Fleet fleet = loadFleet()
+        HostLayout layout = loadLayout()
                 .orElseThrow(() -> new IllegalArgumentException(
                         "--directory %s holds no cluster; the first step must be start, got %s"
                                 .formatted(directory, step)));
-        HostRun run = new HostRun(fleet, hostIndex, processes, startMillis, startMillis + totalSeconds * 1000L);
+        HostRun run = new HostRun(layout, hostIndex, processes, startMillis, startMillis + totalSeconds * 1000L);
         run.sleepUntil(-SAMPLING_SECONDS / 2);
         HostCollector collector = new HostCollector(run);
         run.sleepUntil(0);
         StepActions.runStep(step, run);
-        saveFleet(run.getFleet());
+        saveLayout(run.getLayout());
         run.sleepUntil(totalSeconds);
         Files.writeString(
                 reportFile,
@@ -124,27 +124,27 @@ public final class ScaleCommand implements Callable<Integer> {
 
     private void deleteCluster(HostProcesses processes) throws IOException, InterruptedException {
         List<Integer> nodes = IntStream.range(
-                        0, loadFleet().map(Fleet::getStartedCount).orElse(0))
+                        0, loadLayout().map(HostLayout::getStartedCount).orElse(0))
                 .boxed()
                 .toList();
         processes.killNodes(nodes);
         for (int node : nodes) {
             processes.deleteNode(node);
         }
-        Files.deleteIfExists(getFleetFile());
+        Files.deleteIfExists(getLayoutFile());
     }
 
-    private Optional<Fleet> loadFleet() throws IOException {
-        return Files.exists(getFleetFile())
-                ? Optional.of(HostReport.GSON.fromJson(Files.readString(getFleetFile()), Fleet.class))
+    private Optional<HostLayout> loadLayout() throws IOException {
+        return Files.exists(getLayoutFile())
+                ? Optional.of(HostReport.GSON.fromJson(Files.readString(getLayoutFile()), HostLayout.class))
                 : Optional.empty();
     }
 
-    private void saveFleet(Fleet fleet) throws IOException {
-        Files.writeString(getFleetFile(), HostReport.GSON.toJson(fleet));
+    private void saveLayout(HostLayout layout) throws IOException {
+        Files.writeString(getLayoutFile(), HostReport.GSON.toJson(layout));
     }
 
-    private Path getFleetFile() {
-        return directory.resolve("fleet.json");
+    private Path getLayoutFile() {
+        return directory.resolve("layout.json");
     }
 }

@@ -24,7 +24,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Plots figures against cluster size. */
+/** Plots measurements against cluster size. */
 @Command(
         name = "scale-plot",
         description = "Plots the worst trial against cluster size, from the CSV of scale-report or `simulate scale`.")

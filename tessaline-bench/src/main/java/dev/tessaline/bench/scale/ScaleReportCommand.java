@@ -33,7 +33,7 @@ public final class ScaleReportCommand implements Callable<Integer> {
         for (List<HostReport> reports : readReportsByStart().values()) {
             HostReport first = reports.getFirst();
             int trial = trialCounts.merge(first.step(), 1, Integer::sum);
-            StepFigures.compute(reports, dataBytes)
+            StepMeasurements.compute(reports, dataBytes)
                     .forEach((name, value) -> System.out.printf(
                             Locale.ROOT, "%s,%d,%d,%s,%.3f%n", first.step(), first.memberCount(), trial, name, value));
         }

@@ -38,7 +38,7 @@ final class StepActions {
     }
 
     private void runAction(Step.Kind kind) throws IOException, InterruptedException {
-        List<Integer> members = run.getFleet().listMembers();
+        List<Integer> members = run.getLayout().listMembers();
         switch (kind) {
             case START -> createCluster();
             case IDLE -> {}
@@ -47,30 +47,30 @@ final class StepActions {
             case CRASH -> crashAndRestart(run.drawMembers(1));
             case RACK_RESTART ->
                 crashAndRestart(members.stream()
-                        .filter(node -> Fleet.getRack(node) == 2)
+                        .filter(node -> HostLayout.getRack(node) == 2)
                         .toList());
             case CRASH_LOOP -> runCrashLoop(run.drawMembers(Math.ceilDiv(members.size(), 10)));
             case PAUSES -> runPauses();
             case LOSS, INBOUND_CUT, OUTBOUND_CUT ->
                 runLinkFault(kind, run.drawMembers(Math.ceilDiv(members.size(), 100)));
-            case RACK_PARTITION -> runPartition(host -> Fleet.getRack(host) == 2, true);
+            case RACK_PARTITION -> runPartition(host -> HostLayout.getRack(host) == 2, true);
             case HALVES_PARTITION -> runPartition(host -> host % 2 == 1, true);
             case ONE_WAY_PARTITION -> runPartition(host -> host % 2 == 1, false);
         }
     }
 
     private void createCluster() throws IOException, InterruptedException {
-        Fleet fleet = run.getFleet();
-        run.startNodes(fleet.listMembers());
+        HostLayout layout = run.getLayout();
+        run.startNodes(layout.listMembers());
         if (run.getHostIndex() == 0) {
-            NodeAddress address = fleet.getAddress(0);
+            NodeAddress address = layout.getAddress(0);
             Polling.waitUntil(
                     address + " is listening",
                     LISTEN_TIMEOUT,
                     () -> NodeHttp.fetchBody(address, "/metrics").isPresent());
             run.getProcesses()
                     .startCommand(
-                            "init", "--host", address.toString(), "--expect", Integer.toString(fleet.founderCount()));
+                            "init", "--host", address.toString(), "--expect", Integer.toString(layout.founderCount()));
         }
     }
 
@@ -119,7 +119,7 @@ final class StepActions {
         String suffix = kind == Step.Kind.LOSS ? LOSS_MATCH : "";
         List<String> matches = new ArrayList<>();
         for (int node : nodes) {
-            NodeAddress address = run.getFleet().getAddress(node);
+            NodeAddress address = run.getLayout().getAddress(node);
             if (kind != Step.Kind.OUTBOUND_CUT) {
                 matches.add(PacketFilter.matchInbound(address) + suffix);
             }
@@ -135,12 +135,12 @@ final class StepActions {
 
     /** Three successive joiners and leavers are on both sides of every kind of partition. */
     private void runPartition(IntPredicate isInside, boolean bothWays) throws IOException, InterruptedException {
-        Fleet fleet = run.getFleet();
+        HostLayout layout = run.getLayout();
         List<String> inside = selectHosts(isInside);
         List<String> outside = selectHosts(isInside.negate());
-        List<String> matches = new ArrayList<>(PacketFilter.matchHosts(fleet, inside, outside));
+        List<String> matches = new ArrayList<>(PacketFilter.matchHosts(layout, inside, outside));
         if (bothWays) {
-            matches.addAll(PacketFilter.matchHosts(fleet, outside, inside));
+            matches.addAll(PacketFilter.matchHosts(layout, outside, inside));
         }
         try (var _ = PacketFilter.install(run.getHostIndex(), matches)) {
             run.sleepUntil(Math.min(PARTITION_CHANGE_DELAY_SECONDS, seconds));
@@ -151,7 +151,7 @@ final class StepActions {
     }
 
     private List<String> selectHosts(IntPredicate condition) {
-        List<String> hosts = run.getFleet().hosts();
+        List<String> hosts = run.getLayout().hosts();
         return IntStream.range(0, hosts.size())
                 .filter(condition)
                 .mapToObj(hosts::get)

@@ -93,10 +93,11 @@ final class Probe {
     }
 
     private boolean isConclusive(RangeReport report) {
-return request instanceof RangeRequest.Poll || (request instanceof RangeRequest.RecordEntry && report.accepted() && report.voting());
-}
+        return request instanceof RangeRequest.Poll
+                || (request instanceof RangeRequest.RecordEntry && report.accepted() && report.voting());
+    }
 
-void markSent(long nowNanos, OwnershipSettings settings) {
+    void markSent(long nowNanos, OwnershipSettings settings) {
         long maxIntervalNanos = settings.maxRetryInterval().toNanos();
         if (awaitingReply) {
             silenceNanos += retryIntervalNanos;

@@ -27,7 +27,7 @@ final class RangeReconciler {
     private final SnapshotPuller puller;
     private final CopyDiscarder discarder;
     private final HandoffSender handoffSender;
-private final RestartAdmission restartAdmission;
+    private final RestartAdmission restartAdmission;
     private final List<RangeProcedure> procedures;
     private Cancellable wakeTimer = () -> {};
     private long scheduledWakeNanos = Long.MAX_VALUE;
@@ -45,7 +45,7 @@ private final RestartAdmission restartAdmission;
         this.client = client;
         this.lifecycle = new LifecyclePublisher(context, table, committer, membershipControl);
         this.restartAdmission = new RestartAdmission(context);
-this.targets = new TargetTracker(context, table);
+        this.targets = new TargetTracker(context, table);
         this.puller = new SnapshotPuller(context, table, committer, rangeTransfer);
         this.discarder = new CopyDiscarder(context, table, committer, rangeTransfer);
         OwnerLocator locator = new OwnerLocator(context, client);
@@ -86,9 +86,16 @@ this.targets = new TargetTracker(context, table);
             }
         }
         for (LocalRange range : table.getActiveRanges()) {
-            if (handoffSender.hasCapacity() && !range.isIdle() && range.getWork().awaitsHandoffCapacity) { reconcileRange(range, nowNanos); } }
-restartAdmission.countBusyWitnesses(table.getActiveRanges());
-for (LocalRange range : table.getActiveRanges()) { if (restartAdmission.isDue(range)) { reconcileRange(range, nowNanos); } }
+            if (handoffSender.hasCapacity() && !range.isIdle() && range.getWork().awaitsHandoffCapacity) {
+                reconcileRange(range, nowNanos);
+            }
+        }
+        restartAdmission.countBusyWitnesses(table.getActiveRanges());
+        for (LocalRange range : table.getActiveRanges()) {
+            if (restartAdmission.isDue(range)) {
+                reconcileRange(range, nowNanos);
+            }
+        }
     }
 
     private void reconcileRange(LocalRange range, long nowNanos) {
@@ -116,8 +123,10 @@ for (LocalRange range : table.getActiveRanges()) { if (restartAdmission.isDue(ra
             range.getWork().waitFor(MoveKind.CLEANUP, WaitCause.DISCARD, NodeId.NONE);
             return;
         }
-        if (!restartAdmission.admitRange(range)) { return; }
-for (RangeProcedure procedure : procedures) {
+        if (!restartAdmission.admitRange(range)) {
+            return;
+        }
+        for (RangeProcedure procedure : procedures) {
             procedure.reconcileRange(range);
             if (range.dirty) {
                 return;

@@ -41,8 +41,8 @@ final class RangeWork {
     /** Whether the snapshots of the running restart were requested after its entry was fully recorded. */
     boolean restartFullyRecorded;
 
-/** Whether {@link RestartAdmission} has let the restart begin. */
-boolean restartAdmitted;
+    /** Whether {@link RestartAdmission} has let the restart begin. */
+    boolean restartAdmitted;
 
     /** Whether a handoff would start as soon as another one ends. */
     boolean awaitsHandoffCapacity;
@@ -67,7 +67,8 @@ boolean restartAdmitted;
         claim = other.claim;
         takeoverSources = other.takeoverSources;
         oldCopyDiscarded = other.oldCopyDiscarded;
-        restartFullyRecorded = other.restartFullyRecorded; restartAdmitted = other.restartAdmitted;
+        restartFullyRecorded = other.restartFullyRecorded;
+        restartAdmitted = other.restartAdmitted;
         awaitsHandoffCapacity = other.awaitsHandoffCapacity;
         copyPrepared = other.copyPrepared;
         recoveryRequested = other.recoveryRequested;

@@ -1,5 +1,8 @@
 package dev.tessaline.core.ownership;
 
+import dev.tessaline.core.ownership.descriptor.Role;
+import dev.tessaline.core.ownership.status.MoveKind;
+import dev.tessaline.core.ownership.status.WaitCause;
 import dev.tessaline.core.ring.NodeId;
 import java.time.Duration;
 import java.util.Collection;
@@ -28,7 +31,9 @@ final class RestartAdmission {
     void countBusyWitnesses(Collection<LocalRange> ranges) {
         busyWitnesses.clear();
         for (LocalRange range : ranges) {
-            if (isRestarting(range) && !range.isIdle() && range.getWork().restartAdmitted
+            if (isRestarting(range)
+                    && !range.isIdle()
+                    && range.getWork().restartAdmitted
                     && range.getWork().getWaitDuration().compareTo(MAX_COUNTED_WAIT) < 0) {
                 busyWitnesses.addAll(listWitnesses(range));
             }
@@ -66,6 +71,8 @@ final class RestartAdmission {
     }
 
     private List<NodeId> listWitnesses(LocalRange range) {
-        return context.getWitnessRacks().stream().map(rack -> range.getDescriptor().getEntry(rack).owner()).toList();
+        return context.getWitnessRacks().stream()
+                .map(rack -> range.getDescriptor().getEntry(rack).owner())
+                .toList();
     }
 }

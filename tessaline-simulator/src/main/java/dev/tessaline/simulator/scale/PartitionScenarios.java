@@ -29,10 +29,10 @@ final class PartitionScenarios {
         List<MembershipNode> otherSide = cluster.listOthers(side);
         SimulatedNetwork network = cluster.getSimulation().getNetwork();
         // A joiner belongs to a side only once it exists, so nothing is delivered while the changes start.
-        NetworkRule blackout = network.drop(_ -> true);
+        NetworkRule dropAllRule = network.drop(_ -> true);
         side.addAll(startChanges(cluster, side));
         startChanges(cluster, otherSide);
-        blackout.remove();
+        dropAllRule.remove();
         otherSide = cluster.listOthers(side);
         if (shape == Shape.ONE_WAY) {
             network.cutOneWay(MembershipCluster.listHosts(side), MembershipCluster.listHosts(otherSide));

@@ -1,6 +1,7 @@
 package dev.tessaline.simulator.scale;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.environment.NetworkRule;

@@ -13,8 +13,8 @@ import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 
-/** Computes the figures of one step from the reports of all hosts. NaN means that the awaited event did not happen. */
-final class StepFigures {
+/** Computes the measurements of one step from the reports of all hosts. NaN means that the awaited event did not happen. */
+final class StepMeasurements {
     private static final String DOWN_TEXT = " is DOWN";
     private static final String ISOLATION_TEXT = "no member is reachable";
     private static final String UP_TEXT = " is UP";
@@ -24,9 +24,9 @@ final class StepFigures {
     private final List<NodeReport> nodes;
     private final Set<String> steadyNames;
     private final Map<String, Occurrences> events = new HashMap<>();
-    private final Map<String, Double> figures = new LinkedHashMap<>();
+    private final Map<String, Double> measurements = new LinkedHashMap<>();
 
-    private StepFigures(List<HostReport> reports) {
+    private StepMeasurements(List<HostReport> reports) {
         this.reports = reports;
         this.nodes = reports.stream().flatMap(report -> report.nodes().stream()).toList();
         this.steadyNames =
@@ -35,30 +35,30 @@ final class StepFigures {
                 report -> report.events().forEach((text, seen) -> events.merge(text, seen, Occurrences::merge)));
     }
 
-    /** Returns the figures by name. {@code dataBytes} is the size of one copy of the stored records. */
+    /** Returns the measurements by name. {@code dataBytes} is the size of one copy of the stored records. */
     static Map<String, Double> compute(List<HostReport> reports, double dataBytes) {
-        StepFigures step = new StepFigures(reports);
+        StepMeasurements step = new StepMeasurements(reports);
         switch (Step.parse(reports.getFirst().step()).kind()) {
-            case START -> step.addStartFigures();
-            case IDLE -> step.addResourceFigures();
-            case JOIN_5_LEAVE_2 -> step.addChangeFigures(5, 2, dataBytes);
-            case JOIN_50_LEAVE_20 -> step.addChangeFigures(50, 20, dataBytes);
-            case CRASH, RACK_RESTART -> step.addCrashFigures();
-            case CRASH_LOOP, LOSS, INBOUND_CUT, OUTBOUND_CUT, PAUSES -> step.addDisturbanceFigures();
-            case RACK_PARTITION, HALVES_PARTITION, ONE_WAY_PARTITION -> step.addPartitionFigures();
+            case START -> step.addStartMeasurements();
+            case IDLE -> step.addResourceMeasurements();
+            case JOIN_5_LEAVE_2 -> step.addChangeMeasurements(5, 2, dataBytes);
+            case JOIN_50_LEAVE_20 -> step.addChangeMeasurements(50, 20, dataBytes);
+            case CRASH, RACK_RESTART -> step.addCrashMeasurements();
+            case CRASH_LOOP, LOSS, INBOUND_CUT, OUTBOUND_CUT, PAUSES -> step.addDisturbanceMeasurements();
+            case RACK_PARTITION, HALVES_PARTITION, ONE_WAY_PARTITION -> step.addPartitionMeasurements();
         }
         step.addFinalState();
-        return step.figures;
+        return step.measurements;
     }
 
-    private void addStartFigures() {
+    private void addStartMeasurements() {
         addReadyTime(HostReport.LAUNCHED);
-        figures.put(
+        measurements.put(
                 "down_verdicts",
                 mapNodes(node -> node.getValue(Metric.DOWN_VERDICTS)).sum());
     }
 
-    private void addResourceFigures() {
+    private void addResourceMeasurements() {
         addMeanAndMax(
                 "membership_payload_bytes_per_second",
                 node -> node.getRate(Metric.GOSSIP_BYTES) + node.getRate(Metric.HEARTBEAT_BYTES));
@@ -70,10 +70,10 @@ final class StepFigures {
         addMeanAndMax("intervals", node -> node.getValue(Metric.INTERVALS));
     }
 
-    private void addChangeFigures(int joinCount, int leaveCount, double dataBytes) {
+    private void addChangeMeasurements(int joinCount, int leaveCount, double dataBytes) {
         addReadyTime(HostReport.LAUNCHED);
-        addDisturbanceFigures();
-        figures.put(
+        addDisturbanceMeasurements();
+        measurements.put(
                 "slowest_propagation_seconds",
                 selectEvents(STATE_TEXT)
                         .mapToDouble(seen -> (seen.lastMillis() - seen.firstMillis()) / 1000.0)
@@ -82,45 +82,45 @@ final class StepFigures {
         // Shares are even, so each joiner and each leaver moves the mean share of a node.
         double finalCount = reports.getFirst().memberCount();
         double movedShare = joinCount / finalCount + leaveCount / (finalCount - joinCount + leaveCount);
-        figures.put(
+        measurements.put(
                 "streamed_over_moved",
                 sumIncreases(Metric.STREAMED_BYTES) / (movedShare * Member.RACK_COUNT * dataBytes));
-        figures.put(
+        measurements.put(
                 "fullest_over_mean",
                 reports.stream().mapToDouble(HostReport::ownershipRatio).max().orElseThrow());
     }
 
-    private void addCrashFigures() {
+    private void addCrashMeasurements() {
         addTimeUntilLast(
                 "detection_seconds", getMarks(HostReport.KILLED).min().orElse(Double.NaN), selectEvents(DOWN_TEXT));
-        figures.put(
+        measurements.put(
                 "missing_verdicts",
                 selectEvents(DOWN_TEXT)
                         .mapToDouble(seen -> Math.max(0, steadyNames.size() - seen.count()))
                         .sum());
         addReadyTime(HostReport.LAUNCHED);
-        addDisturbanceFigures();
+        addDisturbanceMeasurements();
     }
 
-    private void addDisturbanceFigures() {
-        figures.put("nodes_marked_down", (double) selectEvents(DOWN_TEXT).count());
-        figures.put("healthy_nodes_marked_down", (double) steadyNames.stream()
+    private void addDisturbanceMeasurements() {
+        measurements.put("nodes_marked_down", (double) selectEvents(DOWN_TEXT).count());
+        measurements.put("healthy_nodes_marked_down", (double) steadyNames.stream()
                 .filter(name -> events.containsKey("member " + name + DOWN_TEXT))
                 .count());
-        figures.put("ownership_events", sumIncreases(Metric.OWNERSHIP_EVENTS));
-        figures.put("streamed_bytes", sumIncreases(Metric.STREAMED_BYTES));
+        measurements.put("ownership_events", sumIncreases(Metric.OWNERSHIP_EVENTS));
+        measurements.put("streamed_bytes", sumIncreases(Metric.STREAMED_BYTES));
         addMeanAndMax("gossip_bytes_per_second", node -> node.getRate(Metric.GOSSIP_BYTES));
     }
 
-    private void addPartitionFigures() {
+    private void addPartitionMeasurements() {
         double healedMillis = getMarks(HostReport.HEALED).min().orElse(Double.NaN);
         List<Occurrences> changes = selectEvents(STATE_TEXT)
                 .filter(seen -> (double) seen.firstMillis() < healedMillis)
                 .toList();
-        figures.put("changes_during_partition", (double) changes.size());
+        measurements.put("changes_during_partition", (double) changes.size());
         addTimeUntilLast("agreement_seconds", healedMillis, changes.stream());
         addTimeUntilLast("all_up_seconds", healedMillis, selectEvents(UP_TEXT));
-        figures.put("nodes_marked_down_after_healing", (double) selectEvents(DOWN_TEXT)
+        measurements.put("nodes_marked_down_after_healing", (double) selectEvents(DOWN_TEXT)
                 .filter(seen -> (double) seen.lastMillis() > healedMillis)
                 .count());
         addReadyTime(HostReport.HEALED);
@@ -128,22 +128,22 @@ final class StepFigures {
 
     /** Adds what must be true after every step. */
     private void addFinalState() {
-        figures.put(
+        measurements.put(
                 "isolated_nodes",
                 selectEvents(ISOLATION_TEXT).mapToDouble(Occurrences::count).sum());
-        figures.put("final_token_maps", (double)
+        measurements.put("final_token_maps", (double)
                 nodes.stream().map(NodeReport::tokenMapDigest).distinct().count());
-        figures.put(
+        measurements.put(
                 "final_unready_nodes",
                 reports.getFirst().memberCount()
                         - mapNodes(node -> node.getValue(Metric.READY)).sum());
-        figures.put(
+        measurements.put(
                 "final_down_nodes",
                 mapNodes(node -> node.getValue(Metric.MEMBERS_DOWN)).max().orElseThrow());
-        figures.put(
+        measurements.put(
                 "final_gossip_entries",
                 mapNodes(node -> node.getValue(Metric.MEMBERS)).max().orElseThrow());
-        figures.put("final_outdated_views", countOutdatedViews());
+        measurements.put("final_outdated_views", countOutdatedViews());
     }
 
     /** Counts how often a steady node has not logged the last state or generation of a member. */
@@ -165,19 +165,20 @@ final class StepFigures {
     private void addReadyTime(String startMark) {
         boolean allReady = getMarks(HostReport.READY).count() == reports.size();
         double readyMillis = allReady ? getMarks(HostReport.READY).max().orElseThrow() : Double.NaN;
-        figures.put("ready_seconds", (readyMillis - getMarks(startMark).max().orElse(Double.NaN)) / 1000);
+        measurements.put(
+                "ready_seconds", (readyMillis - getMarks(startMark).max().orElse(Double.NaN)) / 1000);
     }
 
     private void addTimeUntilLast(String name, double fromMillis, Stream<Occurrences> selected) {
-        figures.put(
+        measurements.put(
                 name,
                 (selected.mapToDouble(seen -> (double) seen.lastMillis()).max().orElse(Double.NaN) - fromMillis)
                         / 1000);
     }
 
     private void addMeanAndMax(String name, ToDoubleFunction<NodeReport> value) {
-        figures.put("mean_" + name, mapNodes(value).average().orElseThrow());
-        figures.put("max_" + name, mapNodes(value).max().orElseThrow());
+        measurements.put("mean_" + name, mapNodes(value).average().orElseThrow());
+        measurements.put("max_" + name, mapNodes(value).max().orElseThrow());
     }
 
     private Stream<Occurrences> selectEvents(String text) {

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
  * a host is in one rack if the host count is a multiple of three. Joiners take the next numbers, and founders leave from
  * the highest number down.
  */
-record Fleet(List<String> hosts, int firstPort, int founderCount, int joinedCount, int leftCount) {
+record HostLayout(List<String> hosts, int firstPort, int founderCount, int joinedCount, int leftCount) {
     private static final int SEED_COUNT = 3;
 
     static String getName(int node) {
@@ -48,11 +48,11 @@ record Fleet(List<String> hosts, int firstPort, int founderCount, int joinedCoun
                 .toList();
     }
 
-    Fleet withChanges(int joinCount, int leaveCount) {
+    HostLayout withChanges(int joinCount, int leaveCount) {
         if (leftCount + leaveCount > founderCount / 2) {
             throw new IllegalArgumentException("at most %d of %d founders may leave, got %d"
                     .formatted(founderCount / 2, founderCount, leftCount + leaveCount));
         }
-        return new Fleet(hosts, firstPort, founderCount, joinedCount + joinCount, leftCount + leaveCount);
+        return new HostLayout(hosts, firstPort, founderCount, joinedCount + joinCount, leftCount + leaveCount);
     }
 }

@@ -10,19 +10,19 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-class StepFiguresTest {
+class StepMeasurementsTest {
     private static final String JOIN = "member n9 is JOINING in generation 1";
     private static final Map<String, Long> HEALED = Map.of(HostReport.HEALED, 30_000L, HostReport.READY, 34_000L);
 
     @Test
     void agreementEndsWhenTheLastHostLearnsAChangeFromDuringThePartition() {
-        Map<String, Double> figures = StepFigures.compute(
+        Map<String, Double> measurements = StepMeasurements.compute(
                 List.of(
                         createReport("rack_partition:30", "n0", "a", HEALED, Map.of(JOIN, 12_000L)),
                         createReport("rack_partition:30", "n1", "a", HEALED, Map.of(JOIN, 31_500L))),
                 0);
 
-        assertThat(figures)
+        assertThat(measurements)
                 .containsEntry("agreement_seconds", 1.5)
                 .containsEntry("ready_seconds", 4.0)
                 .containsEntry("final_token_maps", 1.0)
@@ -31,13 +31,13 @@ class StepFiguresTest {
 
     @Test
     void nodeThatNeverLearnsAChangeOrBecomesReadyIsReported() {
-        Map<String, Double> figures = StepFigures.compute(
+        Map<String, Double> measurements = StepMeasurements.compute(
                 List.of(
                         createReport("rack_partition:30", "n0", "a", HEALED, Map.of(JOIN, 12_000L)),
                         createReport("rack_partition:30", "n1", "b", Map.of(HostReport.HEALED, 30_000L), Map.of())),
                 0);
 
-        assertThat(figures)
+        assertThat(measurements)
                 .containsEntry("ready_seconds", Double.NaN)
                 .containsEntry("final_token_maps", 2.0)
                 .containsEntry("final_outdated_views", 1.0);
@@ -45,7 +45,7 @@ class StepFiguresTest {
 
     @Test
     void missingAndFalseVerdictsAreCounted() {
-        Map<String, Double> figures = StepFigures.compute(
+        Map<String, Double> measurements = StepMeasurements.compute(
                 List.of(
                         createReport(
                                 "crash:10",
@@ -56,7 +56,7 @@ class StepFiguresTest {
                         createReport("crash:10", "n1", "a", Map.of(), Map.of("member n9 is DOWN", 4900L))),
                 0);
 
-        assertThat(figures)
+        assertThat(measurements)
                 .containsEntry("detection_seconds", 5.0)
                 .containsEntry("healthy_nodes_marked_down", 1.0)
                 .containsEntry("missing_verdicts", 1.0);
