@@ -69,5 +69,7 @@ add_node_jvm_options() {
     jvm_options+=(-XX:+UseG1GC "-Xms${heap_mib}m" "-XX:NewSize=$((heap_mib * 2 / 5))m" -XX:MaxGCPauseMillis=5
       -XX:+UseTransparentHugePages)
     export GLIBC_TUNABLES=${GLIBC_TUNABLES:-glibc.malloc.hugetlb=1}
+    # G1 allocates an array of half a region or more outside the young generation, at a high cost.
+    jvm_options+=("-XX:G1HeapRegionSize=$((heap_mib >= 768 ? 8 : 2))m")
   fi
 }

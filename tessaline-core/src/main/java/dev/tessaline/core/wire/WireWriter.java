@@ -14,6 +14,8 @@ public final class WireWriter {
     static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final int MAX_VARINT_BYTES = 10;
+    /** Room for the fields that follow a large value, which would otherwise double the array again. */
+    private static final int GROWTH_MARGIN_BYTES = 64;
 
     private byte[] buffer;
     private int size;
@@ -124,7 +126,7 @@ public final class WireWriter {
 
     private void reserve(int byteCount) {
         if (buffer.length - size < byteCount) {
-            buffer = Arrays.copyOf(buffer, Math.max(buffer.length * 2, size + byteCount));
+            buffer = Arrays.copyOf(buffer, Math.max(buffer.length * 2, size + byteCount + GROWTH_MARGIN_BYTES));
         }
     }
 }
