@@ -7,6 +7,7 @@ import dev.tessaline.bench.faults.Facility;
 import dev.tessaline.bench.faults.FinalCheck;
 import dev.tessaline.bench.faults.PrivateNetwork;
 import dev.tessaline.bench.faults.Testbed;
+import dev.tessaline.bench.load.Arguments;
 import dev.tessaline.bench.load.LoadGenerator;
 import dev.tessaline.bench.load.LoadReport;
 import dev.tessaline.bench.load.Pacing;
@@ -75,11 +76,17 @@ abstract class FaultTestCommand implements Callable<Integer> {
         return 0;
     }
 
+    void checkOptions() {
+        Arguments.checkRange("--settle-timeout", settleTimeoutSeconds, 1, MeasurementOptions.MAX_SECONDS);
+        Arguments.checkRange("--quiet-period", quietPeriodSeconds, 0, MeasurementOptions.MAX_SECONDS);
+    }
+
     /** Called with the run's directory before the cluster starts. */
     void prepareOutput(Path directory) {}
 
     @Override
     public final Integer call() throws IOException, InterruptedException {
+        checkOptions();
         Workload chosenWorkload = workload.toWorkload();
         RespSettings respSettings = resp.toSettings();
         Pacing pacing = new Pacing.OpenLoop(requestsPerSecond);

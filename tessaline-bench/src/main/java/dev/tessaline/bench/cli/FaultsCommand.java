@@ -4,6 +4,7 @@ import dev.tessaline.bench.faults.Facility;
 import dev.tessaline.bench.faults.FaultKind;
 import dev.tessaline.bench.faults.FaultRunner;
 import dev.tessaline.bench.faults.Testbed;
+import dev.tessaline.bench.load.Arguments;
 import dev.tessaline.bench.load.LoadGenerator;
 import dev.tessaline.bench.load.Pacing;
 import dev.tessaline.bench.load.Workload;
@@ -65,6 +66,12 @@ final class FaultsCommand extends FaultTestCommand {
     @Override
     Set<Facility> getFacilities() {
         return kinds.stream().flatMap(kind -> kind.getFacilities().stream()).collect(Collectors.toSet());
+    }
+
+    @Override
+    void checkOptions() {
+        super.checkOptions();
+        Arguments.checkRange("--duration", durationSeconds, 1, MeasurementOptions.MAX_SECONDS);
     }
 
     @Override

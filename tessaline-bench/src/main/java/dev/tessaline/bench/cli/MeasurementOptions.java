@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 
 /** Chooses the phases of a benchmark: preload, warm-up, a measurement or a rate search, and read-back. */
 final class MeasurementOptions {
-    private static final int MAX_SECONDS = 7 * 24 * 3600;
+    static final int MAX_SECONDS = 7 * 24 * 3600;
 
     @Option(
             names = "--rate",

@@ -2,6 +2,7 @@ package dev.tessaline.bench.cli;
 
 import dev.tessaline.bench.faults.Facility;
 import dev.tessaline.bench.faults.Testbed;
+import dev.tessaline.bench.load.Arguments;
 import dev.tessaline.bench.load.LoadGenerator;
 import dev.tessaline.bench.load.Pacing;
 import dev.tessaline.bench.load.Workload;
@@ -48,6 +49,13 @@ final class ScenarioCommand extends FaultTestCommand {
         return scenarios.stream()
                 .flatMap(scenario -> scenario.getFacilities().stream())
                 .collect(Collectors.toSet());
+    }
+
+    @Override
+    void checkOptions() {
+        super.checkOptions();
+        Arguments.checkRange("--hold", holdSeconds, 1, MeasurementOptions.MAX_SECONDS);
+        Arguments.checkRange("--warm-up", warmUpSeconds, 0, MeasurementOptions.MAX_SECONDS);
     }
 
     @Override
