@@ -37,7 +37,7 @@ public final class Request {
     }
 
     public byte[] encodeKey(int index) {
-        return ValueCodec.encodeKey(keys[index]);
+        return worker.getCodec().encodeKeyAtIndex(keys[index]);
     }
 
     /** Records the call in the history. {@code target} names the receiving node in reports. */

@@ -40,6 +40,7 @@ public final class ValueCodec {
     private static final Hasher64 HASHER = Hashing.xxh3_64();
 
     private final int runId;
+    private final int firstKeyNumber;
     private final int firstColdKey;
     private final int[] sizes;
     private final int[] coldSizes;
@@ -47,6 +48,7 @@ public final class ValueCodec {
 
     ValueCodec(Workload workload, int runId) {
         this.runId = runId;
+        this.firstKeyNumber = workload.firstKeyNumber();
         this.firstColdKey = workload.keyCount();
         RandomGenerator random = new SplittableRandom(runId);
         this.sizes = sampleSizes(random, workload.valueSizeBytes(), workload.valueSizeSigma());
@@ -55,6 +57,10 @@ public final class ValueCodec {
                 .max()
                 .orElseThrow();
         this.telemetry = generateTelemetry(random, SLICE_OFFSET_COUNT + maxSizeBytes);
+    }
+
+    byte[] encodeKeyAtIndex(int keyIndex) {
+        return encodeKey(firstKeyNumber + keyIndex);
     }
 
     public static byte[] encodeKey(int key) {

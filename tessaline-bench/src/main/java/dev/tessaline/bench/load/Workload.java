@@ -11,6 +11,7 @@ package dev.tessaline.bench.load;
  * @param hotKeyFraction the share of all requests that go to the first {@code hotKeyCount} keys
  * @param coldKeyCount additional keys that only the preload writes and only the read-back reads
  * @param unconfirmedReadFraction the share of reads that go to a key whose write is pending or uncertain
+ * @param firstKeyNumber the number in the name of the first key
  */
 public record Workload(
         int keyCount,
@@ -24,7 +25,8 @@ public record Workload(
         int hotKeyCount,
         int coldKeyCount,
         int coldValueSizeBytes,
-        double unconfirmedReadFraction) {
+        double unconfirmedReadFraction,
+        int firstKeyNumber) {
     private static final int MAX_KEY_COUNT = 1_000_000_000;
 
     public Workload {
@@ -38,6 +40,8 @@ public record Workload(
         Arguments.checkRange("hotKeyFraction", hotKeyFraction, 0.0, 1.0);
         Arguments.checkRange("unconfirmedReadFraction", unconfirmedReadFraction, 0.0, 1.0);
         Arguments.checkRange("hotKeyCount", hotKeyCount, 1, keyCount);
+        Arguments.checkRange(
+                "firstKeyNumber", (long) firstKeyNumber, 0L, (long) Integer.MAX_VALUE - keyCount - coldKeyCount);
         Arguments.checkRange("coldKeyCount", coldKeyCount, 0, MAX_KEY_COUNT);
         Arguments.checkRange(
                 "coldValueSizeBytes", coldValueSizeBytes, ValueCodec.MIN_SIZE_BYTES, ValueCodec.MAX_SIZE_BYTES);
@@ -45,7 +49,7 @@ public record Workload(
 
     /** Returns the {@code fleet} workload: 1 write to 2 reads, Zipf 0.99, values of about 512 bytes. */
     public static Workload createFleet(int keyCount) {
-        return new Workload(keyCount, 1.0 / 3, 0, 0.99, 512, 0.3, 1, 0, 1, 0, 16_384, 0);
+        return new Workload(keyCount, 1.0 / 3, 0, 0.99, 512, 0.3, 1, 0, 1, 0, 16_384, 0, 0);
     }
 
     public int getTotalKeyCount() {

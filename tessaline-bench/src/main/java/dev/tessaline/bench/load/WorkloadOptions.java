@@ -43,6 +43,12 @@ public final class WorkloadOptions {
             description = "Share of reads for keys with a pending or uncertain write.")
     double unconfirmedReadFraction;
 
+    @Option(
+            names = "--first-key",
+            paramLabel = "NUMBER",
+            description = "Number of the first key; generators that run together need disjoint keys.")
+    int firstKeyNumber;
+
     public WorkloadOptions(Workload defaults) {
         keyCount = defaults.keyCount();
         writeFraction = defaults.writeFraction();
@@ -71,6 +77,7 @@ public final class WorkloadOptions {
                 hotKeyCount,
                 coldKeyCount,
                 coldValueSizeBytes,
-                unconfirmedReadFraction);
+                unconfirmedReadFraction,
+                firstKeyNumber);
     }
 }
