@@ -1,5 +1,6 @@
 package dev.tessaline.bench.audit;
 
+import dev.tessaline.bench.cluster.ClusterOptions;
 import dev.tessaline.bench.cluster.ClusterSettings;
 import dev.tessaline.bench.cluster.LoopbackHosts;
 import dev.tessaline.bench.faults.PrivateNetwork;
@@ -92,8 +93,15 @@ public final class AuditCommand implements Callable<Integer> {
         long offsetMillis = scenario == null ? 0 : scenario.getMaxClockOffset().toMillis();
         Verdict.checkRecording(recording, clockToleranceMillis + offsetMillis);
         int violationCount = recording.getViolationCount();
+        if (violationCount == 0) {
+            ClusterOptions.deleteDataDirectories(createClusterSettings());
+        }
         System.out.println(violationCount == 0 ? "Passed." : "Failed with %d violations.".formatted(violationCount));
         return violationCount == 0 ? 0 : 1;
+    }
+
+    private ClusterSettings createClusterSettings() {
+        return new ClusterSettings(directory.toAbsolutePath(), memory, List.of(), List.of(), "-XX:TieredStopAtLevel=1");
     }
 
     private void recordRunningCluster(Recording recording) throws IOException, InterruptedException {
@@ -107,9 +115,8 @@ public final class AuditCommand implements Callable<Integer> {
     }
 
     private void recordScenario(Recording recording, AuditScenario chosen) throws IOException, InterruptedException {
-        ClusterSettings settings = new ClusterSettings(
-                directory.toAbsolutePath(), memory, List.of(), List.of(), "-XX:TieredStopAtLevel=1");
-        try (Testbed testbed = new Testbed(settings, new LoopbackHosts(0), NODE_COUNT, chosen.getFacilities())) {
+        try (Testbed testbed =
+                new Testbed(createClusterSettings(), new LoopbackHosts(0), NODE_COUNT, chosen.getFacilities())) {
             AuditedCluster audit = new AuditedCluster(testbed, recording);
             Traffic traffic = new Traffic(recording, audit::getAddresses);
             traffic.startStandardClients();
@@ -127,6 +134,7 @@ public final class AuditCommand implements Callable<Integer> {
             }
             List<NodeAddress> survivors = audit.cluster.getAddressesExcept(audit.getRack(2));
             new Traffic(recording, () -> survivors).readBackKeys();
+            audit.unmountDisks();
         }
     }
 }

@@ -11,6 +11,7 @@ enum AuditScenario {
     CRASHES,
     RESTARTS,
     OVERLOAD,
+    CLOCK_JUMPS,
     DAMAGE,
     ROLLBACKS,
     FULL_DISKS,
@@ -23,6 +24,7 @@ enum AuditScenario {
             case CRASHES -> ProcessScenarios.runCrashes(audit);
             case RESTARTS -> ProcessScenarios.runRestarts(audit);
             case OVERLOAD -> ProcessScenarios.runOverload(audit);
+            case CLOCK_JUMPS -> ProcessScenarios.runClockJumps(audit);
             case DAMAGE -> DiskScenarios.runDamage(audit);
             case ROLLBACKS -> DiskScenarios.runRollbacks(audit);
             case FULL_DISKS -> DiskScenarios.runFullDisks(audit);
@@ -33,11 +35,15 @@ enum AuditScenario {
     }
 
     Set<Facility> getFacilities() {
-        return this == PURGES ? Set.of(Facility.NETWORK, Facility.CLOCKS) : Set.of(Facility.NETWORK);
+        return getMaxClockOffset().isPositive() ? Set.of(Facility.NETWORK, Facility.CLOCKS) : Set.of(Facility.NETWORK);
     }
 
     Duration getMaxClockOffset() {
-        return this == PURGES ? DiskScenarios.MAX_CLOCK_OFFSET : Duration.ZERO;
+        return switch (this) {
+            case PURGES -> DiskScenarios.MAX_CLOCK_OFFSET;
+            case CLOCK_JUMPS -> ProcessScenarios.MAX_CLOCK_JUMP;
+            default -> Duration.ZERO;
+        };
     }
 
     /** Returns the command-line spelling. */

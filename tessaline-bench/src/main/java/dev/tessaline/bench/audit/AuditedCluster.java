@@ -1,6 +1,7 @@
 package dev.tessaline.bench.audit;
 
 import dev.tessaline.bench.cluster.ClusterStatus;
+import dev.tessaline.bench.cluster.Commands;
 import dev.tessaline.bench.cluster.LocalCluster;
 import dev.tessaline.bench.cluster.NodeHttp;
 import dev.tessaline.bench.cluster.NodeProcess;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +38,7 @@ final class AuditedCluster {
     final Recording recording;
 
     private final Map<NodeProcess, Incarnation> incarnations = new HashMap<>();
+    private final List<String> mountPoints = new ArrayList<>();
     private volatile List<NodeAddress> addresses;
 
     AuditedCluster(Testbed testbed, Recording recording) {
@@ -64,6 +67,22 @@ final class AuditedCluster {
             node.checkNotCrashed();
         }
         NodeProcess.killAll(nodes);
+    }
+
+    void setClockOffset(NodeProcess node, Duration offset) throws IOException {
+        testbed.getPreloadedFaults().setClockOffset(node.getAddress(), offset);
+    }
+
+    /** Covers the data directory of a stopped node with an empty tmpfs, in the mount namespace of this process. */
+    void mountSmallDisk(NodeProcess node) throws IOException, InterruptedException {
+        mountPoints.add(node.getDataDirectory().toString());
+        Commands.run("mount", "-t", "tmpfs", "-o", "size=600m", "tmpfs", mountPoints.getLast());
+    }
+
+    void unmountDisks() throws IOException, InterruptedException {
+        for (String mountPoint : mountPoints) {
+            Commands.run("umount", "--lazy", mountPoint);
+        }
     }
 
     NodeProcess joinNode(int rackIndex) throws IOException, InterruptedException {

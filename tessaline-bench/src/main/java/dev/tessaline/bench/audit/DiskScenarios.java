@@ -82,20 +82,13 @@ final class DiskScenarios {
         audit.restoreCluster();
     }
 
-    /** Moves two racks to tmpfs mounts, which exist only in the namespace of this process, and fills them in turn. */
+    /** Moves two racks to small disks, and fills them in turn. */
     static void runFullDisks(AuditedCluster audit) throws IOException, InterruptedException {
         List<NodeProcess> nodes = audit.cluster.getNodesExcept(audit.getRack(2));
         for (List<NodeProcess> rack : List.of(audit.getRack(0), audit.getRack(1))) {
             audit.killNodes(rack);
             for (NodeProcess node : rack) {
-                Commands.run(
-                        "mount",
-                        "-t",
-                        "tmpfs",
-                        "-o",
-                        "size=600m",
-                        "tmpfs",
-                        node.getDataDirectory().toString());
+                audit.mountSmallDisk(node);
             }
             audit.restoreCluster();
         }
@@ -126,9 +119,7 @@ final class DiskScenarios {
         for (int round = 0; round < 10; round++) {
             for (int index = 0; index < nodes.size(); index++) {
                 Duration offset = MAX_CLOCK_OFFSET.multipliedBy((index + round) % 3 - 1L);
-                audit.testbed
-                        .getPreloadedFaults()
-                        .setClockOffset(nodes.get(index).getAddress(), offset);
+                audit.setClockOffset(nodes.get(index), offset);
             }
             sleepSeconds(10);
         }
