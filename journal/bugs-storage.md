@@ -3,5 +3,6 @@
 | Found by | Symptom | Cause | Fix |
 |---|---|---|---|
 | `SpaceReclaimerTest` | After a range of 20 KB values was erased, the log kept its size. | Truncation needed 100 erased records, and the log held fewer. | The threshold is in bytes. |
+| A 10 GB load of 16 KB values on a cluster | Writes timed out during the load. | At least in part, RocksDB's blob collection: it rewrote the oldest quarter of all large values at every compaction, garbage or not. | It runs only while there is garbage. |
 | Reading the code | A rollback by one metadata write would not look stale to peers. | Each opening stores a change-log epoch, which raised the durable position by one. | That write keeps the position. |
 | Reading the code | A page of changes could claim to be complete without a write that a reader had already seen. | A frame's keys become visible one by one, before the end position advances. | Completeness is judged by a position that is published before the first key. |

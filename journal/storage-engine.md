@@ -48,6 +48,7 @@ Considered and not built:
 | The same pair, at 150,000/s after the first lap, where only the second can matter | 3.8-3.9 µs | 3.2-3.3 µs |
 | Log too small (1 GiB, 4 M keys): filters outside the block cache, compactions at normal priority, 8 KiB blocks | 53,000/s, 66 µs | 65,000/s, 49 µs |
 | Log too small: skip the read when the version is above every version in the tables | 65,000/s, 49 µs | 168,000/s, 17 µs |
+| Collect blob files only while a fifth of their bytes are garbage: load of 8 GB of 16 KB values, 2 GiB | 44.5 s, 24.3 GB written | 32.4 s, 15.6 GB written |
 | Sort only the lowest tokens of a slot per page: scan of 500,000 keys under one tag | 122,000/s | 345,000/s (148,000/s at 2 M keys) |
 
 ## What did not help

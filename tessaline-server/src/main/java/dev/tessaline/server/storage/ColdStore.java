@@ -25,6 +25,7 @@ import org.rocksdb.FlushOptions;
 import org.rocksdb.Holder;
 import org.rocksdb.IndexType;
 import org.rocksdb.LRUCache;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
@@ -40,6 +41,7 @@ final class ColdStore implements Closeable {
     private static final int FILTER_BITS_PER_KEY = 10;
     private static final int BACKGROUND_JOB_COUNT = 3;
     private static final int BLOCK_BYTES = 8192;
+    private static final double MAX_BLOB_GARBAGE_FRACTION = 0.2;
     private static final double MEMTABLE_FILTER_FRACTION = 0.01;
     private static final int LEVEL_0_SLOWDOWN_FILE_COUNT = 64;
     private static final int LEVEL_0_STOP_FILE_COUNT = 96;
@@ -51,6 +53,9 @@ final class ColdStore implements Closeable {
     private final BloomFilter filter = new BloomFilter(FILTER_BITS_PER_KEY);
     private final RocksDatabase database;
     private final AtomicLong maxTimestampMicros = new AtomicLong(Long.MIN_VALUE);
+
+    /** The instance on which blob collection is switched on, if any. A reopened instance starts with it off. */
+    private @Nullable RocksDB collectingInstance;
 
     ColdStore(Path directory, StorageSettings settings) throws IOException {
         blockCache = new LRUCache(settings.getBlockCacheBytes());
@@ -177,6 +182,25 @@ final class ColdStore implements Closeable {
         }
     }
 
+    /**
+     * Lets compactions rewrite the oldest blob files, but only while there is garbage to gain. RocksDB would otherwise
+     * rewrite a quarter of all large values at each compaction, which makes a bulk load quadratic.
+     */
+    void adjustBlobCollection() throws IOException {
+        boolean needed = getProperty("rocksdb.live-blob-file-garbage-size")
+                > MAX_BLOB_GARBAGE_FRACTION * getProperty("rocksdb.live-blob-file-size");
+        database.run((rocks, families) -> {
+            if (needed != rocks.equals(collectingInstance)) {
+                rocks.setOptions(
+                        ColdFamily.LARGE_VALUES.getHandle(families),
+                        MutableColumnFamilyOptions.builder()
+                                .setEnableBlobGarbageCollection(needed)
+                                .build());
+                collectingInstance = needed ? rocks : null;
+            }
+        });
+    }
+
     /** Returns the sum of an integer property of RocksDB over all families, or 0 while the database is being reopened. */
     long getProperty(String name) {
         return Objects.requireNonNullElse(
@@ -205,7 +229,7 @@ final class ColdStore implements Closeable {
                 .setLevel0SlowdownWritesTrigger(LEVEL_0_SLOWDOWN_FILE_COUNT)
                 .setLevel0StopWritesTrigger(LEVEL_0_STOP_FILE_COUNT)
                 .setEnableBlobFiles(family == ColdFamily.LARGE_VALUES)
-                .setEnableBlobGarbageCollection(family == ColdFamily.LARGE_VALUES)
+                .setBlobGarbageCollectionForceThreshold(MAX_BLOB_GARBAGE_FRACTION)
                 .setTableFormatConfig(new BlockBasedTableConfig()
                         .setBlockCache(blockCache)
                         .setBlockSize(BLOCK_BYTES)

@@ -34,6 +34,7 @@ final class SpaceReclaimer implements Runnable {
     public void run() {
         try {
             reclaimErasedRanges();
+            records.cold().adjustBlobCollection();
             if (records.getPosition() == lastPosition) {
                 truncateIdleLog();
             }

@@ -6,6 +6,8 @@ import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.VersionedValue;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,6 +56,36 @@ class ConcurrentReadTest {
             for (Future<?> result : results) {
                 result.get();
             }
+        }
+    }
+
+    @Test
+    void readStartsAgainIfTheLogWrapsOverItsEntry() throws IOException {
+        Key key = keys.getFirst();
+        try (DataDirectory files = DataDirectory.open(directory)) {
+            RocksDatabase.loadNativeLibrary(files.getRoot());
+            try (RecordDatabase records = RecordDatabase.open(files, TestStore.SMALL)) {
+                var writer = new LogWriter(records, Runnable::run);
+                appendValue(writer, key, 0);
+                var wrapped = new AtomicBoolean();
+
+                Lookup<VersionedValue> lookup = records.hot().read(key, (entry, _) -> {
+                    if (!wrapped.getAndSet(true)) {
+                        IntStream.rangeClosed(1, 15).forEach(timestamp -> appendValue(writer, key, timestamp));
+                    }
+                    return new Lookup<>(entry.decodeValue());
+                });
+
+                assertThat(lookup.result().version().timestampMicros()).isEqualTo(15);
+            }
+        }
+    }
+
+    private static void appendValue(LogWriter writer, Key key, int timestamp) {
+        try {
+            writer.append(List.of(new LogChange.OfKey(key, TestStore.createValue(timestamp, 100_000), true)));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

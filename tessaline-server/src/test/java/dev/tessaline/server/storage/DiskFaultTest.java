@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.KeyedValue;
@@ -108,6 +109,24 @@ class DiskFaultTest {
         try (var store = new TestStore(directory)) {
             assertThat(store.getCondition()).isEqualTo(DiskCondition.INTACT);
             assertThat(store.scanAll()).containsExactlyInAnyOrderElementsOf(RECORDS);
+        }
+    }
+
+    /** The erasure's frame reaches the disk, but the write fails in the part that grows the file beyond it. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void doesNotReplayAFailedErasureOverALaterWrite() throws Exception {
+        List<KeyedValue> records = TestStore.createRecords(0, 1, (256 << 10) - 120);
+        try (var store = new TestStore(directory)) {
+            store.writeAll(records);
+            try (var _ = new FileSizeLimit(Files.size(getLogFile()) + LogFile.BLOCK_BYTES)) {
+                assertThatThrownBy(() -> TestStore.mutate(done -> store.session.deleteRanges(RangeSet.ALL, done)))
+                        .hasCauseInstanceOf(StorageException.class);
+            }
+            retryUntilSuccess(done -> store.session.writeAll(records, done));
+        }
+        try (var store = new TestStore(directory)) {
+            assertThat(store.scanAll()).isEqualTo(records);
         }
     }
 

@@ -3,6 +3,7 @@ package dev.tessaline.server.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.ChangeCursor;
 import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.KeyedValue;
@@ -49,6 +50,31 @@ class SpaceReclaimerTest {
     }
 
     @Test
+    void rewritesBlobFilesThatAreMostlyGarbage() throws Exception {
+        List<KeyedValue> values = TestStore.createRecords(0, 400, 2 * DATA_BYTES / 400);
+        var erased = new TokenRange(Long.MIN_VALUE, Long.MAX_VALUE / 4 * 3);
+        try (var store = new TestStore(directory)) {
+            values.stream().gather(Gatherers.windowFixed(20)).forEach(store::writeAll);
+            TestStore.mutate(done -> store.session.deleteRanges(RangeSet.of(erased), done));
+        }
+        try (DataDirectory files = DataDirectory.open(directory);
+                RecordDatabase records = RecordDatabase.open(files, TestStore.SMALL)) {
+            SpaceReclaimer reclaimer = createReclaimer(files, records);
+            for (int attempt = 0; TestFiles.getSizeBytes(files.getTablesDirectory()) > DATA_BYTES / 2; attempt++) {
+                assertThat(attempt).isLessThan(600);
+                reclaimer.run();
+                Thread.sleep(50);
+            }
+        }
+        try (var store = new TestStore(directory)) {
+            assertThat(store.scanAll())
+                    .containsExactlyInAnyOrderElementsOf(values.stream()
+                            .filter(record -> !erased.contains(record.key().getToken()))
+                            .toList());
+        }
+    }
+
+    @Test
     void recoversWritesThatFollowATruncation() throws IOException {
         List<KeyedValue> values = TestStore.createRecords(0, 3, 100);
         try (var store = new TestStore(directory)) {
@@ -66,11 +92,15 @@ class SpaceReclaimerTest {
         }
     }
 
+    private static SpaceReclaimer createReclaimer(DataDirectory files, RecordDatabase records) {
+        return new SpaceReclaimer(
+                records, new LogWriter(records, Runnable::run), new StorageHealth(files, _ -> {}), Runnable::run);
+    }
+
     private void reclaimSpace() throws IOException {
         try (DataDirectory files = DataDirectory.open(directory);
                 RecordDatabase records = RecordDatabase.open(files, TestStore.SMALL)) {
-            var reclaimer = new SpaceReclaimer(
-                    records, new LogWriter(records, Runnable::run), new StorageHealth(files, _ -> {}), Runnable::run);
+            SpaceReclaimer reclaimer = createReclaimer(files, records);
             // The second run sees that the log is idle.
             reclaimer.run();
             reclaimer.run();

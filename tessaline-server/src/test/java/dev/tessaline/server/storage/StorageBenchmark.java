@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  */
 final class StorageBenchmark {
     private static final String KEY_PREFIX = System.getProperty("keyPrefix", "vehicle:");
-    private static final int VALUE_BYTES = 560;
+    private static final int VALUE_BYTES = Integer.getInteger("valueBytes", 560);
     private static final int CHUNK_BYTES = 1 << 20;
     private static final int STREAM_COUNT = 8;
     private static final int MAX_WRITES_IN_FLIGHT = 8192;
