@@ -77,3 +77,8 @@ disks. A longer run:
 
     ./mvnw -pl tessaline-server -am test -Dtest='dev.tessaline.server.storage.*Test' -Dsurefire.failIfNoSpecifiedTests=false \
       -Dtessaline.storage.seeds=150 -Dtessaline.storage.kills=60 -Dtessaline.storage.batches=4000 -Dtessaline.storage.readers=12
+
+That run passed. Eight rules were then broken one at a time, and the default tests caught six: the flush before the head
+advances, the search for later frames, the payload checksum, range erasures in checkpoints, the stored highest timestamp,
+and the inherited side-row flag. They missed the reader's check that its entry is still retained, and the overwriting of
+a failed frame. Each of those got a deterministic test, which catches it.
