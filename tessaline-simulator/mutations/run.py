@@ -1,13 +1,14 @@
 #!/usr/bin/env python3
-"""Breaks protocol rules one at a time, and checks that the simulator catches each.
+"""Breaks protocol rules one at a time, and checks that random schedules or a directed test catch each.
 
-A mutation is applied to a temporary copy of a source file, whose classes then shadow the built ones.
-The exit code is 0 only if every mutation is caught, at a seed that passes without it.
+A mutation is applied to a temporary copy of a source file.
+The exit code is 0 only if every mutation is caught.
 """
 
 import argparse
 import os
 import re
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -59,15 +60,36 @@ def find_first_failure(class_path, first_seed, seed_count):
     return min(failures, default=None)
 
 
-def run_mutation(file_name, mutated_source, seed_count):
+def run_random_schedules(mutation, mutated_source, seed_count):
+    """Describes the first failure with the mutated classes ahead of the built ones, or returns None."""
     with tempfile.TemporaryDirectory() as scratch_directory:
-        source_path = Path(scratch_directory, file_name)
+        source_path = Path(scratch_directory, Path(mutation["file"]).name)
         source_path.write_text(mutated_source)
         subprocess.run([get_jdk_tool("javac"), "-cp", SIMULATOR_JAR, "-d", scratch_directory, source_path], check=True)
         failure = find_first_failure(f"{scratch_directory}{os.pathsep}{SIMULATOR_JAR}", 1, seed_count)
-    if failure and find_first_failure(SIMULATOR_JAR, failure[0], 1):
-        sys.exit(f"seed {failure[0]} fails without a mutation")
-    return failure
+    if failure is None:
+        return None
+    seed, check = failure
+    if find_first_failure(SIMULATOR_JAR, seed, 1):
+        sys.exit(f"seed {seed} fails without a mutation")
+    return f"`{check}` at seed {seed}"
+
+
+def run_directed_test(mutation, mutated_source):
+    """Returns the name of the mutation's test if it fails in a mutated copy of the project, and None otherwise."""
+    with tempfile.TemporaryDirectory() as scratch_directory:
+        project_copy = Path(scratch_directory, "project")
+        shutil.copytree(PROJECT_DIRECTORY, project_copy, ignore=shutil.ignore_patterns("target", ".git"))
+        (project_copy / SOURCE_DIRECTORY.relative_to(PROJECT_DIRECTORY) / mutation["file"]).write_text(mutated_source)
+        command = ["./mvnw", "-B", "-q", "-pl", "tessaline-simulator", "-am", "test", f"-Dtest={mutation['test']}",
+                   "-Dsurefire.failIfNoSpecifiedTests=false",
+                   "-Derrorprone.options=-Xplugin:ErrorProne -XepDisableAllChecks"]
+        result = subprocess.run(command, cwd=project_copy, capture_output=True, text=True)
+    if "There are test failures" in result.stdout:
+        return f"`{mutation['test']}`"
+    if result.returncode != 0:
+        sys.exit(result.stdout)
+    return None
 
 
 def main():
@@ -76,12 +98,15 @@ def main():
     sources = {name: mutate_source(name, mutations[name]) for name in arguments.names or mutations}
     # The launcher builds the simulator if the sources have changed.
     subprocess.run([PROJECT_DIRECTORY / "bin/tessaline", "simulate"], stdout=subprocess.DEVNULL, check=True)
-    print("| Mutation | Broken rule | Caught by | First seed |\n|---|---|---|---|")
+    print("| Mutation | Broken rule | Caught by |\n|---|---|---|")
     survivor_count = 0
     for name, source in sources.items():
-        failure = run_mutation(Path(mutations[name]["file"]).name, source, arguments.count)
-        seed, check = failure or (f"none of {arguments.count}", "SURVIVED")
-        print(f"| `{name}` | {mutations[name]['rule']} | `{check}` | {seed} |", flush=True)
+        mutation = mutations[name]
+        if "test" in mutation:
+            failure = run_directed_test(mutation, source)
+        else:
+            failure = run_random_schedules(mutation, source, arguments.count)
+        print(f"| `{name}` | {mutation['rule']} | {failure or 'SURVIVED'} |", flush=True)
         survivor_count += failure is None
     return 1 if survivor_count else 0
 

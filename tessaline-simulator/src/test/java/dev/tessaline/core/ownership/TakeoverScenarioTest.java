@@ -47,6 +47,28 @@ class TakeoverScenarioTest {
     }
 
     @Test
+    void takeoverWaitsForTheClaimantOfAnotherRack() {
+        OwnershipScenario scenario = new OwnershipScenario(6);
+        SimulatedNode claimant = scenario.getSuccessor(scenario.ownerA);
+        scenario.writeKey(scenario.ownerA);
+        // Without transfers, the fenced owner cannot close the claim by a takeover of its own.
+        scenario.network.drop(matchTransferRequests(scenario.ownerA));
+        scenario.restartWithAbandonedClaim(claimant);
+        scenario.cluster.runUntil(
+                "rack a is fenced",
+                () -> scenario.ownerC.getState(TOKEN).descriptor().isFenced(RACK_A));
+        claimant.crash();
+
+        scenario.ownerB.restartWithDisk(SimulatedDisk::wipe);
+        scenario.cluster.runFor(LONG_WAIT);
+        assertThat(isVoting(scenario.ownerB)).isFalse();
+
+        claimant.start();
+        scenario.awaitVoting(scenario.ownerB);
+        scenario.healAndVerify();
+    }
+
+    @Test
     void rolledBackWitnessThatDoesNotVoteIsNoSource() {
         OwnershipScenario scenario =
                 new OwnershipScenario(6, createSettings(OwnershipSettings.DEFAULT.withRequireBothWitnesses(true)));
