@@ -65,3 +65,19 @@ A bulk loader on one connection and an overloaded open-loop client look the same
 connections of a data loop together exceed 8,192. Refused commands keep their position in the connection's window, which
 bounds the CPU time spent on refusals. Stopping to read as soon as a client's socket is full would deadlock libraries
 that send a whole pipeline before they read, so up to 64 MiB of replies wait on the heap first.
+
+## Slot hints after a crash
+
+A cluster client reloads its slot map as soon as a connection fails. The killed node was then still UP, so the client got
+the same map, and its backoff often outlasted the verdict. Measured with one writer per library against `demo`, and
+`kill -9` of one node, on a busy machine:
+
+| Slot map omits | Jedis 8.0: longest time without a write | redis-py 4.3: longest call |
+|---|---|---|
+| DOWN nodes | 4.3, 9.5, 10.0 s; one error in two of three runs | 3.1 s and one error, twice |
+| Also peers whose data connection just broke | 0.3, 0.3, 1.0, 1.4, 1.7, 1.8 s; one error in two of six runs | 1.1 to 1.2 s and no error, four times |
+
+In a third of the runs of both versions redis-py never recovered, because of the defect that docs/clients.md describes.
+Probing a peer after a disconnect was rejected without a trial, because it adds traffic at 1,000 nodes. A broken connection
+is not evidence for the failure detector, and a node sends no MOVED while its map omits an UP member. A machine that dies
+silently still takes the 4 s connection timeout or the verdict.

@@ -116,7 +116,7 @@ public final class AuditCommand implements Callable<Integer> {
 
     private void recordScenario(Recording recording, AuditScenario chosen) throws IOException, InterruptedException {
         try (Testbed testbed =
-                new Testbed(createClusterSettings(), new LoopbackHosts(0), NODE_COUNT, chosen.getFacilities())) {
+                new Testbed(createClusterSettings(), new LoopbackHosts(0), NODE_COUNT, chosen.getTestbedFeatures())) {
             AuditedCluster audit = new AuditedCluster(testbed, recording);
             Traffic traffic = new Traffic(recording, audit::getAddresses);
             traffic.startStandardClients();

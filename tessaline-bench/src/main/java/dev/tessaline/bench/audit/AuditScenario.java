@@ -1,6 +1,6 @@
 package dev.tessaline.bench.audit;
 
-import dev.tessaline.bench.faults.Facility;
+import dev.tessaline.bench.faults.TestbedFeature;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Locale;
@@ -34,8 +34,8 @@ enum AuditScenario {
         }
     }
 
-    Set<Facility> getFacilities() {
-        return getMaxClockOffset().isPositive() ? Set.of(Facility.NETWORK, Facility.CLOCKS) : Set.of(Facility.NETWORK);
+    Set<TestbedFeature> getTestbedFeatures() {
+        return getMaxClockOffset().isPositive() ? Set.of(TestbedFeature.NETWORK, TestbedFeature.CLOCKS) : Set.of(TestbedFeature.NETWORK);
     }
 
     Duration getMaxClockOffset() {

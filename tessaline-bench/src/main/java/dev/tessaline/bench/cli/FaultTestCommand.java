@@ -3,11 +3,10 @@ package dev.tessaline.bench.cli;
 import dev.tessaline.bench.cluster.ClusterOptions;
 import dev.tessaline.bench.cluster.ClusterSettings;
 import dev.tessaline.bench.cluster.LocalCluster;
-import dev.tessaline.bench.faults.Facility;
 import dev.tessaline.bench.faults.FinalCheck;
 import dev.tessaline.bench.faults.PrivateNetwork;
 import dev.tessaline.bench.faults.Testbed;
-import dev.tessaline.bench.load.Arguments;
+import dev.tessaline.bench.faults.TestbedFeature;
 import dev.tessaline.bench.load.LoadGenerator;
 import dev.tessaline.bench.load.LoadReport;
 import dev.tessaline.bench.load.Pacing;
@@ -17,6 +16,7 @@ import dev.tessaline.bench.report.RunOptions;
 import dev.tessaline.bench.resp.RespDriver;
 import dev.tessaline.bench.resp.RespOptions;
 import dev.tessaline.bench.resp.RespSettings;
+import dev.tessaline.core.runtime.Arguments;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -65,7 +65,7 @@ abstract class FaultTestCommand implements Callable<Integer> {
         resp = new RespOptions(defaultRespSettings);
     }
 
-    abstract Set<Facility> getFacilities();
+    abstract Set<TestbedFeature> getTestbedFeatures();
 
     /** Runs the test's events, leaves the cluster settled, and returns the expectations that did not hold. */
     abstract List<String> runEvents(Testbed testbed, RespDriver driver, LoadGenerator generator, Pacing pacing)
@@ -90,7 +90,7 @@ abstract class FaultTestCommand implements Callable<Integer> {
         Workload chosenWorkload = workload.toWorkload();
         RespSettings respSettings = resp.toSettings();
         Pacing pacing = new Pacing.OpenLoop(requestsPerSecond);
-        if (getFacilities().contains(Facility.NETWORK) && !PrivateNetwork.isEntered()) {
+        if (getTestbedFeatures().contains(TestbedFeature.NETWORK) && !PrivateNetwork.isEntered()) {
             return PrivateNetwork.runInside(Objects.requireNonNull(commandSpec)
                     .commandLine()
                     .getParseResult()
@@ -98,8 +98,8 @@ abstract class FaultTestCommand implements Callable<Integer> {
         }
         ClusterSettings settings = cluster.prepareSettings(getJoinerCount());
         prepareOutput(settings.directory());
-        try (Testbed testbed =
-                        new Testbed(settings, cluster.createLoopbackHosts(), cluster.getNodeCount(), getFacilities());
+        try (Testbed testbed = new Testbed(
+                        settings, cluster.createLoopbackHosts(), cluster.getNodeCount(), getTestbedFeatures());
                 RespDriver driver = RespDriver.connect(testbed.getCluster().getAddresses(), respSettings)) {
             LoadReport report =
                     run.runScript(driver, chosenWorkload, generator -> runTest(testbed, driver, generator, pacing));

@@ -1,15 +1,15 @@
 package dev.tessaline.bench.cli;
 
-import dev.tessaline.bench.faults.Facility;
 import dev.tessaline.bench.faults.FaultKind;
 import dev.tessaline.bench.faults.FaultRunner;
 import dev.tessaline.bench.faults.Testbed;
-import dev.tessaline.bench.load.Arguments;
+import dev.tessaline.bench.faults.TestbedFeature;
 import dev.tessaline.bench.load.LoadGenerator;
 import dev.tessaline.bench.load.Pacing;
 import dev.tessaline.bench.load.Workload;
 import dev.tessaline.bench.resp.RespDriver;
 import dev.tessaline.bench.resp.RespSettings;
+import dev.tessaline.core.runtime.Arguments;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -65,8 +65,10 @@ final class FaultsCommand extends FaultTestCommand {
     }
 
     @Override
-    Set<Facility> getFacilities() {
-        return kinds.stream().flatMap(kind -> kind.getFacilities().stream()).collect(Collectors.toSet());
+    Set<TestbedFeature> getTestbedFeatures() {
+        return kinds.stream()
+                .flatMap(kind -> kind.getTestbedFeatures().stream())
+                .collect(Collectors.toSet());
     }
 
     @Override

@@ -1,11 +1,11 @@
 package dev.tessaline.bench.cli;
 
-import dev.tessaline.bench.load.Arguments;
 import dev.tessaline.bench.load.LoadGenerator;
 import dev.tessaline.bench.load.Pacing;
 import dev.tessaline.bench.load.PhaseResult;
 import dev.tessaline.bench.load.RateSearch;
 import dev.tessaline.bench.report.RunOptions;
+import dev.tessaline.core.runtime.Arguments;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

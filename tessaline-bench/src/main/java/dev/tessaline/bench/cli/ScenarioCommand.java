@@ -1,8 +1,7 @@
 package dev.tessaline.bench.cli;
 
-import dev.tessaline.bench.faults.Facility;
 import dev.tessaline.bench.faults.Testbed;
-import dev.tessaline.bench.load.Arguments;
+import dev.tessaline.bench.faults.TestbedFeature;
 import dev.tessaline.bench.load.LoadGenerator;
 import dev.tessaline.bench.load.Pacing;
 import dev.tessaline.bench.load.Workload;
@@ -10,6 +9,7 @@ import dev.tessaline.bench.resp.RespDriver;
 import dev.tessaline.bench.resp.RespSettings;
 import dev.tessaline.bench.scenarios.Scenario;
 import dev.tessaline.bench.scenarios.ScenarioRunner;
+import dev.tessaline.core.runtime.Arguments;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,9 +45,9 @@ final class ScenarioCommand extends FaultTestCommand {
     }
 
     @Override
-    Set<Facility> getFacilities() {
+    Set<TestbedFeature> getTestbedFeatures() {
         return scenarios.stream()
-                .flatMap(scenario -> scenario.getFacilities().stream())
+                .flatMap(scenario -> scenario.getTestbedFeatures().stream())
                 .collect(Collectors.toSet());
     }
 

@@ -1,10 +1,10 @@
 package dev.tessaline.bench.compare;
 
-import dev.tessaline.bench.load.Arguments;
 import dev.tessaline.bench.load.LoadGenerator;
 import dev.tessaline.bench.load.Pacing;
 import dev.tessaline.bench.load.PhaseResult;
 import dev.tessaline.bench.load.RateSearch;
+import dev.tessaline.core.runtime.Arguments;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -32,16 +32,16 @@ public enum FaultKind {
         return name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
 
-    public Set<Facility> getFacilities() {
+    public Set<TestbedFeature> getTestbedFeatures() {
         return switch (this) {
             case RACK_PARTITION,
                     MINORITY_PARTITION,
                     ONE_WAY_PARTITION,
                     GOSSIP_PARTITION,
                     BRIDGE_PARTITION,
-                    REMOVE_LIVE -> Set.of(Facility.NETWORK);
-            case CLOCK_SKEW -> Set.of(Facility.CLOCKS);
-            case SLOW_DISK -> Set.of(Facility.SLOW_SYNC);
+                    REMOVE_LIVE -> Set.of(TestbedFeature.NETWORK);
+            case CLOCK_SKEW -> Set.of(TestbedFeature.CLOCKS);
+            case SLOW_DISK -> Set.of(TestbedFeature.SLOW_SYNC);
             default -> Set.of();
         };
     }

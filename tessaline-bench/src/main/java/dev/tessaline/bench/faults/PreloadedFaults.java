@@ -27,15 +27,15 @@ public final class PreloadedFaults implements NodeHosts {
     private final Path directory;
     private final List<String> libraries = new ArrayList<>();
 
-    PreloadedFaults(NodeHosts hosts, Path directory, Set<Facility> facilities)
+    PreloadedFaults(NodeHosts hosts, Path directory, Set<TestbedFeature> features)
             throws IOException, InterruptedException {
         this.hosts = hosts;
         this.directory = directory;
-        if (facilities.contains(Facility.CLOCKS)) {
+        if (features.contains(TestbedFeature.CLOCKS)) {
             checkFaketime();
             libraries.add(FAKETIME_LIBRARY);
         }
-        if (facilities.contains(Facility.SLOW_SYNC)) {
+        if (features.contains(TestbedFeature.SLOW_SYNC)) {
             libraries.add(compileSlowSync(directory));
         }
     }

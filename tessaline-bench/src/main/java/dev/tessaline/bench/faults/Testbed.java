@@ -18,12 +18,12 @@ public final class Testbed implements AutoCloseable {
     private final PreloadedFaults preloadedFaults;
     private final LocalCluster cluster;
 
-    /** Starts a cluster; {@code loopbackHosts} is used unless {@code facilities} has NETWORK. */
-    public Testbed(ClusterSettings settings, NodeHosts loopbackHosts, int nodeCount, Set<Facility> facilities)
+    /** Starts a cluster; {@code loopbackHosts} is used unless {@code features} has NETWORK. */
+    public Testbed(ClusterSettings settings, NodeHosts loopbackHosts, int nodeCount, Set<TestbedFeature> features)
             throws IOException, InterruptedException {
-        network = facilities.contains(Facility.NETWORK) ? new PrivateNetwork() : null;
+        network = features.contains(TestbedFeature.NETWORK) ? new PrivateNetwork() : null;
         preloadedFaults =
-                new PreloadedFaults(network == null ? loopbackHosts : network, settings.directory(), facilities);
+                new PreloadedFaults(network == null ? loopbackHosts : network, settings.directory(), features);
         cluster = LocalCluster.start(settings, preloadedFaults, nodeCount);
     }
 
@@ -36,7 +36,7 @@ public final class Testbed implements AutoCloseable {
     }
 
     public PrivateNetwork getNetwork() {
-        return Objects.requireNonNull(network, "the testbed was started without the facility NETWORK");
+        return Objects.requireNonNull(network, "the testbed was started without the feature NETWORK");
     }
 
     public boolean hasDiskSnapshot(NodeProcess node) {

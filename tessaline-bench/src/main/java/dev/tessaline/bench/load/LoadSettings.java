@@ -1,6 +1,7 @@
 package dev.tessaline.bench.load;
 
 import dev.tessaline.checker.HistoryEvent;
+import dev.tessaline.core.runtime.Arguments;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;

@@ -1,5 +1,7 @@
 package dev.tessaline.bench.load;
 
+import dev.tessaline.core.runtime.Arguments;
+
 /** When requests are sent. */
 public sealed interface Pacing {
     /** Poisson arrivals that do not wait for replies. */

@@ -1,5 +1,7 @@
 package dev.tessaline.bench.load;
 
+import dev.tessaline.core.runtime.Arguments;
+
 /**
  * The keys, values and request mix of a run. Writes visit the keys in turn, and reads follow a Zipf distribution.
  *

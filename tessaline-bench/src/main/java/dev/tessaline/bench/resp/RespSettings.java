@@ -1,6 +1,6 @@
 package dev.tessaline.bench.resp;
 
-import dev.tessaline.bench.load.Arguments;
+import dev.tessaline.core.runtime.Arguments;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package dev.tessaline.bench.scenarios;
 
-import dev.tessaline.bench.faults.Facility;
+import dev.tessaline.bench.faults.TestbedFeature;
 import java.util.Locale;
 import java.util.Set;
 
@@ -30,10 +30,10 @@ public enum Scenario {
         return this == CHURN ? MembershipScenarios.JOIN_COUNT : 0;
     }
 
-    public Set<Facility> getFacilities() {
+    public Set<TestbedFeature> getTestbedFeatures() {
         return switch (this) {
-            case ISOLATE_NODE -> Set.of(Facility.NETWORK);
-            case SLOW_DISK -> Set.of(Facility.SLOW_SYNC);
+            case ISOLATE_NODE -> Set.of(TestbedFeature.NETWORK);
+            case SLOW_DISK -> Set.of(TestbedFeature.SLOW_SYNC);
             default -> Set.of();
         };
     }

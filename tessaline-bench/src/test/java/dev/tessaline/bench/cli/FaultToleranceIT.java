@@ -21,6 +21,7 @@ class FaultToleranceIT {
     Path directory;
 
     @Test
+    @Tag("slow")
     void fiveNodesJoinWhileTwoLeave() throws Exception {
         assertThat(runBench("scenario churn --nodes 5 --hold 1 " + LIGHT_LOAD))
                 .contains("five join, two leave", "exactly three nodes", " 0 violations", "Passed.");

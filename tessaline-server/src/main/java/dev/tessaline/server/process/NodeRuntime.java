@@ -171,6 +171,7 @@ final class NodeRuntime {
         public void onStart() {
             respServer.startServing(
                     node.getClusterView(),
+                    network::getDisconnectedPeers,
                     localProcess.getNodeId(),
                     IntStream.range(0, loops.getDataLoops().size())
                             .mapToObj(node::getCoordinator)

@@ -2,6 +2,7 @@ package dev.tessaline.server.resp;
 
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.ring.ClusterView;
+import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.runtime.Clock;
@@ -23,6 +24,8 @@ import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,8 +80,12 @@ public final class RespServer implements AutoCloseable {
      *
      * @param services the coordinator of each data loop, in the order of {@link EventLoops#getDataLoops}
      */
-    public void startServing(ClusterView cluster, NodeId localId, List<? extends KeyValueService> services) {
-        SlotHints slotHints = new SlotHints(loops.getControlLoop(), cluster, localId);
+    public void startServing(
+            ClusterView cluster,
+            Supplier<Set<NodeAddress>> disconnectedPeers,
+            NodeId localId,
+            List<? extends KeyValueService> services) {
+        SlotHints slotHints = new SlotHints(loops.getControlLoop(), cluster, disconnectedPeers, localId);
         slotHints.start();
         state.setBackend(new ServerState.Backend(List.copyOf(services), slotHints));
     }

@@ -98,11 +98,14 @@ final class ConnectionPool {
 
     private PeerConnection openConnection(Route route) {
         long openedNanos = System.nanoTime();
-        PeerConnection connection = addConnection(
-                route.lane(),
-                () -> loop.schedule(
-                        RECONNECT_DELAY.minusNanos(System.nanoTime() - openedNanos),
-                        () -> outboundConnections.remove(route)));
+        PeerConnection connection = addConnection(route.lane(), closedConnection -> {
+            if (route.lane() == Lane.DATA && !closedConnection.isNearIdleTimeout()) {
+                network.disconnectedPeers().recordFailure(route.destination(), loop);
+            }
+            loop.schedule(
+                    RECONNECT_DELAY.minusNanos(System.nanoTime() - openedNanos),
+                    () -> outboundConnections.remove(route));
+        });
         outboundConnections.put(route, connection);
         network.resolver().resolve(route.destination(), loop, address -> connect(connection, route, address));
         return connection;
@@ -120,6 +123,7 @@ final class ConnectionPool {
                                                 route.destination().host(),
                                                 address.getPort()));
                     }
+                    network.disconnectedPeers().recordConnection(route.destination());
                     connection.startFrames();
                 });
         Bootstrap bootstrap = new Bootstrap()
@@ -141,12 +145,12 @@ final class ConnectionPool {
         if (tls != null) {
             channel.pipeline().addLast(tls.serverContext().newHandler(channel.alloc()));
         }
-        PeerConnection connection = addConnection(lane, () -> {});
+        PeerConnection connection = addConnection(lane, _ -> {});
         connection.attachChannel(channel);
         connection.startFrames();
     }
 
-    private PeerConnection addConnection(Lane lane, Runnable onClosed) {
+    private PeerConnection addConnection(Lane lane, Consumer<PeerConnection> onClosed) {
         if (openConnections.isEmpty()) {
             activityTimer = loop.scheduleRepeatedly(
                     PeerConnection.CHECK_INTERVAL,

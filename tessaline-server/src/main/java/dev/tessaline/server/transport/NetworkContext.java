@@ -8,5 +8,6 @@ record NetworkContext(
         LocalProcess localProcess,
         HostResolver resolver,
         TransportMonitor monitor,
+        DisconnectedPeers disconnectedPeers,
         LargeFrameBudget sendBudget,
         LargeFrameBudget receiveBudget) {}

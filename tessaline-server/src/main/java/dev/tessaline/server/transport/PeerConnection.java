@@ -37,7 +37,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private final ConnectionPool pool;
     private final NetworkContext network;
     private final Lane lane;
-    private final Runnable onClosed;
+    private final Consumer<PeerConnection> onClosed;
     private final FrameDecoder decoder;
     private final Consumer<Message> replyPath = this::send;
     private final Queue<ByteBuf> unsentFrames = new ArrayDeque<>(2);
@@ -52,7 +52,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private int idleChecks;
     private long queuedBytes;
 
-    PeerConnection(ConnectionPool pool, NetworkContext network, Lane lane, Runnable onClosed) {
+    PeerConnection(ConnectionPool pool, NetworkContext network, Lane lane, Consumer<PeerConnection> onClosed) {
         super(ByteBuf.class);
         this.pool = pool;
         this.network = network;
@@ -69,6 +69,11 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     @Nullable
     Long getPeerProcessId() {
         return peerProcessId;
+    }
+
+    /** Returns whether either end may close this connection as idle. The peer's count can be slightly ahead. */
+    boolean isNearIdleTimeout() {
+        return idleChecks > MAX_IDLE_CHECKS * 9 / 10;
     }
 
     /** Ties the lifetime of this connection to {@code newChannel}. */
@@ -175,7 +180,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
             var _ = channel.close();
         }
         pool.removeConnection(this);
-        onClosed.run();
+        onClosed.accept(this);
     }
 
     @Override

@@ -13,6 +13,7 @@ import io.netty.channel.ChannelFuture;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** The peer sockets of a node. They close with the {@link EventLoops}. */
 public final class PeerNetwork {
@@ -30,6 +31,7 @@ public final class PeerNetwork {
                 localProcess,
                 new HostResolver(),
                 new TransportMonitor(metrics),
+                new DisconnectedPeers(),
                 new LargeFrameBudget(settings.largeFrameLimitBytes()),
                 new LargeFrameBudget(settings.largeFrameLimitBytes()));
         long queueLimitBytes =
@@ -48,6 +50,11 @@ public final class PeerNetwork {
     public Endpoint getDataEndpoint(int loopIndex) {
         ConnectionPool pool = dataPools.get(loopIndex);
         return new Endpoint(pool::send, pool.getDispatcher());
+    }
+
+    /** Returns the peers whose data connection has just failed. Any thread may call this method. */
+    public Set<NodeAddress> getDisconnectedPeers() {
+        return network.disconnectedPeers().getAddresses();
     }
 
     /** Starts listening on the peer port. Blocks, so it must not be called from an event loop. */

@@ -4,6 +4,7 @@ import static dev.tessaline.server.resp.TestServer.encodeCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.resp.TestServer.Client;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.net.BindException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -221,5 +223,18 @@ class RespServerTest {
                 .map(line -> line.split(" ", -1)[1])
                 .containsExactly("127.0.0.1:7000@8000", "127.0.0.1:7001@8001", "127.0.0.1:7002@8002");
         assertThat(lines.getFirst()).containsPattern("^[0-9a-f]{40} \\S+ myself,master - 0 0 0 connected \\d");
+    }
+
+    @Test
+    void slotHintsOmitAnUpNodeWhileItIsDisconnected() throws IOException {
+        server = new TestServer(RespSettings.DEFAULT);
+        server.startServing(new TestCluster(3));
+        TestServer.Client client = server.connect();
+
+        server.disconnectedPeers = Set.of(new NodeAddress("127.0.0.1", 7001));
+        assertThat(client.runInline("CLUSTER NODES")).contains(":7002@").doesNotContain(":7001@");
+
+        server.disconnectedPeers = Set.of();
+        assertThat(client.runInline("CLUSTER NODES")).contains(":7001@");
     }
 }

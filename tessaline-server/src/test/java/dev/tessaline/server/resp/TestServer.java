@@ -2,6 +2,7 @@ package dev.tessaline.server.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.server.resp.protocol.Reply;
@@ -15,6 +16,7 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
@@ -30,6 +32,7 @@ public final class TestServer implements AutoCloseable, Clock {
     final MemoryService service = new MemoryService(loops.getDataLoops().getFirst());
     final RespServer server;
     final InetSocketAddress address;
+    volatile Set<NodeAddress> disconnectedPeers = Set.of();
 
     TestServer(RespSettings settings) throws IOException {
         AdminHandler echoSubcommand =
@@ -41,7 +44,10 @@ public final class TestServer implements AutoCloseable, Clock {
     void startServing(TestCluster cluster) {
         CompletableFuture.runAsync(
                         () -> server.startServing(
-                                cluster, cluster.members.getFirst().id(), List.of(service)),
+                                cluster,
+                                () -> disconnectedPeers,
+                                cluster.members.getFirst().id(),
+                                List.of(service)),
                         loops.getControlLoop())
                 .join();
     }

@@ -9,6 +9,7 @@ import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.TokenAllocator;
 import dev.tessaline.core.ring.TokenChoices;
 import dev.tessaline.core.ring.TokenMap;
+import dev.tessaline.core.runtime.Arguments;
 import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
@@ -27,10 +28,7 @@ public record Candidate(String name, String rackName, NodeAddress address, long 
     public static void checkArguments(String name, String rackName, int tokenCount) {
         Member.checkName("name", name);
         Member.checkName("rack", rackName);
-        if (tokenCount < 1 || tokenCount > TokenChoices.MAX_TOKEN_COUNT) {
-            throw new IllegalArgumentException(
-                    "tokens must be in [1, %d], got %d".formatted(TokenChoices.MAX_TOKEN_COUNT, tokenCount));
-        }
+        Arguments.checkRange("tokens", tokenCount, 1, TokenChoices.MAX_TOKEN_COUNT);
     }
 
     public static Candidate decode(WireReader reader) {

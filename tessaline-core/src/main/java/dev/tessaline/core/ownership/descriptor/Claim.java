@@ -2,6 +2,7 @@ package dev.tessaline.core.ownership.descriptor;
 
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.runtime.Arguments;
 import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
@@ -13,9 +14,7 @@ public record Claim(Term term, int rack, NodeId node) implements Encodable {
             Comparator.comparing(Claim::term).thenComparingInt(Claim::rack).thenComparing(Claim::node);
 
     public Claim {
-        if (rack < 0 || rack >= Member.RACK_COUNT) {
-            throw new IllegalArgumentException("rack must be in [0, %d), got %d".formatted(Member.RACK_COUNT, rack));
-        }
+        Arguments.checkRange("rack", rack, 0, Member.RACK_COUNT - 1);
     }
 
     public static Claim decode(WireReader reader) {

@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -19,21 +21,28 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The map is computed when a client asks for it, and once the cluster has been unchanged for a while. Redirects begin
  * only then, so a redirected client gets the new map from whichever node it asks.
+ *
+ * <p>A client that loses a node reloads its map at once, before that node is DOWN. So the map also omits the peers to
+ * which this node has just lost its own connection.
  */
 public final class SlotHints {
     private static final Duration SETTLING_TIME = Duration.ofSeconds(5);
 
     private final EventLoop controlLoop;
     private final ClusterView cluster;
+    private final Supplier<Set<NodeAddress>> disconnectedPeers;
     private final NodeId localId;
+    private Set<NodeAddress> excludedAddresses = Set.of();
     private volatile HintHistory history = HintHistory.EMPTY;
     private @Nullable Inputs inputs;
     private @Nullable ClusterTopology topology;
     private Cancellable settlingTimer = () -> {};
 
-    public SlotHints(EventLoop controlLoop, ClusterView cluster, NodeId localId) {
+    public SlotHints(
+            EventLoop controlLoop, ClusterView cluster, Supplier<Set<NodeAddress>> disconnectedPeers, NodeId localId) {
         this.controlLoop = controlLoop;
         this.cluster = cluster;
+        this.disconnectedPeers = disconnectedPeers;
         this.localId = localId;
     }
 
@@ -53,6 +62,9 @@ public final class SlotHints {
     }
 
     public ClusterTopology getTopology() {
+        if (!disconnectedPeers.get().equals(excludedAddresses)) {
+            handleClusterChange();
+        }
         if (topology == null) {
             List<Member> coordinators = selectCoordinators();
             SlotMap slotMap = SlotMap.compute(cluster.getTokenMap(), coordinators);
@@ -63,26 +75,42 @@ public final class SlotHints {
     }
 
     private void handleClusterChange() {
+        excludedAddresses = disconnectedPeers.get();
         Inputs current = new Inputs(
                 cluster.getTokenMap().getDigest(),
                 selectCoordinators().stream().collect(Collectors.toMap(Member::id, Member::address)));
-        if (!current.equals(inputs)) {
+        if (!current.equals(inputs) || isExcludingUpMember()) {
             inputs = current;
             topology = null;
             history = history.withRedirectMap(null);
-            settlingTimer.cancel();
-            settlingTimer = controlLoop.schedule(SETTLING_TIME, this::enableRedirects);
+            scheduleRedirects();
         }
+    }
+
+    private void scheduleRedirects() {
+        settlingTimer.cancel();
+        settlingTimer = controlLoop.schedule(SETTLING_TIME, this::enableRedirects);
     }
 
     private void enableRedirects() {
         SlotMap slotMap = getTopology().getSlotMap();
-        history = history.withRedirectMap(slotMap);
+        if (isExcludingUpMember()) {
+            // Other nodes may not share this map, and would send a redirected client back.
+            scheduleRedirects();
+        } else {
+            history = history.withRedirectMap(slotMap);
+        }
+    }
+
+    private boolean isExcludingUpMember() {
+        return cluster.getMembers().stream()
+                .anyMatch(member -> excludedAddresses.contains(member.address()) && cluster.isUp(member.id()));
     }
 
     private List<Member> selectCoordinators() {
         List<Member> members = cluster.getMembers().stream()
                 .filter(member -> member.state() == NodeState.NORMAL && cluster.isUp(member.id()))
+                .filter(member -> !excludedAddresses.contains(member.address()))
                 .toList();
         return members.isEmpty() ? List.of(getLocalMember()) : members;
     }

@@ -1,7 +1,7 @@
 package dev.tessaline.bench.faults;
 
 /** A means of fault injection that needs more than a JDK. None of them needs root. */
-public enum Facility {
+public enum TestbedFeature {
     /** Partitions. Needs unprivileged user namespaces, util-linux and iproute2. */
     NETWORK,
     /** Wall clock offsets. Needs libfaketime. */

@@ -1,4 +1,4 @@
-package dev.tessaline.bench.load;
+package dev.tessaline.core.runtime;
 
 /** Validation of numeric parameters. */
 public final class Arguments {
