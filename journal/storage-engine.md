@@ -75,7 +75,7 @@ across restarts, resizes and writes torn by sector. `KilledProcessTest` kills a 
 `ConcurrentReadTest` reads without locks while the log wraps. `DiskFaultTest` and `DiskFaultIT` cover corruption and full
 disks. A longer run:
 
-    ./mvnw -pl tessaline-server -am test -Dtest='dev.tessaline.server.storage.*Test' -Dsurefire.failIfNoSpecifiedTests=false \
+    ./mvnw -pl tessaline-server -am test -Dtest='dev.tessaline.server.storage.**.*Test' -Dsurefire.failIfNoSpecifiedTests=false \
       -Dtessaline.storage.seeds=150 -Dtessaline.storage.kills=60 -Dtessaline.storage.batches=4000 -Dtessaline.storage.readers=12
 
 That run passed. Eight rules were then broken one at a time, and the default tests caught six: the flush before the head

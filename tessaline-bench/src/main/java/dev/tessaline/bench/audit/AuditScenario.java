@@ -35,7 +35,9 @@ enum AuditScenario {
     }
 
     Set<TestbedFeature> getTestbedFeatures() {
-        return getMaxClockOffset().isPositive() ? Set.of(TestbedFeature.NETWORK, TestbedFeature.CLOCKS) : Set.of(TestbedFeature.NETWORK);
+        return getMaxClockOffset().isPositive()
+                ? Set.of(TestbedFeature.NETWORK, TestbedFeature.CLOCKS)
+                : Set.of(TestbedFeature.NETWORK);
     }
 
     Duration getMaxClockOffset() {

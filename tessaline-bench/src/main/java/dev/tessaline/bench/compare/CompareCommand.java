@@ -25,7 +25,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Measures each contender in turn on a new cluster, for several rounds. */
+/** Measures each system in turn on a new cluster, for several rounds. */
 @Command(
         name = "compare",
         description =
@@ -34,7 +34,8 @@ public final class CompareCommand implements Callable<Integer> {
     private static final int GENERATOR_THREAD_COUNT = 8;
 
     @Option(names = "--systems", split = ",", paramLabel = "NAME", description = "Any of ${COMPLETION-CANDIDATES}.")
-    List<Contender> contenders = List.of(Contender.TESSALINE, Contender.CASSANDRA_BATCH, Contender.CASSANDRA_PERIODIC);
+    List<ComparedSystem> systems =
+            List.of(ComparedSystem.TESSALINE, ComparedSystem.CASSANDRA_BATCH, ComparedSystem.CASSANDRA_PERIODIC);
 
     @Option(names = "--rounds", paramLabel = "COUNT", description = "Trials of each system.")
     int roundCount = 3;
@@ -57,7 +58,7 @@ public final class CompareCommand implements Callable<Integer> {
     @Mixin
     final CassandraOptions cassandra = new CassandraOptions();
 
-    private final Scoreboard scoreboard = new Scoreboard();
+    private final ResultTable results = new ResultTable();
     private long violationCount;
 
     @Override
@@ -68,18 +69,18 @@ public final class CompareCommand implements Callable<Integer> {
         trial.validate();
         ClusterSettings settings = cluster.prepareSettings();
         for (int round = 1; round <= roundCount; round++) {
-            for (Contender contender : contenders) {
-                System.out.printf("%nRound %d of %d: %s%n", round, roundCount, contender);
-                CommitLogSync sync = contender.getCommitLogSync();
+            for (ComparedSystem system : systems) {
+                System.out.printf("%nRound %d of %d: %s%n", round, roundCount, system);
+                CommitLogSync sync = system.getCommitLogSync();
                 if (sync == null) {
                     measureTessaline(settings);
                 } else {
-                    measureCassandra(settings, contender, sync);
+                    measureCassandra(settings, system, sync);
                 }
                 ClusterOptions.deleteDataDirectories(settings);
             }
         }
-        System.out.printf("%n%s%d violations in all.%n", scoreboard.formatTable(), violationCount);
+        System.out.printf("%n%s%d violations in all.%n", results.formatTable(), violationCount);
         return violationCount == 0 ? 0 : 1;
     }
 
@@ -88,7 +89,7 @@ public final class CompareCommand implements Callable<Integer> {
             try (RespDriver driver = RespDriver.connect(nodes.getAddresses(), RespSettings.DEFAULT)) {
                 runChecked(driver, nodes::getCpuNanos, generator -> {
                     generator.preloadKeys();
-                    trial.measureMultiplexed(generator, Contender.TESSALINE, scoreboard);
+                    trial.measureMultiplexed(generator, ComparedSystem.TESSALINE, results);
                     generator.readBackKeys();
                 });
             }
@@ -99,25 +100,23 @@ public final class CompareCommand implements Callable<Integer> {
                 runChecked(
                         driver,
                         nodes::getCpuNanos,
-                        generator -> trial.measureUnpipelined(generator, Contender.TESSALINE, scoreboard));
+                        generator -> trial.measureUnpipelined(generator, ComparedSystem.TESSALINE, results));
             }
         }
     }
 
-    private void measureCassandra(ClusterSettings settings, Contender contender, CommitLogSync sync)
+    private void measureCassandra(ClusterSettings settings, ComparedSystem system, CommitLogSync sync)
             throws IOException, InterruptedException {
         try (CassandraCluster nodes = CassandraCluster.start(settings, cluster.getNodeCount(), cassandra, sync)) {
             try (var driver = new CassandraDriver(nodes.getContactAddress(), cassandra.getConnectionCount())) {
                 runChecked(driver, nodes::getCpuNanos, generator -> {
                     driver.runWithoutCommitLog(generator::preloadKeys);
-                    trial.measureMultiplexed(generator, contender, scoreboard);
+                    trial.measureMultiplexed(generator, system, results);
                 });
             }
             try (var driver = new CassandraDriver(nodes.getContactAddress(), getUnpipelinedConnectionsPerNode())) {
                 runChecked(
-                        driver,
-                        nodes::getCpuNanos,
-                        generator -> trial.measureUnpipelined(generator, contender, scoreboard));
+                        driver, nodes::getCpuNanos, generator -> trial.measureUnpipelined(generator, system, results));
             }
         }
     }

@@ -12,7 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import picocli.CommandLine.Option;
 
-/** The phases of one trial, which are the same for every contender. */
+/** The phases of one trial, which are the same for every system. */
 final class TrialOptions {
     static final int UNPIPELINED_CONNECTION_COUNT = 512;
 
@@ -49,7 +49,7 @@ final class TrialOptions {
     }
 
     /** Warms up, and then measures the closed-loop peak and the highest open-loop rate; 0 if no rate passes. */
-    void measureMultiplexed(LoadGenerator generator, Contender contender, Scoreboard scoreboard)
+    void measureMultiplexed(LoadGenerator generator, ComparedSystem system, ResultTable results)
             throws InterruptedException {
         generator.runPhase(
                 "warm-up", new Pacing.ClosedLoop(concurrencies.getFirst()), Duration.ofSeconds(warmUpSeconds));
@@ -61,22 +61,22 @@ final class TrialOptions {
                     Duration.ofSeconds(peakSeconds)));
         }
         PhaseResult peak = Collections.max(phases, Comparator.comparingDouble(PhaseResult::requestsPerSecond));
-        scoreboard.add(contender, Scoreboard.Measure.PEAK, peak.requestsPerSecond());
-        scoreboard.add(contender, Scoreboard.Measure.CPU, 1000 * peak.serverCpuMicrosPerRequest());
+        results.add(system, ResultTable.Measure.PEAK, peak.requestsPerSecond());
+        results.add(system, ResultTable.Measure.CPU, 1000 * peak.serverCpuMicrosPerRequest());
         double rate = new RateSearch(
                         p99LimitMillis, Duration.ofSeconds(stepSeconds), Duration.ofSeconds(durationSeconds))
                 .findHighestRate(generator, peak.requestsPerSecond())
                 .map(PhaseResult::requestsPerSecond)
                 .orElse(0.0);
-        scoreboard.add(contender, Scoreboard.Measure.RATE, rate);
+        results.add(system, ResultTable.Measure.RATE, rate);
     }
 
     /** Measures a closed loop with one request in flight on each connection. */
-    void measureUnpipelined(LoadGenerator generator, Contender contender, Scoreboard scoreboard)
+    void measureUnpipelined(LoadGenerator generator, ComparedSystem system, ResultTable results)
             throws InterruptedException {
         var pacing = new Pacing.ClosedLoop(UNPIPELINED_CONNECTION_COUNT);
         generator.runPhase("warm-up", pacing, Duration.ofSeconds(peakSeconds).dividedBy(4));
         PhaseResult phase = generator.runPhase("512 connections", pacing, Duration.ofSeconds(peakSeconds));
-        scoreboard.add(contender, Scoreboard.Measure.UNPIPELINED, phase.requestsPerSecond());
+        results.add(system, ResultTable.Measure.UNPIPELINED, phase.requestsPerSecond());
     }
 }

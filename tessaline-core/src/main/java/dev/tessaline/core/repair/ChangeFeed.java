@@ -1,8 +1,10 @@
 package dev.tessaline.core.repair;
 
-import dev.tessaline.core.repair.CopyProtocol.ChangesReply;
-import dev.tessaline.core.repair.CopyProtocol.ChangesRequest;
-import dev.tessaline.core.repair.CopyProtocol.ProbeReply;
+import dev.tessaline.core.repair.protocol.ChangeList;
+import dev.tessaline.core.repair.protocol.CopyProtocol.ChangesReply;
+import dev.tessaline.core.repair.protocol.CopyProtocol.ChangesRequest;
+import dev.tessaline.core.repair.protocol.CopyProtocol.ProbeReply;
+import dev.tessaline.core.repair.protocol.FingerprintCache;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Callback;

@@ -1,7 +1,9 @@
 package dev.tessaline.core.repair;
 
-import dev.tessaline.core.repair.CopyProtocol.ChangesReply;
-import dev.tessaline.core.repair.CopyProtocol.ChangesRequest;
+import dev.tessaline.core.repair.protocol.CopyProtocol;
+import dev.tessaline.core.repair.protocol.CopyProtocol.ChangesReply;
+import dev.tessaline.core.repair.protocol.CopyProtocol.ChangesRequest;
+import dev.tessaline.core.repair.protocol.RangeCursor;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.ChangeCursor;
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class ChangePull {
     private final RepairContext context;
     private final PeerSession session;
-    private final Iterator<CursorTable.Segment> segments;
+    private final Iterator<RangeCursor> segments;
     private final @Nullable ChangeCursor target;
     private final Consumer<RangeSet> onFinished;
     private RangeSet pulledRanges = RangeSet.EMPTY;
@@ -38,7 +40,7 @@ final class ChangePull {
     ChangePull(
             RepairContext context,
             PeerSession session,
-            List<CursorTable.Segment> segments,
+            List<RangeCursor> segments,
             @Nullable ChangeCursor target,
             Consumer<RangeSet> onFinished) {
         this.context = context;
@@ -50,7 +52,7 @@ final class ChangePull {
 
     void pullNextSegment() {
         if (segments.hasNext()) {
-            CursorTable.Segment segment = segments.next();
+            RangeCursor segment = segments.next();
             requestPage(segment.ranges(), segment.cursor());
         } else {
             onFinished.accept(pulledRanges);

@@ -1,14 +1,14 @@
 package dev.tessaline.core.repair;
 
+import dev.tessaline.core.repair.protocol.PeerCursors;
+import dev.tessaline.core.repair.protocol.RangeCursor;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.ChangeCursor;
 import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.core.store.MetadataStore;
-import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.wire.WireReader;
-import dev.tessaline.core.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -28,50 +28,24 @@ final class CursorTable {
     private static final String KEY_PREFIX = "repair/v1/cursors/";
 
     private final MetadataStore metadata;
-    private final Map<NodeId, List<Segment>> segmentsByPeer = new TreeMap<>();
+    private final Map<NodeId, List<RangeCursor>> segmentsByPeer = new TreeMap<>();
     private final DirtyKeys<NodeId> dirtyPeers = new DirtyKeys<>();
-
-    /** A cursor, and the ranges that it is valid for. */
-    record Segment(RangeSet ranges, ChangeCursor cursor) implements Encodable {
-        static Segment decode(WireReader reader) {
-            return new Segment(RangeSet.decode(reader), ChangeCursor.decode(reader));
-        }
-
-        @Override
-        public void encode(WireWriter writer) {
-            ranges.encode(writer);
-            cursor.encode(writer);
-        }
-    }
-
-    /** The segments of one peer. */
-    record PeerCursors(NodeId peer, List<Segment> segments) implements Encodable {
-        static PeerCursors decode(WireReader reader) {
-            return new PeerCursors(NodeId.decode(reader), reader.readList(Segment::decode));
-        }
-
-        @Override
-        public void encode(WireWriter writer) {
-            peer.encode(writer);
-            writer.writeList(segments);
-        }
-    }
 
     CursorTable(MetadataStore metadata) {
         this.metadata = metadata;
         for (byte[] entry : metadata.load(KEY_PREFIX).values()) {
             PeerCursors cursors = PeerCursors.decode(new WireReader(entry));
-            segmentsByPeer.put(cursors.peer, cursors.segments);
+            segmentsByPeer.put(cursors.peer(), cursors.segments());
         }
     }
 
     /** Returns the disjoint segments of {@code peer}, clipped to {@code ranges}. */
-    List<Segment> getSegments(NodeId peer, RangeSet ranges) {
-        List<Segment> clipped = new ArrayList<>();
-        for (Segment segment : segmentsByPeer.getOrDefault(peer, List.of())) {
-            RangeSet overlap = segment.ranges.intersect(ranges);
+    List<RangeCursor> getSegments(NodeId peer, RangeSet ranges) {
+        List<RangeCursor> clipped = new ArrayList<>();
+        for (RangeCursor segment : segmentsByPeer.getOrDefault(peer, List.of())) {
+            RangeSet overlap = segment.ranges().intersect(ranges);
             if (!overlap.isEmpty()) {
-                clipped.add(new Segment(overlap, segment.cursor));
+                clipped.add(new RangeCursor(overlap, segment.cursor()));
             }
         }
         return clipped;
@@ -80,8 +54,8 @@ final class CursorTable {
     /** Returns the part of {@code ranges} that has no cursor for {@code peer}. */
     RangeSet findUncoveredRanges(NodeId peer, RangeSet ranges) {
         RangeSet uncovered = ranges;
-        for (Segment segment : segmentsByPeer.getOrDefault(peer, List.of())) {
-            uncovered = uncovered.subtract(segment.ranges);
+        for (RangeCursor segment : segmentsByPeer.getOrDefault(peer, List.of())) {
+            uncovered = uncovered.subtract(segment.ranges());
         }
         return uncovered;
     }
@@ -90,30 +64,30 @@ final class CursorTable {
     RangeSet getCoveredRanges() {
         return RangeSet.of(segmentsByPeer.values().stream()
                 .flatMap(List::stream)
-                .flatMap(segment -> segment.ranges.getRanges().stream())
+                .flatMap(segment -> segment.ranges().getRanges().stream())
                 .toList());
     }
 
     void putCursor(NodeId peer, RangeSet ranges, ChangeCursor cursor) {
-        List<Segment> segments = new ArrayList<>();
+        List<RangeCursor> segments = new ArrayList<>();
         RangeSet rangesAtCursor = ranges;
-        for (Segment other : getSegments(peer, ranges.complement())) {
-            if (other.cursor.equals(cursor)) {
-                rangesAtCursor = rangesAtCursor.union(other.ranges);
+        for (RangeCursor other : getSegments(peer, ranges.complement())) {
+            if (other.cursor().equals(cursor)) {
+                rangesAtCursor = rangesAtCursor.union(other.ranges());
             } else {
                 segments.add(other);
             }
         }
-        segments.add(new Segment(rangesAtCursor, cursor));
+        segments.add(new RangeCursor(rangesAtCursor, cursor));
         replaceSegments(peer, segments);
     }
 
     /** Gives all of {@code ranges} the lowest of their cursors, if those are comparable, so that one poll covers them. */
     void coalesceSegments(NodeId peer, RangeSet ranges) {
-        List<Segment> segments = getSegments(peer, ranges);
+        List<RangeCursor> segments = getSegments(peer, ranges);
         if (segments.size() > 1
                 && segments.stream()
-                                .map(segment -> segment.cursor.epochId())
+                                .map(segment -> segment.cursor().epochId())
                                 .distinct()
                                 .count()
                         == 1) {
@@ -121,7 +95,7 @@ final class CursorTable {
                     peer,
                     ranges.subtract(findUncoveredRanges(peer, ranges)),
                     segments.stream()
-                            .map(Segment::cursor)
+                            .map(RangeCursor::cursor)
                             .min(Comparator.comparingLong(ChangeCursor::position))
                             .orElseThrow());
         }
@@ -133,10 +107,11 @@ final class CursorTable {
      */
     void inheritCursors(List<PeerCursors> sourceCursors, RangeSet ranges) {
         for (PeerCursors cursors : sourceCursors) {
-            for (Segment segment : cursors.segments) {
-                RangeSet inherited = findUncoveredRanges(cursors.peer, segment.ranges.intersect(ranges));
+            for (RangeCursor segment : cursors.segments()) {
+                RangeSet inherited =
+                        findUncoveredRanges(cursors.peer(), segment.ranges().intersect(ranges));
                 if (!inherited.isEmpty()) {
-                    putCursor(cursors.peer, inherited, segment.cursor);
+                    putCursor(cursors.peer(), inherited, segment.cursor());
                 }
             }
         }
@@ -149,8 +124,8 @@ final class CursorTable {
     /** Removes from each segment what {@code selector} returns for its peer and ranges. */
     void removeCursorsOfAllPeers(BiFunction<NodeId, RangeSet, RangeSet> selector) {
         new TreeMap<>(segmentsByPeer).forEach((peer, segments) -> {
-            for (Segment segment : segments) {
-                RangeSet removed = selector.apply(peer, segment.ranges);
+            for (RangeCursor segment : segments) {
+                RangeSet removed = selector.apply(peer, segment.ranges());
                 if (!removed.isEmpty()) {
                     removeCursors(peer, removed);
                 }
@@ -163,15 +138,16 @@ final class CursorTable {
         dirtyPeers.save(metadata, this::addPeer, onDurable);
     }
 
-    private void replaceSegments(NodeId peer, List<Segment> segments) {
-        List<Segment> previous = segments.isEmpty() ? segmentsByPeer.remove(peer) : segmentsByPeer.put(peer, segments);
+    private void replaceSegments(NodeId peer, List<RangeCursor> segments) {
+        List<RangeCursor> previous =
+                segments.isEmpty() ? segmentsByPeer.remove(peer) : segmentsByPeer.put(peer, segments);
         if (!segments.equals(previous == null ? List.of() : previous)) {
             dirtyPeers.add(peer);
         }
     }
 
     private void addPeer(MetadataBatch batch, NodeId peer) {
-        List<Segment> segments = segmentsByPeer.get(peer);
+        List<RangeCursor> segments = segmentsByPeer.get(peer);
         if (segments == null) {
             batch.delete(KEY_PREFIX + peer);
         } else {

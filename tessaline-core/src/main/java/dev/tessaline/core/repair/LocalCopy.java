@@ -2,6 +2,10 @@ package dev.tessaline.core.repair;
 
 import static dev.tessaline.core.repair.Completions.continueWith;
 
+import dev.tessaline.core.repair.protocol.CopyState;
+import dev.tessaline.core.repair.protocol.Intervals;
+import dev.tessaline.core.repair.protocol.PurgeBounds;
+import dev.tessaline.core.repair.protocol.RecordBatch;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Completion;

@@ -1,7 +1,11 @@
 package dev.tessaline.core.repair;
 
-import dev.tessaline.core.repair.CopyProtocol.Probe;
-import dev.tessaline.core.repair.CopyProtocol.ProbeReply;
+import dev.tessaline.core.repair.protocol.CopyProtocol;
+import dev.tessaline.core.repair.protocol.CopyProtocol.Probe;
+import dev.tessaline.core.repair.protocol.CopyProtocol.ProbeReply;
+import dev.tessaline.core.repair.protocol.CopyState;
+import dev.tessaline.core.repair.protocol.Fingerprints;
+import dev.tessaline.core.repair.protocol.RangeCursor;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
@@ -55,7 +59,7 @@ final class PeerFollower {
         currentSession = session;
         comparing = false;
         pollStartNanos = context.getTimeNanos();
-        List<CursorTable.Segment> segments = context.cursors().getSegments(peer, ranges);
+        List<RangeCursor> segments = context.cursors().getSegments(peer, ranges);
         // After a failure the probe is skipped, in case only datagrams are lost.
         if (failureCount > 0
                 || segments.stream().anyMatch(segment -> !segment.ranges().equals(ranges))) {
@@ -82,7 +86,7 @@ final class PeerFollower {
     }
 
     private void pullChanges(PeerSession session) {
-        List<CursorTable.Segment> segments = context.cursors().getSegments(peer, session.getRanges());
+        List<RangeCursor> segments = context.cursors().getSegments(peer, session.getRanges());
         new ChangePull(context, session, segments, null, _ -> compareUncoveredRanges(session)).pullNextSegment();
     }
 

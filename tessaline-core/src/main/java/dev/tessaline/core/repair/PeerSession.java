@@ -2,7 +2,10 @@ package dev.tessaline.core.repair;
 
 import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.messaging.RpcMethod;
-import dev.tessaline.core.repair.CopyProtocol.FetchRequest;
+import dev.tessaline.core.repair.protocol.CopyProtocol;
+import dev.tessaline.core.repair.protocol.CopyProtocol.FetchRequest;
+import dev.tessaline.core.repair.protocol.RecordBatch;
+import dev.tessaline.core.repair.protocol.ThrottledReply;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;

@@ -1,5 +1,7 @@
 package dev.tessaline.core.repair;
 
+import dev.tessaline.core.repair.protocol.Intervals;
+import dev.tessaline.core.repair.protocol.PurgeBounds;
 import dev.tessaline.core.replication.PurgeFence;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.IntervalMap;

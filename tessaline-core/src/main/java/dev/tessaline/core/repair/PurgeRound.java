@@ -1,9 +1,13 @@
 package dev.tessaline.core.repair;
 
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
-import dev.tessaline.core.repair.PurgeProtocol.Reply;
-import dev.tessaline.core.repair.PurgeProtocol.Request;
-import dev.tessaline.core.repair.PurgeProtocol.Step;
+import dev.tessaline.core.repair.protocol.Intervals;
+import dev.tessaline.core.repair.protocol.PurgeBounds;
+import dev.tessaline.core.repair.protocol.PurgeProtocol;
+import dev.tessaline.core.repair.protocol.PurgeProtocol.Reply;
+import dev.tessaline.core.repair.protocol.PurgeProtocol.Request;
+import dev.tessaline.core.repair.protocol.PurgeProtocol.Step;
+import dev.tessaline.core.repair.protocol.RecordBatch;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.IntervalSnapshot;
 import dev.tessaline.core.ring.NodeId;

@@ -1,7 +1,12 @@
 package dev.tessaline.core.repair;
 
-import dev.tessaline.core.repair.CopyProtocol.Chunk;
-import dev.tessaline.core.repair.CopyProtocol.ChunkRequest;
+import dev.tessaline.core.repair.protocol.BlockHashes;
+import dev.tessaline.core.repair.protocol.CopyProtocol;
+import dev.tessaline.core.repair.protocol.CopyProtocol.Chunk;
+import dev.tessaline.core.repair.protocol.CopyProtocol.ChunkRequest;
+import dev.tessaline.core.repair.protocol.CopyState;
+import dev.tessaline.core.repair.protocol.Intervals;
+import dev.tessaline.core.repair.protocol.ScanPosition;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;

@@ -3,6 +3,7 @@ package dev.tessaline.core.repair;
 import dev.tessaline.core.messaging.Rpc;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
+import dev.tessaline.core.repair.protocol.Intervals;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Environment;

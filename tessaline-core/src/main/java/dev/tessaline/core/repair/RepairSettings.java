@@ -1,5 +1,6 @@
 package dev.tessaline.core.repair;
 
+import dev.tessaline.core.runtime.Arguments;
 import java.time.Duration;
 
 /** The settings of streaming, continuous repair and tombstone purging. */
@@ -49,10 +50,10 @@ public record RepairSettings(Streaming streaming, Polling polling, Purging purgi
             long bytesPerSecond,
             Duration requestTimeout) {
         public Streaming {
-            checkRange("chunkBytes", chunkBytes, 4 << 20);
-            checkRange("pageHeaderCount", pageHeaderCount, 1 << 16);
-            checkRange("maxConcurrentChunks", maxConcurrentChunks, 256);
-            checkRange("bytesPerSecond", bytesPerSecond, Long.MAX_VALUE);
+            Arguments.checkRange("chunkBytes", chunkBytes, 1, 4 << 20);
+            Arguments.checkRange("pageHeaderCount", pageHeaderCount, 1, 1 << 16);
+            Arguments.checkRange("maxConcurrentChunks", maxConcurrentChunks, 1, 256);
+            Arguments.checkRange("bytesPerSecond", bytesPerSecond, 1L, Long.MAX_VALUE);
         }
     }
 
@@ -64,7 +65,7 @@ public record RepairSettings(Streaming streaming, Polling polling, Purging purgi
      */
     public record Polling(Duration interval, int recentChangeBytes) {
         public Polling {
-            checkRange("recentChangeBytes", recentChangeBytes, 1 << 30);
+            Arguments.checkRange("recentChangeBytes", recentChangeBytes, 1, 1 << 30);
         }
     }
 
@@ -78,13 +79,7 @@ public record RepairSettings(Streaming streaming, Polling polling, Purging purgi
      */
     public record Purging(Duration sweepInterval, Duration minimumAge, Duration floorDelay, int batchRecordCount) {
         public Purging {
-            checkRange("batchRecordCount", batchRecordCount, 2048);
-        }
-    }
-
-    private static void checkRange(String name, long value, long maxValue) {
-        if (value < 1 || value > maxValue) {
-            throw new IllegalArgumentException("%s must be in [1, %d], got %d".formatted(name, maxValue, value));
+            Arguments.checkRange("batchRecordCount", batchRecordCount, 1, 2048);
         }
     }
 }

@@ -4,6 +4,7 @@ import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
+import dev.tessaline.core.repair.protocol.Intervals;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;

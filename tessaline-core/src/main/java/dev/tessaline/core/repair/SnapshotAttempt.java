@@ -3,7 +3,11 @@ package dev.tessaline.core.repair;
 import dev.tessaline.core.ownership.RangeTransfer;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
-import dev.tessaline.core.repair.CopyProtocol.Description;
+import dev.tessaline.core.repair.protocol.CopyProtocol.Description;
+import dev.tessaline.core.repair.protocol.CopyState;
+import dev.tessaline.core.repair.protocol.Intervals;
+import dev.tessaline.core.repair.protocol.PurgeBounds;
+import dev.tessaline.core.repair.protocol.RangeCursor;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.IntervalMap;
 import dev.tessaline.core.ring.IntervalSnapshot;
@@ -90,7 +94,7 @@ final class SnapshotAttempt implements RangePull.Listener {
                 .start(scanned.subtract(pending), pending);
 
         RangeSet followed = session.getRanges().subtract(scanned);
-        List<CursorTable.Segment> segments = context.cursors().getSegments(session.getPeer(), followed);
+        List<RangeCursor> segments = context.cursors().getSegments(session.getPeer(), followed);
         new ChangePull(context, session, segments, description.head(), pulled -> {
                     finishRanges(followed.subtract(pulled));
                     confirmSource(pulled);

@@ -2,6 +2,8 @@ package dev.tessaline.core.repair;
 
 import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
+import dev.tessaline.core.repair.protocol.PurgeBounds;
+import dev.tessaline.core.repair.protocol.PurgeProtocol;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.IntervalSnapshot;
 import dev.tessaline.core.ring.NodeId;

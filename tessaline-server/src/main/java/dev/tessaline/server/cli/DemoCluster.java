@@ -5,6 +5,7 @@ import dev.tessaline.server.config.ConfigurationException;
 import dev.tessaline.server.config.CredentialOptions;
 import dev.tessaline.server.config.NodeOptions;
 import dev.tessaline.server.config.TextFiles;
+import dev.tessaline.server.storage.directory.Directories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -113,7 +114,7 @@ final class DemoCluster {
                 }
             }
             if (temporary) {
-                deleteDirectory();
+                Directories.deleteRecursively(directory);
             }
         } catch (IOException | InterruptedException failure) {
             throw new CommandException("cannot clean up " + directory, failure);
@@ -173,14 +174,6 @@ final class DemoCluster {
             return lines.reduce("", (_, line) -> line).replaceFirst("^error: ", "");
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
-        }
-    }
-
-    private void deleteDirectory() throws IOException {
-        try (Stream<Path> paths = Files.walk(directory)) {
-            for (Path path : paths.toList().reversed()) {
-                Files.delete(path);
-            }
         }
     }
 }

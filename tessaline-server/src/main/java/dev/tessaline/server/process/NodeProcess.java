@@ -3,7 +3,7 @@ package dev.tessaline.server.process;
 import dev.tessaline.core.runtime.EventLog;
 import dev.tessaline.server.config.ConfigurationException;
 import dev.tessaline.server.config.NodeOptions;
-import dev.tessaline.server.storage.ResourceScope;
+import dev.tessaline.server.storage.directory.ResourceScope;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;

@@ -4,6 +4,8 @@ import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.StorageException;
+import dev.tessaline.server.storage.records.RecordDatabase;
+import dev.tessaline.server.storage.records.StorageSettings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,6 +1,13 @@
 package dev.tessaline.server.storage;
 
 import dev.tessaline.core.store.DiskCondition;
+import dev.tessaline.server.storage.directory.CopyMarker;
+import dev.tessaline.server.storage.directory.CorruptionException;
+import dev.tessaline.server.storage.directory.DataDirectory;
+import dev.tessaline.server.storage.directory.ResourceScope;
+import dev.tessaline.server.storage.records.RecordDatabase;
+import dev.tessaline.server.storage.records.RocksDatabase;
+import dev.tessaline.server.storage.records.StorageSettings;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,7 +27,7 @@ record Databases(MetadataDatabase metadata, RecordDatabase records, EpochHistory
         if (!Files.exists(directory.getMarkerFile())
                 && !Files.exists(directory.getMetadataDirectory())
                 && !Files.exists(directory.getRecordsDirectory())) {
-            Marker.EMPTY.write(directory.getMarkerFile());
+            CopyMarker.EMPTY.write(directory.getMarkerFile());
         }
         if (!directory.hasDamageReport()) {
             try {
@@ -41,7 +48,7 @@ record Databases(MetadataDatabase metadata, RecordDatabase records, EpochHistory
     }
 
     private static Databases openIntact(DataDirectory directory, StorageSettings settings) throws IOException {
-        Marker marker = Marker.read(directory.getMarkerFile());
+        CopyMarker marker = CopyMarker.read(directory.getMarkerFile());
         try (var resources = new ResourceScope()) {
             MetadataDatabase metadata = resources.add(new MetadataDatabase(
                     directory.getMetadataDirectory(), WALRecoveryMode.TolerateCorruptedTailRecords));
@@ -65,7 +72,7 @@ record Databases(MetadataDatabase metadata, RecordDatabase records, EpochHistory
                 directory.getRoot());
         // Invariant: the marker says CORRUPT before any record is gone. Otherwise a crash could leave a directory that
         // looks intact, whose metadata claims ranges for which it has no records.
-        Marker.CORRUPT.write(directory.getMarkerFile());
+        CopyMarker.CORRUPT.write(directory.getMarkerFile());
         directory.quarantineRecords();
         try (var resources = new ResourceScope()) {
             MetadataDatabase metadata = resources.add(salvageMetadata(directory));

@@ -2,6 +2,9 @@ package dev.tessaline.server.storage;
 
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.server.storage.records.ErasedRanges;
+import dev.tessaline.server.storage.records.LogChange;
+import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Executor;

@@ -6,6 +6,13 @@ import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.DiskInspection;
 import dev.tessaline.core.store.MetadataStore;
 import dev.tessaline.core.store.RecordStore;
+import dev.tessaline.server.storage.directory.CopyMarker;
+import dev.tessaline.server.storage.directory.CorruptionException;
+import dev.tessaline.server.storage.directory.DataDirectory;
+import dev.tessaline.server.storage.directory.ResourceScope;
+import dev.tessaline.server.storage.records.ColdStore;
+import dev.tessaline.server.storage.records.RecordDatabase;
+import dev.tessaline.server.storage.records.StorageSettings;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,11 +34,11 @@ public final class StorageEngine implements Closeable {
 
     private final DataDirectory directory;
     private final Databases databases;
-    private final Session.Backend backend;
+    private final StorageSession.Backend backend;
     private final AtomicBoolean closed = new AtomicBoolean();
     private final ScheduledExecutorService markerThread = StorageThreads.createScheduler("storage-marker");
     private volatile DiskCondition unacknowledgedCondition;
-    private @Nullable Marker lastMarker;
+    private @Nullable CopyMarker lastMarker;
 
     private StorageEngine(
             DataDirectory directory,
@@ -43,7 +50,7 @@ public final class StorageEngine implements Closeable {
         this.databases = databases;
         unacknowledgedCondition = databases.condition();
         var health = new StorageHealth(directory, onCorruption);
-        backend = new Session.Backend(
+        backend = new StorageSession.Backend(
                 databases,
                 health,
                 new Committer(databases, health, settings, metrics),
@@ -73,12 +80,12 @@ public final class StorageEngine implements Closeable {
     }
 
     public RecordStore openSession(EventLoop loop) {
-        return new Session(loop, backend);
+        return new StorageSession(loop, backend);
     }
 
     /** Returns a store whose writes are ordered with the mutations of the sessions of the same {@code loop}. */
     public MetadataStore openMetadata(EventLoop loop) {
-        return new Session(loop, backend);
+        return new StorageSession(loop, backend);
     }
 
     public DiskInspection getInspection() {
@@ -134,7 +141,7 @@ public final class StorageEngine implements Closeable {
     }
 
     private void refreshMarker() {
-        var marker = new Marker(
+        var marker = new CopyMarker(
                 unacknowledgedCondition,
                 databases.records().getPosition(),
                 databases.metadata().getPosition());

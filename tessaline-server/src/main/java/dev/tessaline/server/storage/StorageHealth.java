@@ -1,6 +1,8 @@
 package dev.tessaline.server.storage;
 
 import dev.tessaline.core.store.StorageException;
+import dev.tessaline.server.storage.directory.CorruptionException;
+import dev.tessaline.server.storage.directory.DataDirectory;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;

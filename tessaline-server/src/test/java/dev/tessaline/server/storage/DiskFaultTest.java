@@ -9,6 +9,9 @@ import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.StorageException;
+import dev.tessaline.server.storage.directory.CopyMarker;
+import dev.tessaline.server.storage.log.LogFile;
+import dev.tessaline.server.storage.records.StorageSettings;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -182,7 +185,7 @@ class DiskFaultTest {
     /** Leaves the marker as a crash would: it predates the records. */
     private void writeRecordsAndCrash() throws IOException {
         writeRecords();
-        Marker.EMPTY.write(directory.resolve("MARKER"));
+        CopyMarker.EMPTY.write(directory.resolve("MARKER"));
     }
 
     private void moveRecordsToTables() throws IOException {

@@ -21,6 +21,8 @@ import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.RecordStore;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.server.storage.directory.CorruptionException;
+import dev.tessaline.server.storage.records.StorageSettings;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,0 +1,195 @@
+package dev.tessaline.core.repair.protocol;
+
+import dev.tessaline.core.messaging.Lane;
+import dev.tessaline.core.messaging.RpcMethod;
+import dev.tessaline.core.messaging.Transport;
+import dev.tessaline.core.ring.Interval;
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.store.ChangeCursor;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.wire.Encodable;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.core.wire.WireWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The requests that a receiver sends to a source. All are idempotent reads. Fields are encoded in declaration order. */
+public final class CopyProtocol {
+    public static final RpcMethod<RangeSet, Description> DESCRIBE =
+            new RpcMethod<>(112, Lane.BULK, RangeSet::decode, Description::decode);
+    public static final RpcMethod<ChunkRequest, ThrottledReply<Chunk>> READ_CHUNK =
+            new RpcMethod<>(113, Lane.BULK, ChunkRequest::decode, ThrottledReply.createDecoder(Chunk::decode));
+    public static final RpcMethod<BlockHashes, ThrottledReply<CompareReply>> COMPARE =
+            new RpcMethod<>(114, Lane.BULK, BlockHashes::decode, ThrottledReply.createDecoder(CompareReply::decode));
+    public static final RpcMethod<ChangesRequest, ChangesReply> READ_CHANGES =
+            new RpcMethod<>(115, Lane.BULK, ChangesRequest::decode, ChangesReply::decode);
+    public static final RpcMethod<FetchRequest, ThrottledReply<FetchReply>> FETCH =
+            new RpcMethod<>(116, Lane.BULK, FetchRequest::decode, ThrottledReply.createDecoder(FetchReply::decode));
+    public static final RpcMethod<Probe, ProbeReply> PROBE =
+            new RpcMethod<>(117, Lane.DATAGRAM, Probe::decode, ProbeReply::decode);
+
+    private CopyProtocol() {}
+
+    /**
+     * The source's states of the requested ranges, and the end of its change log at that moment.
+     *
+     * @param cursors how far the source has followed the other owners of the ranges that it votes on
+     * @param receivingTransfer whether the source is busy with a transfer, which background comparisons give way to
+     */
+    public record Description(
+            List<Interval<CopyState>> states, ChangeCursor head, List<PeerCursors> cursors, boolean receivingTransfer)
+            implements Encodable {
+        static Description decode(WireReader reader) {
+            return new Description(
+                    Intervals.decode(reader, CopyState::decode),
+                    ChangeCursor.decode(reader),
+                    reader.readList(PeerCursors::decode),
+                    reader.readBoolean());
+        }
+
+        @Override
+        public void encode(WireWriter writer) {
+            Intervals.encode(writer, states);
+            head.encode(writer);
+            writer.writeList(cursors);
+            writer.writeBoolean(receivingTransfer);
+        }
+    }
+
+    public record ChunkRequest(ScanPosition position, int maxBytes) implements Encodable {
+        static ChunkRequest decode(WireReader reader) {
+            return new ChunkRequest(ScanPosition.decode(reader), reader.readVarInt());
+        }
+
+        @Override
+        public void encode(WireWriter writer) {
+            position.encode(writer);
+            writer.writeVarInt(maxBytes);
+        }
+    }
+
+    /** Consecutive records. {@code states} covers what was scanned, and held from before the scan until after it. */
+    public record Chunk(List<Interval<CopyState>> states, boolean complete, RecordBatch batch) implements Encodable {
+        public Chunk {
+            if (!complete && batch.getRecords().isEmpty()) {
+                throw new IllegalArgumentException("an incomplete chunk must hold a record");
+            }
+        }
+
+        static Chunk decode(WireReader reader) {
+            return new Chunk(
+                    Intervals.decode(reader, CopyState::decode), reader.readBoolean(), RecordBatch.decode(reader));
+        }
+
+        @Override
+        public void encode(WireWriter writer) {
+            Intervals.encode(writer, states);
+            writer.writeBoolean(complete);
+            batch.encode(writer);
+        }
+    }
+
+    public record CompareReply(List<Interval<CopyState>> states, BlockHashes.Comparison comparison)
+            implements Encodable {
+        static CompareReply decode(WireReader reader) {
+            return new CompareReply(Intervals.decode(reader, CopyState::decode), BlockHashes.Comparison.decode(reader));
+        }
+
+        @Override
+        public void encode(WireWriter writer) {
+            Intervals.encode(writer, states);
+            comparison.encode(writer);
+        }
+    }
+
+    /** With {@code lagAllowed}, the source may answer from memory and omit the writes of its latest polling interval. */
+    public record ChangesRequest(ChangeCursor cursor, RangeSet ranges, boolean lagAllowed) implements Encodable {
+        static ChangesRequest decode(WireReader reader) {
+            return new ChangesRequest(ChangeCursor.decode(reader), RangeSet.decode(reader), reader.readBoolean());
+        }
+
+        @Override
+        public void encode(WireWriter writer) {
+            cursor.encode(writer);
+            ranges.encode(writer);
+            writer.writeBoolean(lagAllowed);
+        }
+    }
+
+    /** The changes up to {@code next}, which is null if the source refuses the cursor. */
+    public record ChangesReply(@Nullable ChangeCursor next, boolean complete, ChangeList changes) implements Encodable {
+        public static final ChangesReply REFUSED = new ChangesReply(null, false, ChangeList.of(List.of()));
+
+        static ChangesReply decode(WireReader reader) {
+            return new ChangesReply(
+                    reader.readNullable(ChangeCursor::decode), reader.readBoolean(), ChangeList.decode(reader));
+        }
+
+        @Override
+        public void encode(WireWriter writer) {
+            writer.writeNullable(next);
+            writer.writeBoolean(complete);
+            changes.encode(writer);
+        }
+    }
+
+    public record FetchRequest(List<Key> keys, int maxBytes) implements Encodable {
+        static FetchRequest decode(WireReader reader) {
+            return new FetchRequest(reader.readList(Key::decode), reader.readVarInt());
+        }
+
+        @Override
+        public void encode(WireWriter writer) {
+            writer.writeList(keys);
+            writer.writeVarInt(maxBytes);
+        }
+    }
+
+    /** The records that exist for the first {@code keyCount} requested keys. */
+    public record FetchReply(int keyCount, RecordBatch batch) implements Encodable {
+        static FetchReply decode(WireReader reader) {
+            return new FetchReply(reader.readVarInt(), RecordBatch.decode(reader));
+        }
+
+        @Override
+        public void encode(WireWriter writer) {
+            writer.writeVarInt(keyCount);
+            batch.encode(writer);
+        }
+    }
+
+    /** Asks without a connection for the changes to all ranges that the two nodes share, which have the given hash. */
+    public record Probe(@Nullable ChangeCursor cursor, long rangesHash) implements Encodable {
+        static Probe decode(WireReader reader) {
+            return new Probe(reader.readNullable(ChangeCursor::decode), reader.readLong());
+        }
+
+        @Override
+        public void encode(WireWriter writer) {
+            writer.writeNullable(cursor);
+            writer.writeLong(rangesHash);
+        }
+    }
+
+    /** The fingerprints of the changes up to {@code next}. Unless {@code complete}, the receiver must ask for the rest. */
+    public record ProbeReply(@Nullable ChangeCursor next, boolean complete, List<Long> fingerprints)
+            implements Encodable {
+        public static final ProbeReply UNKNOWN = new ProbeReply(null, false, List.of());
+        public static final int MAX_FINGERPRINT_COUNT = (Transport.MAX_DATAGRAM_PAYLOAD_BYTES - 64) / Long.BYTES;
+
+        static ProbeReply decode(WireReader reader) {
+            return new ProbeReply(
+                    reader.readNullable(ChangeCursor::decode),
+                    reader.readBoolean(),
+                    reader.readList(WireReader::readLong));
+        }
+
+        @Override
+        public void encode(WireWriter writer) {
+            writer.writeNullable(next);
+            writer.writeBoolean(complete);
+            writer.writeVarInt(fingerprints.size());
+            fingerprints.forEach(writer::writeLong);
+        }
+    }
+}

@@ -1,0 +1,138 @@
+package dev.tessaline.server.storage.directory;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The layout of a data directory, its format version, and the lock that gives one process exclusive use of it. */
+public final class DataDirectory implements Closeable {
+    private static final String FORMAT = "tessaline-data 1";
+    private static final Set<Path> LOCKED_PATHS = ConcurrentHashMap.newKeySet();
+
+    private final Path root;
+    private final FileChannel lockChannel;
+
+    private DataDirectory(Path root, FileChannel lockChannel) {
+        this.root = root;
+        this.lockChannel = lockChannel;
+    }
+
+    /** Locks {@code path}, creating it if necessary, and checks its format version. */
+    public static DataDirectory open(Path path) throws IOException {
+        if (Files.exists(path) && !Files.isDirectory(path)) {
+            throw new IOException("data directory %s is not a directory".formatted(path));
+        }
+        Path root = Files.createDirectories(path).toRealPath();
+        // Closing a second channel to the lock file would release the lock that this process holds through the first.
+        if (LOCKED_PATHS.contains(root)) {
+            throw createLockedError(root);
+        }
+        var directory = new DataDirectory(
+                root, FileChannel.open(root.resolve("LOCK"), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
+        try {
+            if (directory.lockChannel.tryLock() == null) {
+                throw createLockedError(root);
+            }
+            LOCKED_PATHS.add(root);
+            directory.checkFormat();
+            return directory;
+        } catch (IOException e) {
+            directory.close();
+            throw e;
+        }
+    }
+
+    public static boolean isDataDirectory(Path path) {
+        return Files.isRegularFile(getFormatFile(path));
+    }
+
+    public Path getRoot() {
+        return root;
+    }
+
+    public Path getMarkerFile() {
+        return root.resolve("MARKER");
+    }
+
+    public Path getMetadataDirectory() {
+        return root.resolve("metadata");
+    }
+
+    public Path getRecordsDirectory() {
+        return root.resolve("records");
+    }
+
+    public Path getTablesDirectory() {
+        return getRecordsDirectory().resolve("tables");
+    }
+
+    public Path getLogFile() {
+        return getRecordsDirectory().resolve("ring.log");
+    }
+
+    /** Records corruption that was found at run time, for the next opening. */
+    public void writeDamageReport(CorruptionException cause) throws IOException {
+        DurableFiles.replaceFile(
+                getDamageReportFile(), _ -> (cause.getMessage() + "\n").getBytes(StandardCharsets.UTF_8));
+    }
+
+    public boolean hasDamageReport() {
+        return Files.exists(getDamageReportFile());
+    }
+
+    /** Moves the records, and then the damage report, to the {@code damaged} directory. */
+    public void quarantineRecords() throws IOException {
+        quarantine(getRecordsDirectory());
+        quarantine(getDamageReportFile());
+    }
+
+    /** Moves {@code path} to the {@code damaged} directory, in place of an earlier entry of the same name. */
+    public void quarantine(Path path) throws IOException {
+        if (Files.exists(path)) {
+            Path target = Files.createDirectories(root.resolve("damaged")).resolve(path.getFileName());
+            Directories.deleteRecursively(target);
+            Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
+            DurableFiles.syncParentDirectory(path);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        lockChannel.close();
+        LOCKED_PATHS.remove(root);
+    }
+
+    private Path getDamageReportFile() {
+        return root.resolve("DAMAGE");
+    }
+
+    private static Path getFormatFile(Path root) {
+        return root.resolve("FORMAT");
+    }
+
+    private void checkFormat() throws IOException {
+        Path file = getFormatFile(root);
+        if (!Files.exists(file)) {
+            DurableFiles.replaceFile(file, _ -> (FORMAT + "\n").getBytes(StandardCharsets.UTF_8));
+            DurableFiles.syncParentDirectory(root);
+        }
+        String format = Files.readString(file, StandardCharsets.ISO_8859_1).strip();
+        if (!format.equals(FORMAT)) {
+            throw new IOException("%s names the format '%s', but this version reads '%s'; run the version that wrote it"
+                    .formatted(file, format.replaceAll("\\P{Print}", "?"), FORMAT));
+        }
+    }
+
+    private static IOException createLockedError(Path root) {
+        return new IOException(
+                "data directory %s is locked by a running node; stop that node or choose another --data-dir"
+                        .formatted(root));
+    }
+}

@@ -1,0 +1,7 @@
+/**
+ * The files of a node, whatever they contain: the layout, version and lock of the {@code DataDirectory}, the {@code CopyMarker} that exposes a restored copy, and file operations that survive a power loss.
+ */
+@NullMarked
+package dev.tessaline.server.storage.directory;
+
+import org.jspecify.annotations.NullMarked;

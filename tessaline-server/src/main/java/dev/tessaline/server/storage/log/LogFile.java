@@ -1,0 +1,134 @@
+package dev.tessaline.server.storage.log;
+
+import static java.nio.file.StandardOpenOption.DSYNC;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.tessaline.server.storage.directory.DurableFiles;
+import dev.tessaline.server.storage.directory.ResourceScope;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The file of the log. It is read and written in whole blocks, past the page cache, and each write is synced. */
+public final class LogFile implements Closeable {
+    public static final int BLOCK_BYTES = 4096;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogFile.class);
+
+    /** A sync that grows the file also commits the file system's journal, so the file grows in steps of many writes. */
+    private static final long GROWTH_BYTES = 256L << 10;
+
+    private static final long READ_CHUNK_BYTES = 16L << 20;
+
+    private final Path path;
+    private final FileChannel channel;
+    private long sizeBytes;
+
+    LogFile(Path path) throws IOException {
+        this.path = path;
+        try (var resources = new ResourceScope()) {
+            if (!Files.exists(path)) {
+                DurableFiles.syncParentDirectory(Files.createFile(path));
+            }
+            channel = resources.add(openChannel(path));
+            // A killed process may have left its last write in the disk's volatile cache.
+            channel.force(true);
+            sizeBytes = channel.size();
+            resources.release();
+        }
+    }
+
+    public static long alignUp(long value, long alignment) {
+        return (value + alignment - 1) & -alignment;
+    }
+
+    Path getPath() {
+        return path;
+    }
+
+    long getSizeBytes() {
+        return sizeBytes;
+    }
+
+    /** Reads the start of the file, as far as it fits, into {@code memory}. */
+    void readInto(MemorySegment memory) throws IOException {
+        long end = Math.min(sizeBytes, memory.byteSize());
+        try {
+            IntStream.range(0, (int) Math.ceilDiv(end, READ_CHUNK_BYTES))
+                    .parallel()
+                    .forEach(index ->
+                            read(memory, index * READ_CHUNK_BYTES, Math.min(end, (index + 1) * READ_CHUNK_BYTES)));
+        } catch (UncheckedIOException e) {
+            throw new IOException("cannot read %s: %s".formatted(path, e.getMessage()), e);
+        }
+    }
+
+    /** Durably writes at least the bytes from {@code start} to {@code end} of {@code memory}, at the same offsets. */
+    void write(MemorySegment memory, long start, long end) throws IOException {
+        long alignedStart = start & -BLOCK_BYTES;
+        long alignedEnd = Math.min(alignUp(end, end > sizeBytes ? GROWTH_BYTES : BLOCK_BYTES), memory.byteSize());
+        ByteBuffer buffer =
+                memory.asSlice(alignedStart, alignedEnd - alignedStart).asByteBuffer();
+        try {
+            while (buffer.hasRemaining()) {
+                channel.write(buffer, alignedStart + buffer.position());
+            }
+        } catch (IOException e) {
+            throw new IOException("cannot write %s: %s".formatted(path, e.getMessage()), e);
+        }
+        sizeBytes = Math.max(sizeBytes, alignedEnd);
+    }
+
+    void truncate() throws IOException {
+        sizeBytes = 0;
+        channel.truncate(0);
+    }
+
+    @Override
+    public void close() throws IOException {
+        channel.close();
+    }
+
+    private void read(MemorySegment memory, long start, long end) {
+        ByteBuffer buffer =
+                memory.asSlice(start, alignUp(end, BLOCK_BYTES) - start).asByteBuffer();
+        try {
+            while (buffer.position() < end - start) {
+                if (channel.read(buffer, start + buffer.position()) < 0) {
+                    throw new IOException("the file ends before offset " + end);
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static FileChannel openChannel(Path path) throws IOException {
+        try {
+            if (BLOCK_BYTES % Files.getFileStore(path).getBlockSize() == 0) {
+                return FileChannel.open(path, READ, WRITE, DSYNC, getDirectOption());
+            }
+        } catch (IOException | UnsupportedOperationException | ReflectiveOperationException e) {
+            LOGGER.debug("Cannot open {} for direct I/O", path, e);
+        }
+        LOGGER.info("The file system of {} has no direct I/O in 4 KiB blocks; using the page cache", path);
+        return FileChannel.open(path, READ, WRITE, DSYNC);
+    }
+
+    /** A plain reference to this option draws a compiler warning that cannot be suppressed. */
+    private static OpenOption getDirectOption() throws ReflectiveOperationException {
+        return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                .getField("DIRECT")
+                .get(null);
+    }
+}

@@ -1,0 +1,80 @@
+package dev.tessaline.server.storage.records;
+
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.Page;
+import dev.tessaline.core.store.VersionedValue;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
+import org.rocksdb.Status;
+
+/** A view of the cold store in which each record agrees with its side rows. It does not fill the block cache. */
+final class ColdSnapshot implements AutoCloseable {
+    private final RocksDB rocks;
+    private final List<ColumnFamilyHandle> families;
+    private final Snapshot snapshot;
+    private final ReadOptions options;
+
+    ColdSnapshot(RocksDB rocks, List<ColumnFamilyHandle> families) {
+        this.rocks = rocks;
+        this.families = families;
+        snapshot = rocks.getSnapshot();
+        options = new ReadOptions().setSnapshot(snapshot).setFillCache(false);
+    }
+
+    @Nullable
+    VersionedValue read(Key key) throws RocksDBException {
+        byte[] row = rocks.get(options, RowCodec.encodeKey(key));
+        return row == null ? null : loadValue(key, row);
+    }
+
+    /** Decodes a row of this snapshot, fetching the value if it is large. */
+    VersionedValue loadValue(Key key, byte[] row) throws RocksDBException {
+        if (!RowCodec.hasSeparateValue(row)) {
+            return RowCodec.decodeValue(key, row);
+        }
+        byte[] largeRow = rocks.get(ColdFamily.LARGE_VALUES.getHandle(families), options, RowCodec.encodeKey(key));
+        if (largeRow == null) {
+            String message = "the large value of token %d is missing".formatted(key.getToken());
+            throw new RocksDBException(message, new Status(Status.Code.Corruption, Status.SubCode.None, message));
+        }
+        return RowCodec.decodeValue(key, largeRow);
+    }
+
+    /** Reads the items in {@code ranges} that follow {@code afterKey}, in order, until they weigh {@code maxWeight}. */
+    <T> Page<T> scan(ScanKind<T> kind, RangeSet ranges, @Nullable Key afterKey, long maxWeight)
+            throws RocksDBException {
+        List<T> items = new ArrayList<>();
+        long weight = 0;
+        for (TokenRange range : ranges.getRanges()) {
+            try (var upperBound = new Slice(RowCodec.encodeUpperBound(range));
+                    ReadOptions bounded = new ReadOptions(options).setIterateUpperBound(upperBound);
+                    RocksIterator iterator = rocks.newIterator(kind.family().getHandle(families), bounded)) {
+                for (iterator.seek(RowCodec.encodeLowerBound(range, afterKey)); iterator.isValid(); iterator.next()) {
+                    if (weight >= maxWeight) {
+                        return new Page<>(items, false);
+                    }
+                    items.add(kind.rowDecoder().decode(this, RowCodec.decodeKey(iterator.key()), iterator.value()));
+                    weight += kind.weigher().applyAsInt(items.getLast());
+                }
+                iterator.status();
+            }
+        }
+        return new Page<>(items, true);
+    }
+
+    @Override
+    public void close() {
+        options.close();
+        rocks.releaseSnapshot(snapshot);
+    }
+}
