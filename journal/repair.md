@@ -40,7 +40,7 @@ not counted.
 ## Decision
 
 Cursors first, and block hashes computed on demand whenever there is no valid cursor. The fallback reads everything but
-has no state that could be wrong, and the same code lets the second witness of a takeover send only what differs.
+has no state that could be wrong.
 
 Three details make a cursor as strong as a full merge:
 
@@ -48,3 +48,24 @@ Three details make a cursor as strong as a full merge:
 - It names the opening of the source's store as well as the position, because a rolled-back disk reuses positions.
 - It is dropped when the data directory is a copy or was corrupt. A copy of a running node may have newer cursors than
   records.
+
+## The fallback, second version
+
+The first version streamed every block that differed. With 30,000 of 300,000 keys missed, a node received 245,150 records.
+Worse, hot keys touch nearly every block while a takeover pulls its first witness, so the second sent most of the data again:
+2,255 MB for a node of about 1,150 MB under load. A differing block now lists its headers, and only newer records are fetched.
+The same takeover then received 1,187 MB.
+
+Separately, a new copy inherits its source's cursors, since it holds all that the source held. That takeover's second witness
+went from hashing all 550,000 keys to hashing none.
+
+Still open: a restart pulls both witnesses at once, so most missed records arrive twice; and after a move, each witness
+compares the new owner's copy once, because it has no cursor for it.
+
+## Cost in the steady state
+
+A node reads its own log once, keeps the encoded tail in memory for all peers, and checks their changes against a cache of its
+own fingerprints. Two later changes, not measured alone, made misses rare: the cache is 4-way set-associative, and a change is
+served only after 100 ms, by when the peer has applied it too. The cost is in [docs/repair.md](../docs/repair.md); at a tenth of
+a write-only node's CPU time it is more than we aimed for. Polls too large for a datagram still carry whole headers, about 47
+bytes per write where a fingerprint has 8.

@@ -41,3 +41,24 @@ which two witnesses are merged, and could drop a write that only the other witne
 
 Expired values are turned into tombstones by the slowest of the three clocks. By the local clock, one machine whose date is
 wrong would delete every expiring key of its ranges in the background.
+
+## What the reasoning missed
+
+Queries need the fence too: see the `GET` row of [bugs-repair.md](bugs-repair.md). Random schedules found it after about 2,800
+seeds, with both delays near zero.
+
+## Do the tests notice a broken rule?
+
+We broke 14 rules of purging and of cursors, one at a time, in a scratch copy.
+
+| Broken rule | Caught by |
+|---|---|
+| A store ignores the floor; a write ignores the horizon; a pending node has no floor | `DeletedKeyScenariosTest` |
+| A chunk ignores the floor; an outdated copy is kept; a round ignores descriptors | `PurgeRoundTest` |
+| Cursors survive an erasure, or corruption; catch-up reads the lagging buffer | `CatchUpTest` |
+| Chunks are not validated | `SnapshotTransferTest` |
+| Step 1 stores no tombstones; bounds are not persisted; bounds are not inherited | Only random schedules, within 40 seeds each. We then added directed tests. |
+| A write-back carries the highest horizon | Nothing, in 600 seeds. We added a scenario for that interleaving, but did not rerun the broken rule against it. |
+
+Losing the bounds does not merely revive keys: it lost acknowledged writes, because a current copy then looks outdated and is
+erased.

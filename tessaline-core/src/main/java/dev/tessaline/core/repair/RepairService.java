@@ -63,7 +63,8 @@ public final class RepairService {
                 cursors,
                 feed,
                 localCopy,
-                new Throttle(environment, settings.streaming().maxConcurrentChunks(), rate));
+                new Throttle(
+                        environment, settings.streaming().maxConcurrentChunks(), rate, storage.records::isBacklogged));
         this.barrier = storage.barrier;
         this.sharedRanges = new SharedRanges(localProcess, publishedRanges);
         this.transfers = new TransferManager(context);
@@ -72,7 +73,7 @@ public final class RepairService {
     /** Starts to serve peers, to follow them, and to purge. */
     public void start() {
         Throttle sendThrottle = new Throttle(
-                context.environment(), context.settings().streaming().maxConcurrentChunks(), rate);
+                context.environment(), context.settings().streaming().maxConcurrentChunks(), rate, () -> false);
         new RecordSource(context, sharedRanges, transfers, sendThrottle).registerHandlers();
         new PurgeParticipant(context, barrier).registerHandler();
         context.feed().detectEmptyStore();

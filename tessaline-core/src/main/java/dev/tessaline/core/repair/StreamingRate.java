@@ -17,7 +17,7 @@ final class StreamingRate {
     private static final double INCREASE_STEP = 0.005;
 
     /** Moves restore redundancy and add capacity, so they go on however busy the node is. */
-    private static final double MIN_FRACTION = 0.1;
+    private static final double MIN_FRACTION = 0.25;
 
     private final Environment environment;
     private final DataPlaneBarrier barrier;

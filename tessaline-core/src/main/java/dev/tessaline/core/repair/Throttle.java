@@ -4,25 +4,34 @@ import dev.tessaline.core.runtime.Environment;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/** Limits the number of chunks in progress and their byte rate. Tasks start in submission order. */
+/** Limits the number of chunks in progress and their byte rate, and pauses on a condition. Tasks start in submission order. */
 final class Throttle {
     /** Unused time up to this much is credited, so that the granularity of timers does not lower the rate. */
     private static final long BURST_NANOS = Duration.ofMillis(10).toNanos();
 
+    private static final long PAUSE_POLL_NANOS = Duration.ofMillis(2).toNanos();
+
+    /** A pause lets one task through after this many polls, so that it cannot stop a move altogether. */
+    private static final int MAX_PAUSE_POLLS = 250;
+
     private final Environment environment;
     private final int maxRunningCount;
     private final StreamingRate rate;
+    private final BooleanSupplier pauseCondition;
     private final Queue<Consumer<Permit>> waitingTasks = new ArrayDeque<>();
     private int runningCount;
+    private int pausePollCount;
     private long nextStartNanos;
     private boolean dispatchScheduled;
 
-    Throttle(Environment environment, int maxRunningCount, StreamingRate rate) {
+    Throttle(Environment environment, int maxRunningCount, StreamingRate rate, BooleanSupplier pauseCondition) {
         this.environment = environment;
         this.maxRunningCount = maxRunningCount;
         this.rate = rate;
+        this.pauseCondition = pauseCondition;
         this.nextStartNanos = environment.clock().getTimeNanos();
     }
 
@@ -83,10 +92,13 @@ final class Throttle {
 
     private void dispatchTask() {
         dispatchScheduled = false;
-        if (!waitingTasks.isEmpty()) {
+        if (pauseCondition.getAsBoolean() && ++pausePollCount <= MAX_PAUSE_POLLS) {
+            nextStartNanos = environment.clock().getTimeNanos() + PAUSE_POLL_NANOS;
+        } else if (!waitingTasks.isEmpty()) {
+            pausePollCount = 0;
             runningCount++;
             waitingTasks.remove().accept(new Permit());
-            scheduleDispatch();
         }
+        scheduleDispatch();
     }
 }

@@ -30,6 +30,11 @@ public interface RecordStore {
      */
     void writeAll(List<KeyedValue> records, Completion completion);
 
+    /** Returns whether background work is so far behind that more bulk writes would soon make all writes wait for it. */
+    default boolean isBacklogged() {
+        return false;
+    }
+
     /**
      * Reads the records in {@code range} that follow {@code afterKey}, tombstones included. The page ends with the record
      * that brings the sum of {@link KeyedValue#getSizeBytes} to {@code maxBytes} or more.

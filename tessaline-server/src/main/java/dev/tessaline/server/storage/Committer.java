@@ -68,6 +68,10 @@ final class Committer implements AutoCloseable {
         return queue.isFull();
     }
 
+    boolean isCheckpointBehind() {
+        return recordWriter.isCheckpointBehind();
+    }
+
     void submit(CommitQueue.Request request) {
         queue.add(request);
         if (idle) {

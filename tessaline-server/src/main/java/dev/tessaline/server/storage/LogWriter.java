@@ -38,7 +38,9 @@ final class LogWriter {
     private final long stepBytes;
     private final long maxUsedBytes;
     private final ReentrantLock appendLock = new ReentrantLock();
-    private CompletableFuture<Optional<IOException>> checkpoint = CompletableFuture.completedFuture(Optional.empty());
+    private volatile CompletableFuture<Optional<IOException>> checkpoint =
+            CompletableFuture.completedFuture(Optional.empty());
+    private volatile boolean reserveHalfUsed;
     private boolean lastAppendFailed;
     private long populatedBytes = MIN_POPULATE_BYTES;
 
@@ -91,12 +93,19 @@ final class LogWriter {
         }
     }
 
+    /** Returns whether appends have used half of the reserve during the running checkpoint. For any thread. */
+    boolean isCheckpointBehind() {
+        return reserveHalfUsed && !checkpoint.isDone();
+    }
+
     private void appendFrame(List<LogChange> changes, int payloadBytes) throws IOException {
         while (!log.hasSpace(payloadBytes)) {
             startCheckpoint();
             var _ = checkpoint.join();
         }
-        if (log.getUsedBytes(log.getTail()) > maxUsedBytes) {
+        long usedBytes = log.getUsedBytes(log.getTail());
+        reserveHalfUsed = usedBytes > (maxUsedBytes + log.getUsableBytes()) / 2;
+        if (usedBytes > maxUsedBytes) {
             startCheckpoint();
         }
         long offset = log.getOffset(log.getTail()) + FrameHeader.BYTES;

@@ -53,6 +53,11 @@ final class RecordWriter implements AutoCloseable {
         logWriter.append(changes);
     }
 
+    /** Any thread may call this method. */
+    boolean isCheckpointBehind() {
+        return logWriter.isCheckpointBehind();
+    }
+
     void deleteRanges(RangeSet ranges) throws IOException {
         logWriter.append(ranges.getRanges().stream()
                 .<LogChange>map(LogChange.OfRange::new)

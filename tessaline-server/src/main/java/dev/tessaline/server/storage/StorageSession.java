@@ -111,6 +111,11 @@ final class StorageSession implements RecordStore, MetadataStore {
     }
 
     @Override
+    public boolean isBacklogged() {
+        return backend.committer().isCheckpointBehind();
+    }
+
+    @Override
     public void scan(TokenRange range, @Nullable Key afterKey, int maxBytes, Callback<Page<KeyedValue>> callback) {
         backend.scanReader().submit(loop, () -> records.scan(ScanKind.RECORDS, range, afterKey, maxBytes), callback);
     }

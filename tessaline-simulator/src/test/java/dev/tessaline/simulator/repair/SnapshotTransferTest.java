@@ -89,13 +89,13 @@ class SnapshotTransferTest {
 
     @Test
     void slowsDownOnlyWhileClientsWait() {
-        cluster.writeValues(IntStream.range(0, 40_000), source);
+        cluster.writeValues(IntStream.range(0, 50_000), source);
         receiver.startTransfer(source, RangeSet.ALL);
         source.dataPlaneLatency = Duration.ofMillis(20);
         assertThat(measureBytesPerSecondAfter(Duration.ofSeconds(1))).isGreaterThan(800_000);
 
         source.servingClients = true;
-        assertThat(measureBytesPerSecondAfter(Duration.ofSeconds(2))).isBetween(80_000L, 150_000L);
+        assertThat(measureBytesPerSecondAfter(Duration.ofSeconds(2))).isBetween(200_000L, 300_000L);
 
         source.dataPlaneLatency = Duration.ofMillis(1);
         assertThat(measureBytesPerSecondAfter(Duration.ofSeconds(8))).isGreaterThan(800_000);
