@@ -131,8 +131,9 @@ final class ConnectionPool {
                 .channel(EventLoops.SOCKET_CHANNEL)
                 .handler(handshake);
         InetAddress listenHost = network.settings().listenAddress().getAddress();
-        if (!listenHost.isAnyLocalAddress() && !listenHost.equals(InetAddress.getLoopbackAddress())) {
-            // Firewall rules then see one source address for the node's connections and datagrams.
+        // Binding reserves an ephemeral port for all destinations, and a crowded host runs out of them. So it is done
+        // only for a loopback alias, whose connections firewall rules could not otherwise tell from 127.0.0.1.
+        if (listenHost.isLoopbackAddress() && !listenHost.equals(InetAddress.getLoopbackAddress())) {
             bootstrap.localAddress(listenHost, 0);
         }
         connection.attachChannel(bootstrap.connect(address).channel());
