@@ -46,7 +46,8 @@ final class StateLoader {
             for (int index = 0; index < mutation.getKeyCount(); index++) {
                 Key key = mutation.getKey(index);
                 KeyState state = findStateInMemory(mutation, index);
-                states.put(key, Objects.requireNonNullElse(state, KeyState.ABSENT));
+                // A checkpoint can move a key between two lookups, and SUPERSEDED would hold only for the later one.
+                states.putIfAbsent(key, Objects.requireNonNullElse(state, KeyState.ABSENT));
                 if (state == null) {
                     coldKeys.add(key);
                 }
