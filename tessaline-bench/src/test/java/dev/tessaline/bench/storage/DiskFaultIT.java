@@ -105,6 +105,8 @@ class DiskFaultIT {
                         .runPhase("one disk fails", PACING, Duration.ofSeconds(2))
                         .failureCount())
                 .isZero();
+        assertThat(cluster.startCommand(cluster.getNode(0), "status").awaitSuccess(TIMEOUT))
+                .contains("WRITES FAIL on n3;");
         cluster.getNode(1).pause();
         PhaseResult phase = generator.runPhase("no quorum", new Pacing.OpenLoop(50), Duration.ofSeconds(2));
         assertThat(phase.writes().p50Millis()).isGreaterThan(LatencySummary.FAILURE_MILLIS - 100);

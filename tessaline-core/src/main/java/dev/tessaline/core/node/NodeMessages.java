@@ -83,9 +83,11 @@ final class NodeMessages {
     }
 
     /** A node is {@code settled} if it votes on exactly its target ranges and takes part in no move. */
-    record StatusSummary(long tokenMapDigest, boolean ready, boolean settled) implements Encodable {
+    record StatusSummary(long tokenMapDigest, boolean ready, boolean settled, boolean diskWritable)
+            implements Encodable {
         static StatusSummary decode(WireReader reader) {
-            return new StatusSummary(reader.readLong(), reader.readBoolean(), reader.readBoolean());
+            return new StatusSummary(
+                    reader.readLong(), reader.readBoolean(), reader.readBoolean(), reader.readBoolean());
         }
 
         @Override
@@ -93,6 +95,7 @@ final class NodeMessages {
             writer.writeLong(tokenMapDigest);
             writer.writeBoolean(ready);
             writer.writeBoolean(settled);
+            writer.writeBoolean(diskWritable);
         }
     }
 }

@@ -12,6 +12,7 @@ import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenMap;
 import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.store.MetadataStore;
 import dev.tessaline.core.wire.Empty;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ final class StatusCollector {
     private final String localName;
     private final NodeServices services;
     private final ClusterView view;
+    private final MetadataStore metadata;
     private final MemberPoll<Empty, StatusSummary> summaryPoll;
     private final MemberPoll<Empty, OwnershipStatus> ownershipPoll;
     private final List<Consumer<ClusterStatus>> waitingCallers = new ArrayList<>();
@@ -40,6 +42,7 @@ final class StatusCollector {
     StatusCollector(ControlContext context, NodeServices services, BooleanSupplier started) {
         this.localName = context.settings().name();
         this.services = services;
+        this.metadata = context.metadata();
         this.view = services.getMembership();
         this.summaryPoll = context.createPoll(NodeMessages.GET_SUMMARY, POLL_TIMEOUT);
         this.ownershipPoll = context.createPoll(NodeMessages.GET_OWNERSHIP, POLL_TIMEOUT);
@@ -93,7 +96,7 @@ final class StatusCollector {
         OwnershipStatus status = services.getOwnership().getStatus();
         TokenMap tokenMap = view.getTokenMap();
         boolean settled = status.moves().isEmpty() && status.votingRanges().equals(tokenMap.getTargetRanges(localId));
-        return new StatusSummary(tokenMap.getDigest(), status.ready(), settled);
+        return new StatusSummary(tokenMap.getDigest(), status.ready(), settled, metadata.isDiskWritable());
     }
 
     private static boolean isSettled(@Nullable StatusSummary summary, TokenMap tokenMap) {
@@ -151,7 +154,10 @@ final class StatusCollector {
         MemberReport report = summary == null
                 ? null
                 : new MemberReport(
-                        summary.tokenMapDigest(), summary.ready(), detail == null ? List.of() : detail.moves());
+                        summary.tokenMapDigest(),
+                        summary.ready(),
+                        summary.diskWritable(),
+                        detail == null ? List.of() : detail.moves());
         return new MemberStatus(
                 member,
                 cluster.rackNames().get(member.rack()),

@@ -16,4 +16,7 @@ public interface MetadataStore {
      * the control loop's {@link RecordStore}. A failed batch may or may not take effect.
      */
     void write(MetadataBatch batch, Completion onDurable);
+
+    /** Returns false while the disk refuses writes, of records or of metadata. */
+    boolean isDiskWritable();
 }

@@ -103,6 +103,11 @@ class OwnershipCodecTest {
         private final NavigableMap<String, byte[]> entries = new TreeMap<>();
 
         @Override
+        public boolean isDiskWritable() {
+            return true;
+        }
+
+        @Override
         public NavigableMap<String, byte[]> load(String prefix) {
             return entries;
         }

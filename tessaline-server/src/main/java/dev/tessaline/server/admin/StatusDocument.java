@@ -62,6 +62,7 @@ public record StatusDocument(
             long generation,
             double ownership,
             boolean ready,
+            boolean diskRefusesWrites,
             int moveCount,
             @Nullable String tokenMapDigest) {
         public boolean isUp() {
@@ -120,6 +121,7 @@ public record StatusDocument(
                 member.generation(),
                 status.ownership(),
                 report != null && report.ready(),
+                report != null && !report.diskWritable(),
                 getMoves(status).size(),
                 report == null ? null : formatDigest(report.tokenMapDigest()));
     }

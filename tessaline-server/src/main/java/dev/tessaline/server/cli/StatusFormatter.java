@@ -99,6 +99,15 @@ final class StatusFormatter {
                 "Token map:",
                 status.tokenMapDigest()
                         + (disagreeingNames.isEmpty() ? "" : ", but different on " + formatNames(disagreeingNames)));
+        List<String> unwritableNames = status.nodes().stream()
+                .filter(NodeRow::diskRefusesWrites)
+                .map(NodeRow::name)
+                .toList();
+        if (!unwritableNames.isEmpty()) {
+            table.addRow(
+                    "Disks:",
+                    "WRITES FAIL on %s; check the free space and the log".formatted(formatNames(unwritableNames)));
+        }
         return table.toString();
     }
 

@@ -59,8 +59,12 @@ final class Committer implements AutoCloseable {
         metrics.registerGauge(
                 "storage_writable",
                 "0 if the last write to the disk failed, otherwise 1.",
-                () -> lastFailure == null ? 1 : 0);
+                () -> isDiskWritable() ? 1 : 0);
         thread.start();
+    }
+
+    boolean isDiskWritable() {
+        return lastFailure == null;
     }
 
     /** Returns whether callers must refuse further values. */

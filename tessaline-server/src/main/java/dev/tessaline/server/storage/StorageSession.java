@@ -165,6 +165,11 @@ final class StorageSession implements RecordStore, MetadataStore {
     }
 
     @Override
+    public boolean isDiskWritable() {
+        return backend.committer().isDiskWritable();
+    }
+
+    @Override
     public NavigableMap<String, byte[]> load(String prefix) {
         try {
             return backend.databases().metadata().load(prefix);

@@ -107,13 +107,13 @@ const NODE_COLUMNS = [
   { title: "Address", getCell: (node) => node.address },
   { title: "Liveness", getCell: (node) => createLabel(node.liveness, node.liveness === "UP" ? "good" : "down") },
   { title: "State", getCell: (node) => (node.state === "NORMAL" ? node.state : createLabel(node.state, node.state.toLowerCase())) },
-  { title: "Ready", getCell: (node) => (node.ready ? "yes" : "no") },
+  { title: "Ready", getCell: (node) => (node.disk_refuses_writes ? createLabel("disk refuses writes", "down") : node.ready ? "yes" : "no") },
   { title: "Generation", className: "number", getCell: (node) => node.generation },
   { title: "Ownership", className: "number", getCell: (node) => `${(node.ownership * 100).toFixed(2)}%` },
 ];
 
 function getUrgency(node) {
-  if (node.liveness === "DOWN") return 2;
+  if (node.liveness === "DOWN" || node.disk_refuses_writes) return 2;
   return node.ready && node.state === "NORMAL" ? 0 : 1;
 }
 

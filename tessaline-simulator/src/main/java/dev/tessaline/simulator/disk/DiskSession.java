@@ -51,6 +51,12 @@ public final class DiskSession implements RecordStore, MetadataStore {
     }
 
     @Override
+    public boolean isDiskWritable() {
+        // Only status reports read this, and no simulation checks it.
+        return true;
+    }
+
+    @Override
     public NavigableMap<String, byte[]> load(String prefix) {
         return disk.getImage().getMetadata(prefix);
     }

@@ -42,5 +42,5 @@ public record ClusterStatus(
             @Nullable MemberReport report) {}
 
     /** A member's own view: its token map digest, whether it votes on all its target ranges, and its moves. */
-    public record MemberReport(long tokenMapDigest, boolean ready, List<MoveStatus> moves) {}
+    public record MemberReport(long tokenMapDigest, boolean ready, boolean diskWritable, List<MoveStatus> moves) {}
 }
