@@ -33,7 +33,7 @@ resolution cannot produce a false report.
 
 - Agreement with the exhaustive search on 3,000,000 random histories, between 20% and 80% of them not
   linearizable, with no difference:
-  `./mvnw -pl tessaline-checker test -Dchecker.seeds=3000000` (34 s). The default is 50,000.
+  `./mvnw -pl tessaline-checker test -Dtessaline.checker.seeds=3000000` (34 s). The default is 50,000.
 - Against six local Redis servers, 800,000 requests/s for 60 s on 5 M keys: 62 M requests checked with
   the preload and read-back, 5.7 µs of CPU per request for the whole generator, and 140 to 250 MB of heap
   after the last collections.

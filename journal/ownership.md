@@ -88,7 +88,7 @@ run showed it.
 
 `recover` is a takeover whose sources are all live nodes with a copy. It waits a few seconds first, so that an unnecessary
 command does not preempt a lossless procedure. `RandomDisasterTest` wipes, restores or crashes any subset of six founders
-in the middle of moves; in 600 seeds (`-DdisasterSeeds=600`) one `recover` always gave a settled cluster that passed every
+in the middle of moves; in 600 seeds (`-Dtessaline.disaster.seeds=600`) one `recover` always gave a settled cluster that passed every
 check on new keys.
 
 ## Do the scenarios detect a broken rule?

@@ -7,7 +7,7 @@ readonly SMALL_NODE_MAX_MIB=512
 readonly C1_ONLY_MAX_MIB=128
 # Both limits must allow several copies of values of the maximum size. A small node uses this
 # much only while it handles such values.
-readonly MIN_HEAP_MIB=256
+readonly MIN_HEAP_MIB=192
 readonly MIN_DIRECT_MIB=384
 
 # Prints the memory setting from the arguments of `start`, or else from its config file.
@@ -62,6 +62,8 @@ add_node_jvm_options() {
   if ((memory_mib <= SMALL_NODE_MAX_MIB)); then
     # No collector threads, few compiler threads and few malloc arenas, whatever the core count.
     jvm_options+=(-XX:+UseSerialGC -Xms16m -XX:CICompilerCount=2 -XX:TrimNativeHeapInterval=10000)
+    # The young generation follows the memory setting, not the minimum heap limit.
+    jvm_options+=("-XX:MaxNewSize=$((memory_mib > 160 ? memory_mib / 8 : 20))m")
     export MALLOC_ARENA_MAX=${MALLOC_ARENA_MAX:-2}
   else
     # A young pause copies only the requests in progress, so a large young generation makes pauses

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RandomHistoryTest {
-    private static final int SEED_COUNT = Integer.getInteger("checker.seeds", 50_000);
+    private static final int SEED_COUNT = Integer.getInteger("tessaline.checker.seeds", 50_000);
 
     @Test
     void agreesWithBruteForceSearch() {

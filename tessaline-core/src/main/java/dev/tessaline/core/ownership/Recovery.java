@@ -20,7 +20,7 @@ import java.util.Objects;
  */
 final class Recovery implements RangeProcedure {
     /** The number of nodes per rack, clockwise, that are asked for copies. Former owners are the nearest ones. */
-    private static final int SURVEY_WIDTH = 16;
+    private static final int SEARCHED_NODES_PER_RACK = 16;
 
     /** Puts the new term above those that only unreachable nodes remember. */
     private static final long TERM_INCREMENT = 1000;
@@ -31,7 +31,7 @@ final class Recovery implements RangeProcedure {
     private final SnapshotPuller puller;
     private final Takeover takeover;
 
-    private record Survey(List<NodeId> copyHolders, List<NodeId> missingNodes) {}
+    private record CopySearch(List<NodeId> copyHolders, List<NodeId> missingNodes) {}
 
     Recovery(
             OwnershipContext context,
@@ -67,7 +67,7 @@ final class Recovery implements RangeProcedure {
     /** Gives the procedures that lose nothing the time to start, and never interrupts their transfers. */
     private void startRecoveryIfStuck(LocalRange range) {
         RangeWork work = range.getWork();
-        surveyNodes(range, new RangeRequest.Poll());
+        searchForCopies(range, new RangeRequest.Poll());
         Duration delay = context.settings().witnessTimeout().multipliedBy(2);
         if (work.pulls.stream().anyMatch(puller::isProgressing)) {
             work.resetTimeout(RangeWork.Timeout.RECOVERY_DELAY);
@@ -79,27 +79,27 @@ final class Recovery implements RangeProcedure {
             takeover.makeClaim(range, TERM_INCREMENT);
             work.recoveryRunning = true;
         }
-        work.waitFor(MoveKind.RECOVERY, WaitCause.SURVEY, NodeId.NONE);
+        work.waitFor(MoveKind.RECOVERY, WaitCause.COPY_SEARCH, NodeId.NONE);
     }
 
     private void mergeCopies(LocalRange range, Claim claim) {
         RangeWork work = range.getWork();
-        Survey survey = surveyNodes(range, new RangeRequest.RecordClaim(claim));
+        CopySearch search = searchForCopies(range, new RangeRequest.RecordClaim(claim));
         List<SnapshotPull> pulls = work.getPulls(MoveKind.RECOVERY);
-        if (!survey.missingNodes().isEmpty()) {
+        if (!search.missingNodes().isEmpty()) {
             work.waitFor(
                     MoveKind.RECOVERY,
                     WaitCause.RETAINED_COPY,
-                    survey.missingNodes().getFirst());
+                    search.missingNodes().getFirst());
         } else if (pulls.stream()
                 .anyMatch(pull -> pull.outcome() == SnapshotPull.Outcome.REJECTED
-                        || !survey.copyHolders().contains(pull.source()))) {
+                        || !search.copyHolders().contains(pull.source()))) {
             // The source died, or deleted its copy because its own rack has recovered and now holds the records.
             work.resetPulls(MoveKind.RECOVERY);
             range.dirty = true;
         } else if (puller.awaitPulls(range, MoveKind.RECOVERY)) {
             // One copy at a time: concurrent transfers from copies with different purge floors would undo each other.
-            survey.copyHolders().stream()
+            search.copyHolders().stream()
                     .filter(holder ->
                             pulls.stream().noneMatch(pull -> pull.source().equals(holder)))
                     .findFirst()
@@ -109,23 +109,23 @@ final class Recovery implements RangeProcedure {
         }
     }
 
-    private Survey surveyNodes(LocalRange range, RangeRequest request) {
-        Survey survey = new Survey(new ArrayList<>(), new ArrayList<>());
+    private CopySearch searchForCopies(LocalRange range, RangeRequest request) {
+        CopySearch search = new CopySearch(new ArrayList<>(), new ArrayList<>());
         for (int rack = 0; rack < Member.RACK_COUNT; rack++) {
-            for (NodeId node : locator.listCandidates(range, rack, SURVEY_WIDTH)) {
+            for (NodeId node : locator.listCandidates(range, rack, SEARCHED_NODES_PER_RACK)) {
                 RangeReport report = client.askPeer(range, node, request);
                 if (report != null && report.record().holdsData()) {
                     // Voting copies go first, since merging a copy with a higher purge floor erases what was merged
                     // before.
-                    survey.copyHolders()
-                            .add(report.voting() ? 0 : survey.copyHolders().size(), node);
+                    search.copyHolders()
+                            .add(report.voting() ? 0 : search.copyHolders().size(), node);
                 } else if (report == null
                         && !context.isLocal(node)
                         && context.clusterView().isUp(node)) {
-                    survey.missingNodes().add(node);
+                    search.missingNodes().add(node);
                 }
             }
         }
-        return survey;
+        return search;
     }
 }

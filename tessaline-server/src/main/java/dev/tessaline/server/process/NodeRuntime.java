@@ -92,6 +92,7 @@ final class NodeRuntime {
                 new AdminService(node.getAdmin(), loops.getControlLoop()),
                 clientTls);
         httpRoutes = new HttpRoutes(node.getAdmin(), loops.getControlLoop(), metrics);
+        SoftHeapLimit.enforceLimit(heapBytes, loops.getControlLoop());
         ProcessMetrics.monitorLoopDelay(metrics, loops);
         ProcessMetrics.registerGauges(metrics, options.getDataDirectory());
     }

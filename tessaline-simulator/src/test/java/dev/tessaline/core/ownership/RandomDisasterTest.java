@@ -29,7 +29,7 @@ class RandomDisasterTest {
     }
 
     static IntStream listSeeds() {
-        return IntStream.rangeClosed(1, Integer.getInteger("disasterSeeds", 30));
+        return IntStream.rangeClosed(1, Integer.getInteger("tessaline.disaster.seeds", 30));
     }
 
     @ParameterizedTest

@@ -25,7 +25,7 @@ public enum WaitCause {
     HANDOFF_QUEUE(false, "queued for a handoff"),
     RESTART_QUEUE(false, "queued to catch up after a restart"),
     TAKEOVER(false, "waiting for a takeover by the peer to finish"),
-    SURVEY(false, "looking for retained copies"),
+    COPY_SEARCH(false, "looking for retained copies"),
     DISCARD(false, "deleting the old copy");
 
     private final boolean blocking;

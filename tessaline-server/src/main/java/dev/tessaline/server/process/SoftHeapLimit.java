@@ -1,0 +1,39 @@
+package dev.tessaline.server.process;
+
+import dev.tessaline.core.runtime.EventLoop;
+import java.time.Duration;
+
+/**
+ * Keeps the heap of a small node near its share of {@code --memory}. Its hard limit is higher, for bursts of large values,
+ * and the serial collector, which ignores {@code SoftMaxHeapSize}, would fill all of it with garbage. Confined to one loop.
+ */
+final class SoftHeapLimit {
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
+    /** MIN_HEAP_MIB of bin/lib/node-jvm.sh. Full collections of a larger heap would take too long. */
+    private static final long MIN_HARD_LIMIT_BYTES = 192L << 20;
+
+    private final long limitBytes;
+    private long liveBytes;
+
+    private SoftHeapLimit(long limitBytes) {
+        this.limitBytes = limitBytes;
+    }
+
+    static void enforceLimit(long limitBytes, EventLoop loop) {
+        if (limitBytes < Math.min(Runtime.getRuntime().maxMemory(), MIN_HARD_LIMIT_BYTES)) {
+            loop.scheduleRepeatedly(CHECK_INTERVAL, new SoftHeapLimit(limitBytes)::collectIfExceeded);
+        }
+    }
+
+    private void collectIfExceeded() {
+        // Live data near or above the limit must not cause a collection at every check.
+        if (getUsedBytes() > Math.max(limitBytes, liveBytes + limitBytes / 2)) {
+            System.gc();
+            liveBytes = getUsedBytes();
+        }
+    }
+
+    private static long getUsedBytes() {
+        return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+    }
+}
