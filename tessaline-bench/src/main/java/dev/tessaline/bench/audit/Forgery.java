@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** Ways to doctor the valid calls of a key, which end with the read-back, so that they are certain to be invalid. */
+/** Ways to alter the valid calls of a key, which end with the read-back, so that they are certain to be invalid. */
 enum Forgery {
     /** The last read finds nothing, although nothing could have removed the value. */
     LOST_WRITE,

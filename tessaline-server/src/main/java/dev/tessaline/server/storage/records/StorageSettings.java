@@ -1,9 +1,7 @@
 package dev.tessaline.server.storage.records;
 
-import dev.tessaline.server.storage.StorageEngine;
-
 /**
- * The resources of a {@link StorageEngine}.
+ * The resources of the storage engine.
  *
  * @param memoryBytes the memory that storage may use outside the Java heap
  */
