@@ -65,6 +65,8 @@ public final class ScalePlotCommand implements Callable<Integer> {
         JFreeChart chart =
                 new JFreeChart(new XYPlot(series, nodeAxis, new NumberAxis(unit), new XYLineAndShapeRenderer()));
         chart.setBackgroundPaint(Color.WHITE);
+        // The default for the fourth series is a pale yellow.
+        chart.getXYPlot().getRenderer().setSeriesPaint(3, Color.DARK_GRAY);
         ChartUtils.saveChartAsPNG(outputFile.toFile(), chart, WIDTH_PIXELS, HEIGHT_PIXELS);
         return 0;
     }
