@@ -33,7 +33,7 @@ fallback message for an unknown hash, and leaves safety independent of hash coll
 
 | Attempt | Result |
 |---|---|
-| Netty's epoll transport instead of NIO, on the fourth row above | 7.7-10.8 µs, ratio 1.60-1.77: within the noise. NIO needs no native library, so it stays. The change is three class names in `EventLoops`. |
+| Netty's epoll transport instead of NIO, on the fourth row above | 7.2-10.8 µs, ratio 1.60-1.77 in three runs: within the noise. NIO needs no native library, so it stays. The change is three class names in `EventLoops`. |
 | io_uring, by the same change | No request succeeded, so it is **unmeasured**. The likely cause is that an accepted peer channel moves between event loops after its handshake; this was not confirmed. |
 | SET in one round trip (commit a17a581): store at the node's clock, and store again under a higher version if a replica held one | The simulator failed 14 of 62 seeds: 8 stale reads, 4 revived keys and 2 other violations. Even with the check skipped, the gain on the log engine was within the noise: 16.0, 20.5 and 29.7 µs against 20.8, 20.4 and 27.3, alternated. `SETNEWER` is the safe form. |
 | Tokens chosen so that a node has fewer peers | Not built. |
@@ -73,3 +73,11 @@ remains is mostly copying: a value is copied about four times per node.
 The profile of a node on the log engine is flat: 20% commit thread, 14% index and log reads (cache misses), 14%
 coordinator, 11% socket calls, 5% client port and 5% repair. Prefetching the index cells of a whole frame is the next
 candidate, and was not tried.
+
+The runs in [performance.md](../docs/performance.md), at commit f1b80ce, left these open. The causes are hypotheses.
+
+| Miss | Hypothesis | Candidate |
+|---|---|---|
+| Restarts and joins raise p99 to hundreds of milliseconds | A cold JVM is in the write quorum as soon as it is pending, and coordinates as soon as it is ready. The first 15 s of reads on a fresh cluster show a similar p99 of 300-400 ms. | An ahead-of-time cache, or a warm-up before `/ready`. |
+| A slow disk raises the median from 4 to 14 ms | That replica answers queries quickly but with old versions, so it stays preferred and causes write-backs. | Avoid a replica whose answers are repeatedly stale. |
+| One overload run served 25% of the peak | The host had 57 s of CPU wait in that run, and its 1 MiB phase also stalled for 1.3 s. Nodes of one and two cores kept at least 95% of their peak. | Repeat it on separate machines. |
