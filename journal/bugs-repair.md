@@ -8,3 +8,4 @@
 | Random schedules (seed 2787 at the time) | A `GET` returned a value whose `DEL` had completed. | The design fenced stores but not queries. A query paired an early reply from a replica that had missed the delete with a late reply from one that had purged it. | Query replies carry the floor, and a reply whose horizon is below the other's floor is asked again. |
 | A simulated rack restart at 1,000 nodes | 96% of all CPU time was spent ordering transfers. | A transfer waited for earlier ones over the same tokens, recomputed for each of 500 transfers after each completion. | Removed: a takeover already pulls its two witnesses one after the other. |
 | The five-year scale scenario | After each replacement, more idle pairs of nodes polled each other over TCP instead of by datagram. | Ranges that got their cursors at different times stayed in separate segments until a write made the cursors equal, and a probe covers only one. | Segments are coalesced to their lowest cursor after a pull. |
+| Seeds 3877 and 65550 of 144,000 (`MOVES_FINISHED`) | At 5,000 B/s, moves were still running at the time limit. | A source's throttle served other nodes' background comparisons and transfers in one queue. | Requests carry a priority. Transfers get seven of every eight turns when both wait. |

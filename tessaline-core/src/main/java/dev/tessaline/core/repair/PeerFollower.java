@@ -5,6 +5,7 @@ import dev.tessaline.core.repair.protocol.CopyProtocol.Probe;
 import dev.tessaline.core.repair.protocol.CopyProtocol.ProbeReply;
 import dev.tessaline.core.repair.protocol.CopyState;
 import dev.tessaline.core.repair.protocol.Fingerprints;
+import dev.tessaline.core.repair.protocol.Priority;
 import dev.tessaline.core.repair.protocol.RangeCursor;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.NodeId;
@@ -52,7 +53,8 @@ final class PeerFollower {
     }
 
     void poll(RangeSet ranges) {
-        PeerSession session = new PeerSession(context, peer, ranges, failureCount, _ -> failureCount++);
+        PeerSession session =
+                new PeerSession(context, peer, ranges, Priority.BACKGROUND, failureCount, _ -> failureCount++);
         if (!context.localCopy().addWriter(session)) {
             return;
         }

@@ -4,8 +4,10 @@ import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.messaging.RpcMethod;
 import dev.tessaline.core.repair.protocol.CopyProtocol;
 import dev.tessaline.core.repair.protocol.CopyProtocol.FetchRequest;
+import dev.tessaline.core.repair.protocol.Priority;
 import dev.tessaline.core.repair.protocol.RecordBatch;
 import dev.tessaline.core.repair.protocol.ThrottledReply;
+import dev.tessaline.core.repair.protocol.ThrottledRequest;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
@@ -30,6 +32,7 @@ final class PeerSession implements LocalCopy.Writer {
     private final RepairContext context;
     private final NodeId peer;
     private final RangeSet ranges;
+    private final Priority priority;
     private final Duration timeout;
     private final boolean retry;
     private final Consumer<Exception> onFailure;
@@ -44,10 +47,17 @@ final class PeerSession implements LocalCopy.Writer {
      * Creates a session that may write to {@code ranges} once {@link LocalCopy#addWriter} has accepted it. The timeout
      * grows with {@code failureCount}, so that a slow disk or link delays an exchange but does not prevent it.
      */
-    PeerSession(RepairContext context, NodeId peer, RangeSet ranges, int failureCount, Consumer<Exception> onFailure) {
+    PeerSession(
+            RepairContext context,
+            NodeId peer,
+            RangeSet ranges,
+            Priority priority,
+            int failureCount,
+            Consumer<Exception> onFailure) {
         this.context = context;
         this.peer = peer;
         this.ranges = ranges;
+        this.priority = priority;
         this.timeout = context.settings()
                 .streaming()
                 .requestTimeout()
@@ -90,8 +100,8 @@ final class PeerSession implements LocalCopy.Writer {
 
     /** Like {@link #call}, and repeats the request for as long as the peer's throttle defers it. */
     <Q extends Encodable, R extends Encodable> void callUntilServed(
-            RpcMethod<Q, ThrottledReply<R>> method, Q request, Consumer<R> onResult) {
-        call(method, request, reply -> {
+            RpcMethod<ThrottledRequest<Q>, ThrottledReply<R>> method, Q request, Consumer<R> onResult) {
+        call(method, new ThrottledRequest<>(priority, request), reply -> {
             if (reply.result() != null) {
                 onResult.accept(reply.result());
             } else {
@@ -112,7 +122,7 @@ final class PeerSession implements LocalCopy.Writer {
     /** Runs {@code step} when the throttle allows. The end of the session releases the permit if the step has not. */
     void runThrottled(Consumer<Throttle.Permit> step) {
         throttledStepCount++;
-        context.receiveThrottle().submit(permit -> {
+        context.receiveThrottle().submit(priority, permit -> {
             throttledStepCount--;
             if (open) {
                 if (!retry) {

@@ -2,6 +2,7 @@ package dev.tessaline.core.repair;
 
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.repair.protocol.Intervals;
+import dev.tessaline.core.repair.protocol.Priority;
 import dev.tessaline.core.repair.protocol.PurgeBounds;
 import dev.tessaline.core.repair.protocol.PurgeProtocol;
 import dev.tessaline.core.repair.protocol.PurgeProtocol.Reply;
@@ -101,7 +102,7 @@ final class PurgeRound {
         });
         Request request = new Request(step, round, ranges, descriptorsHash, batch);
         for (NodeId owner : owners) {
-            new PeerSession(context, owner, ranges, 0, onAnswer::onComplete)
+            new PeerSession(context, owner, ranges, Priority.BACKGROUND, 0, onAnswer::onComplete)
                     .call(PurgeProtocol.RUN_STEP, request, reply -> {
                         replies.add(reply);
                         onAnswer.onComplete(

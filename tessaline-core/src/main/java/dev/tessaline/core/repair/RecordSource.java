@@ -21,6 +21,7 @@ import dev.tessaline.core.repair.protocol.PeerCursors;
 import dev.tessaline.core.repair.protocol.PurgeBounds;
 import dev.tessaline.core.repair.protocol.RecordBatch;
 import dev.tessaline.core.repair.protocol.ThrottledReply;
+import dev.tessaline.core.repair.protocol.ThrottledRequest;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.IntervalSnapshot;
 import dev.tessaline.core.ring.NodeId;
@@ -94,11 +95,13 @@ final class RecordSource {
     }
 
     private <Q extends Encodable, R extends Encodable> void registerThrottled(
-            RpcMethod<Q, ThrottledReply<R>> method, ThrottledRead<Q, R> read) {
+            RpcMethod<ThrottledRequest<Q>, ThrottledReply<R>> method, ThrottledRead<Q, R> read) {
         context.rpc().register(method, (_, request, reply) -> {
             if (sendThrottle.getWaitingCount() < MAX_WAITING_REQUESTS) {
                 sendThrottle.submit(
-                        permit -> read.run(request, permit, result -> reply.accept(new ThrottledReply<>(result))),
+                        request.priority(),
+                        permit ->
+                                read.run(request.body(), permit, result -> reply.accept(new ThrottledReply<>(result))),
                         settings.requestTimeout().dividedBy(2),
                         () -> reply.accept(new ThrottledReply<>(null)));
             }

@@ -2,6 +2,7 @@ package dev.tessaline.core.repair;
 
 import dev.tessaline.core.ownership.RangeTransfer;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
+import dev.tessaline.core.repair.protocol.Priority;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
@@ -77,7 +78,7 @@ final class SnapshotTransfer implements RangeTransfer.Transfer, RangeTransfer.Li
             return;
         }
         PeerSession attemptSession =
-                new PeerSession(context, source, unmergedRanges, failureCount, this::handleOutcome);
+                new PeerSession(context, source, unmergedRanges, Priority.TRANSFER, failureCount, this::handleOutcome);
         session = attemptSession;
         if (!context.localCopy().addWriter(attemptSession)) {
             context.environment().loop().schedule(getRetryDelay(), this::finishAttempt);

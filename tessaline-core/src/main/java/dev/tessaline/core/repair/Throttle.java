@@ -1,5 +1,6 @@
 package dev.tessaline.core.repair;
 
+import dev.tessaline.core.repair.protocol.Priority;
 import dev.tessaline.core.runtime.Environment;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -7,7 +8,10 @@ import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/** Limits the number of chunks in progress and their byte rate, and pauses on a condition. Tasks start in submission order. */
+/**
+ * Limits the number of chunks in progress and their byte rate, and pauses on a condition. Tasks start by priority, then
+ * in submission order.
+ */
 final class Throttle {
     /** Unused time up to this much is credited, so that the granularity of timers does not lower the rate. */
     private static final long BURST_NANOS = Duration.ofMillis(10).toNanos();
@@ -17,11 +21,16 @@ final class Throttle {
     /** A pause lets one task through after this many polls, so that it cannot stop a move altogether. */
     private static final int MAX_PAUSE_POLLS = 250;
 
+    /** A background task starts after at most this many transfer tasks, so that a long move cannot stop repair. */
+    private static final int MAX_CONSECUTIVE_TRANSFER_TASKS = 7;
+
     private final Environment environment;
     private final int maxRunningCount;
     private final StreamingRate rate;
     private final BooleanSupplier pauseCondition;
-    private final Queue<Consumer<Permit>> waitingTasks = new ArrayDeque<>();
+    private final Queue<Consumer<Permit>> transferTasks = new ArrayDeque<>();
+    private final Queue<Consumer<Permit>> backgroundTasks = new ArrayDeque<>();
+    private long consecutiveTransferCount;
     private int runningCount;
     private int pausePollCount;
     private long nextStartNanos;
@@ -58,27 +67,42 @@ final class Throttle {
     }
 
     /** Runs {@code task} in a later turn of the loop. The task must release its permit. */
-    void submit(Consumer<Permit> task) {
-        waitingTasks.add(task);
+    void submit(Priority priority, Consumer<Permit> task) {
+        getQueue(priority).add(task);
         scheduleDispatch();
     }
 
-    /** Like {@link #submit(Consumer)}, but runs {@code onTimeout} instead if the task has not started within {@code timeout}. */
-    void submit(Consumer<Permit> task, Duration timeout, Runnable onTimeout) {
-        submit(task);
+    /** Like {@link #submit(Priority, Consumer)}, but runs {@code onTimeout} instead if the task has not started within {@code timeout}. */
+    void submit(Priority priority, Consumer<Permit> task, Duration timeout, Runnable onTimeout) {
+        submit(priority, task);
         environment.loop().schedule(timeout, () -> {
-            if (waitingTasks.remove(task)) {
+            if (getQueue(priority).remove(task)) {
                 onTimeout.run();
             }
         });
     }
 
     int getWaitingCount() {
-        return waitingTasks.size();
+        return transferTasks.size() + backgroundTasks.size();
+    }
+
+    private Queue<Consumer<Permit>> getQueue(Priority priority) {
+        return priority == Priority.TRANSFER ? transferTasks : backgroundTasks;
+    }
+
+    private Consumer<Permit> takeNextTask() {
+        boolean backgroundDue =
+                consecutiveTransferCount >= MAX_CONSECUTIVE_TRANSFER_TASKS && !backgroundTasks.isEmpty();
+        if (transferTasks.isEmpty() || backgroundDue) {
+            consecutiveTransferCount = 0;
+            return backgroundTasks.remove();
+        }
+        consecutiveTransferCount++;
+        return transferTasks.remove();
     }
 
     private void scheduleDispatch() {
-        if (dispatchScheduled || waitingTasks.isEmpty() || runningCount == maxRunningCount) {
+        if (dispatchScheduled || getWaitingCount() == 0 || runningCount == maxRunningCount) {
             return;
         }
         dispatchScheduled = true;
@@ -94,10 +118,10 @@ final class Throttle {
         dispatchScheduled = false;
         if (pauseCondition.getAsBoolean() && ++pausePollCount <= MAX_PAUSE_POLLS) {
             nextStartNanos = environment.clock().getTimeNanos() + PAUSE_POLL_NANOS;
-        } else if (!waitingTasks.isEmpty()) {
+        } else if (getWaitingCount() > 0) {
             pausePollCount = 0;
             runningCount++;
-            waitingTasks.remove().accept(new Permit());
+            takeNextTask().accept(new Permit());
         }
         scheduleDispatch();
     }

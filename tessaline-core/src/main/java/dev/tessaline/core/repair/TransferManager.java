@@ -1,6 +1,7 @@
 package dev.tessaline.core.repair;
 
 import dev.tessaline.core.ownership.RangeTransfer;
+import dev.tessaline.core.repair.protocol.Priority;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Completion;
@@ -36,7 +37,7 @@ final class TransferManager implements RangeTransfer {
 
     @Override
     public void prepareCopy(NodeId source, RangeSet ranges, Completion onDurable) {
-        PeerSession session = new PeerSession(context, source, ranges, 0, onDurable::onComplete);
+        PeerSession session = new PeerSession(context, source, ranges, Priority.TRANSFER, 0, onDurable::onComplete);
         preparations.removeIf(preparation -> !preparation.isOpen());
         preparations.add(session);
         discardCopy(ranges, failure -> {

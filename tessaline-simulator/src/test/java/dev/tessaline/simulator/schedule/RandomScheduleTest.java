@@ -33,6 +33,12 @@ class RandomScheduleTest {
     }
 
     @ParameterizedTest
+    @ValueSource(longs = {3877, 65550})
+    void throttledMovesFinishDespiteBackgroundComparisons(long seed) {
+        assertThat(new SeedRun(seed).execute().failure()).isNull();
+    }
+
+    @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4})
     void oneSeedGivesOneTrace(long seed) {
         List<String> firstTrace = new ArrayList<>();

@@ -17,14 +17,24 @@ import org.jspecify.annotations.Nullable;
 public final class CopyProtocol {
     public static final RpcMethod<RangeSet, Description> DESCRIBE =
             new RpcMethod<>(112, Lane.BULK, RangeSet::decode, Description::decode);
-    public static final RpcMethod<ChunkRequest, ThrottledReply<Chunk>> READ_CHUNK =
-            new RpcMethod<>(113, Lane.BULK, ChunkRequest::decode, ThrottledReply.createDecoder(Chunk::decode));
-    public static final RpcMethod<BlockHashes, ThrottledReply<CompareReply>> COMPARE =
-            new RpcMethod<>(114, Lane.BULK, BlockHashes::decode, ThrottledReply.createDecoder(CompareReply::decode));
+    public static final RpcMethod<ThrottledRequest<ChunkRequest>, ThrottledReply<Chunk>> READ_CHUNK = new RpcMethod<>(
+            113,
+            Lane.BULK,
+            ThrottledRequest.createDecoder(ChunkRequest::decode),
+            ThrottledReply.createDecoder(Chunk::decode));
+    public static final RpcMethod<ThrottledRequest<BlockHashes>, ThrottledReply<CompareReply>> COMPARE =
+            new RpcMethod<>(
+                    114,
+                    Lane.BULK,
+                    ThrottledRequest.createDecoder(BlockHashes::decode),
+                    ThrottledReply.createDecoder(CompareReply::decode));
     public static final RpcMethod<ChangesRequest, ChangesReply> READ_CHANGES =
             new RpcMethod<>(115, Lane.BULK, ChangesRequest::decode, ChangesReply::decode);
-    public static final RpcMethod<FetchRequest, ThrottledReply<FetchReply>> FETCH =
-            new RpcMethod<>(116, Lane.BULK, FetchRequest::decode, ThrottledReply.createDecoder(FetchReply::decode));
+    public static final RpcMethod<ThrottledRequest<FetchRequest>, ThrottledReply<FetchReply>> FETCH = new RpcMethod<>(
+            116,
+            Lane.BULK,
+            ThrottledRequest.createDecoder(FetchRequest::decode),
+            ThrottledReply.createDecoder(FetchReply::decode));
     public static final RpcMethod<Probe, ProbeReply> PROBE =
             new RpcMethod<>(117, Lane.DATAGRAM, Probe::decode, ProbeReply::decode);
 
