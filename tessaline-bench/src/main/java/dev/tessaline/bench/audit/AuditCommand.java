@@ -26,7 +26,7 @@ import picocli.CommandLine.Spec;
         description =
                 "Records all kinds of data commands during faults, and checks the record with a second, independent checker.")
 public final class AuditCommand implements Callable<Integer> {
-    private static final int NODE_COUNT = 6;
+    private static final int CLUSTER_SIZE = 6;
 
     @Spec
     @Nullable
@@ -116,7 +116,7 @@ public final class AuditCommand implements Callable<Integer> {
 
     private void recordScenario(Recording recording, AuditScenario chosen) throws IOException, InterruptedException {
         try (Testbed testbed =
-                new Testbed(createClusterSettings(), new LoopbackHosts(0), NODE_COUNT, chosen.getTestbedFeatures())) {
+                new Testbed(createClusterSettings(), new LoopbackHosts(0), CLUSTER_SIZE, chosen.getTestbedFeatures())) {
             AuditedCluster audit = new AuditedCluster(testbed, recording);
             Traffic traffic = new Traffic(recording, audit::getAddresses);
             traffic.startStandardClients();

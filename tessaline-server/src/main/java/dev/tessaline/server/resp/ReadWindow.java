@@ -19,8 +19,9 @@ final class ReadWindow {
         pendingReadCount++;
     }
 
+    /** A failure widens the window too. Otherwise a pipeline without a quorum would time out a few reads at a time. */
     void cancelRead() {
-        pendingReadCount--;
+        finishRead(0);
     }
 
     void finishRead(int valueBytes) {
