@@ -18,6 +18,7 @@ about 30 to 130. They say nothing about speed.
 | Final | 1533def | All ten scenarios, once each; all passed | 4,626,201 | 0 |
 | Power loss | 1533def | Six virtual machines of 2 vCPUs, 64m | 925,631 | 0 |
 | After finding 6 | 1533def and that fix | `crashes` and `overload`; both passed | 1,792,930 | 0 |
+| After a late change to repair (8dd4c35) | 3a11ce4 | `moves`, `rollbacks` and `damage`; all passed | 817,489 | 0 |
 
 The final pass has 213,912 `SETNEWER` calls, 57,090 expiring writes, 716,660 keys of `MSET` and `MGET`, 87 complete
 scans and 12 exports. The storage logs wrapped in every scenario.
