@@ -68,6 +68,23 @@ A wrong guess: the design assumed 0.3 µs per read and under 1 µs per write. Pr
 dominated by two things that the estimate had too low or left out: cache misses in the index, and the first touch of a
 page, which was over a quarter of all CPU time.
 
+## In a cluster
+
+**Hot keys among cold data.** Three one-core nodes of 1 GiB with 500,000 hot keys peaked at 126,000 requests/s alone, and
+at 184,000 among five times their memory of 128 KiB values (`bench fleet --cold-keys 38000 --cold-value-size 131072`).
+Those are single runs on a busy machine, the second longer warmed up, and the page cache was not limited: they show no
+penalty, and nothing more.
+
+**Hot keys beyond the log** are the design's weak case. With 5 M keys and `--memory 2g` a request cost about 90 µs of CPU
+at saturation, against 14 µs when they fit (docs/performance.md). Keys written in turn are the worst pattern for a
+log that forgets its oldest entries: each has just left when its version is asked for. We did not profile it. The next
+step would be to keep versions in memory after the values have left, so that a write's query needs no table read.
+
+**An unexplained tail.** In two of three short rate searches at commit f1b80ce, p99 missed the limit far below the peak.
+We suspected that the generator's threads drift apart, so that some keys outlive the log. Three full trials with the
+storage metrics sampled did not reproduce it: the tables stayed empty, and at most 38 of about 50,000 commits a minute
+took over 10 ms on the sampled node.
+
 ## Tests
 
 `StorageModelTest` compares reads, three kinds of scan and the change log with a sorted map while a 0.9 MB log wraps,
