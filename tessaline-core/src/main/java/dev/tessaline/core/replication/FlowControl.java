@@ -14,6 +14,9 @@ final class FlowControl {
     /** While replicas answer slowly, only this fraction of the usual number of requests is admitted. */
     private static final int CONGESTED_LIMIT_DIVISOR = 4;
 
+    /** Every running batch hedges and resends when replicas are slow, so their number bounds that extra load. */
+    private static final int MAX_RUNNING_BATCHES = 1024;
+
     private static final int WINDOW_DIVISOR = 8;
     private static final long MAX_WINDOW_BYTES = 8 << 20;
     private static final int SMOOTHING_SAMPLE_COUNT = 8;
@@ -59,7 +62,7 @@ final class FlowControl {
         for (int index = 0; index < requests.size(); index++) {
             sizeBytes = Math.max(sizeBytes, requests.get(index).getValueLength());
         }
-        return sizeBytes;
+        return Math.max(sizeBytes, (int) (windowBytes / MAX_RUNNING_BATCHES));
     }
 
     /**
