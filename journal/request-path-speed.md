@@ -68,6 +68,25 @@ those fixes, a profile showed G1 running marking cycles all the time, because ea
 8 MiB raised three one-core nodes from 434, 444 and 414 requests/s to 555, 628 and 536, alternated. ZGC gave 445. What
 remains is mostly copying: a value is copied about four times per node.
 
+## Goodput under overload
+
+One run at three times the peak served 25% of it. The first guess was the generator's own backlog, because 60,000 requests
+in a closed loop were served at full speed. 200,000 reproduced it: the admission limit was 8,192 per loop, and all of those
+ran at once. Once a round trip passes the resend delay, each of them multiplies its messages, which keeps it there.
+
+The window now admits at most 1,024 operations per loop. Three runs of 6 s each on a busy machine, old first and then new,
+not alternated:
+
+| 200,000 in flight | Served, requests/s | Errors |
+|---|---|---|
+| Before | 204,000; 79,000; 197,000 | `NOQUORUM`, `UNCERTAIN` and `TRYAGAIN` |
+| After (0061ea3) | 535,000; 620,000; 646,000 | `TRYAGAIN` |
+
+Between those runs, 4,096 in flight gave 466,000-661,000 before and 377,000-535,000 after, with different neighbours on
+the machine. In both versions the one node that was inspected refused about 24 M replica requests in storage, presumably
+at its full write queue. Nobody waits for the third replica, so at saturation one can fall behind and rely on repair. That
+was not investigated, and is a lead for the unrepeatable p99.
+
 ## What is left
 
 The profile of a node on the log engine is flat: 20% commit thread, 14% index and log reads (cache misses), 14%

@@ -72,8 +72,8 @@ reason. That mutation was dropped from the list.
 - A fixed three minutes to settle failed a run that was progressing at 5,000 B/s. The limit now adds the time that the
   throttle needs, which is zero at normal rates. The model that wrote the streaming code checked that change.
   One seed in 144,000 still missed the limit: its source was busy at 5,000 B/s with other nodes' background comparisons.
-  Neither the limit nor the product was changed for it, and two seeds at that rate miss the limit in the final run. The
-  likely remedy, untried, is for a source to serve transfers before comparisons.
+  Two seeds missed it in the next full run. The limit stayed; sources now serve transfers first (8dd4c35), and two further
+  runs of all 144,000 seeds had no failure.
 - The first overrun deadlines were put down to queued requests alone. That flaw was real, but the same seed still failed
   after its fix; it was a `SCAN`.
 
