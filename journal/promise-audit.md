@@ -19,6 +19,11 @@ about 30 to 130. They say nothing about speed.
 | Power loss | 1533def | Six virtual machines of 2 vCPUs, 64m | 925,631 | 0 |
 | After finding 6 | 1533def and that fix | `crashes` and `overload`; both passed | 1,792,930 | 0 |
 | After a late change to repair (8dd4c35) | 3a11ce4 | `moves`, `rollbacks` and `damage`; all passed | 817,489 | 0 |
+| After the bound on running operations | 0061ea3 | All ten; nine passed and `overload` failed | 4,699,729 | 0 |
+
+In that `overload` run, one `GET` of 87,411 calls got `TRYAGAIN` after 0.7 s in the calm phase with 8 MiB values, where every
+call must be served. Thirty cold JVMs shared 18 cores. The likely cause is a wait for the window behind a large value,
+which is not proved and not fixed. On idle cores the same phase served every call, both with and without the bound.
 
 The final pass has 213,912 `SETNEWER` calls, 57,090 expiring writes, 716,660 keys of `MSET` and `MGET`, 87 complete
 scans and 12 exports. The storage logs wrapped in every scenario.
