@@ -18,7 +18,52 @@ floor, because it cannot tell them from messages that were delayed since before 
 | Return an error for an absent key below the floor | Exact, but the first report of a new vehicle fails in any range that has ever purged a later tombstone. So does every backfill. |
 | Lift the version above the floor and keep the event time in the write id | Two concurrent reports that see different floors are ordered by floor, so the older one can replace an acknowledged newer one. |
 | Store it if all three owners have no record | Written, then removed before the first commit. It fails requests while one node is down, and it is still not exact: a copy of the tombstone can be in flight. |
-| Query a quorum, then store under that query's horizon (chosen) | Exact for keys that were never deleted, and for reports later than the delete. The remaining case is documented as unspecified. |
+| Query a quorum, then store under that query's horizon (chosen) | Exact for keys that were never deleted, and for reports later than the delete. The remaining case needed the next section. |
+
+### A report after a purge
+
+Two things went wrong with the chosen option. Once a `DEL` was purged, a duplicate report brought the vehicle back. And if one
+replica had missed the erasure, its tombstone later removed that acknowledged report again, which is not linearizable.
+
+A store cannot tell a deleted key from a new one without keeping something per key. So bounded space, working backfills and
+no resurrection cannot all hold for the same key. Only the last option was built.
+
+| Option | Outcome |
+|---|---|
+| Never purge | Exact and simplest, but keys that are used once, such as sessions with an expiry, leak a record each. |
+| Keep all tombstones for a lateness window, and refuse an older report of an absent key | Exact and bounded. But a backfill fails in every range that ever purged anything, and each delete of any key costs space for days. |
+| A filter of purged keys per range | It saturates under steady deletes, and then fails backfills at random keys. It also needs a disk and wire format. |
+| Permanent tombstones for keys that have held a report (chosen) | The space is at most one empty record per vehicle that ever existed, and other keys cost what they did. A write inherits the mark, 16 bits of its write id, from the record that its query found, so no format changes. |
+
+A key that never held a report is still forgotten, and its first report then counts as that of a new key. That had to
+become atomic:
+
+| Option | Why not |
+|---|---|
+| Accept the report only once all three replicas have erased the tombstone | A replica that dies in a round blocks backfills until it returns. |
+| Let every report beat every tombstone below the floor | The floor also passes tombstones that no round has stored on all replicas, so a replica that missed the `DEL` would win. |
+| Seal the tombstone in a second pass of the round (chosen) | It costs a second write per purged tombstone and 5 s, but uses only the existing messages. See `PurgeRound` and `MergeRule`. |
+
+We also tried, on paper, to let a report that *loses* to an ordinary tombstone make that one permanent. It costs a lookup per
+report, and a mark that reaches one replica during a round recreates the tombstone that outlives its erasure.
+
+The first version stored tombstones again in the second pass even if it had found them sealed. With a sweep interval below
+the floor delay, the three replicas then undid each other's erasures forever; random schedules found it in 2,000 seeds.
+
+### Repeating a report with a relative expiry
+
+The version hashed the absolute expiry, so each repeat was another report and won half of the time.
+
+| Option | Outcome |
+|---|---|
+| Count the time from the event time | Trivially idempotent, but a late report would expire early or at once, unlike in the released version. |
+| Put the inverted arrival time into the write id | No change to merging. But a repeat through a slow clock beats the expiry's tombstone, and only 21 bits remain for the hash. |
+| Hash the relative time, and let the earliest expiry win within a version (chosen) | The expiry's tombstone beats every repeat, whatever the clocks say. Two places that took equal versions for equal records, the known version of a query and the repair fingerprint, now mix in the expiry. |
+
+### Import
+
+`SET` after a failed `SETNEWER` would lose the event time, and could overwrite a report that arrives between the two.
+`RESTOREREPORT` stores the record one microsecond above the tombstone instead, with the event time in its write id.
 
 ## Expiry
 

@@ -121,6 +121,15 @@ class AdministrationIT {
 
         assertThat(new TreeSet<>(Files.readAllLines(exportFile))).isEqualTo(new TreeSet<>(expectedLines));
         assertThat(runTessaline("import", exportFile, host).errors()).contains("Imported 6,004 keys");
+
+        runTessaline("del", "report", host).assertSuccess();
+        assertThat(runTessaline("import", exportFile, host).errors()).contains("Imported 6,004 keys");
+        runTessaline("export", exportFile, host).assertSuccess();
+        assertThat(new TreeSet<>(Files.readAllLines(exportFile))).isEqualTo(new TreeSet<>(expectedLines));
+
+        runTessaline("set", "report", "later", host).assertSuccess();
+        assertThat(runTessaline("import", exportFile, host).errors())
+                .contains("Imported 6,003 keys", "skipped 1 with a later value");
     }
 
     private static ProgramResult startNode(String name, String rack, Path dataDirectory, int port) throws Exception {

@@ -14,8 +14,10 @@ import dev.tessaline.core.ring.IntervalSnapshot;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.RecordHeader;
+import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,13 +26,18 @@ import java.util.function.Consumer;
 /**
  * Takes the three owners of some ranges through the steps of {@link PurgeProtocol}, each only after all three have
  * accepted the previous one. Any replica may run a round, and rounds may overlap.
+ *
+ * <p>The steps run twice. After a pass, no replica holds or admits a record that the pass's tombstones supersede. The first
+ * pass thus eliminates the deleted values. The second stores the tombstones in sealed form and eliminates the unsealed
+ * ones, which could otherwise spread from a replica that missed the erasure, and remove a report that the others accepted
+ * as the first of a new key.
  */
 final class PurgeRound {
     private final RepairContext context;
     private final List<NodeId> owners;
     private final RangeSet ranges;
     private final long descriptorsHash;
-    private RecordBatch tombstones = RecordBatch.EMPTY;
+    private List<KeyedValue> erasableTombstones = List.of();
     private long round;
 
     PurgeRound(RepairContext context, List<NodeId> owners, List<Interval<ReplicaState>> states) {
@@ -42,52 +49,95 @@ final class PurgeRound {
 
     /** Returns whether {@code header} is a tombstone or an expired value that is old enough at {@code wallTimeMicros}. */
     static boolean isPurgeable(RecordHeader header, long wallTimeMicros, RepairSettings.Purging settings) {
+        if (header.version().isSealed()) {
+            return true;
+        }
         long cutoffMillis = wallTimeMicros / 1000 - settings.minimumAge().toMillis();
-        return header.version().timestampMicros() / 1000 <= cutoffMillis
+        return !header.isPermanentTombstone()
+                && header.version().timestampMicros() / 1000 <= cutoffMillis
                 && (header.tombstone()
                         || (header.expiresAtMillis() != VersionedValue.NO_EXPIRY
                                 && header.expiresAtMillis() <= cutoffMillis));
     }
 
-    /** Runs every step but the last for those of {@code candidates} that are purgeable by all three clocks. */
+    /**
+     * Starts the first pass for those of {@code candidates} that are purgeable by all three clocks, so that one clock running
+     * ahead cannot delete values early. It fails if that leaves nothing to erase.
+     */
     void prepare(List<RecordHeader> candidates, IntervalSnapshot<PurgeBounds> boundsBeforeRead, Completion outcome) {
         runStep(Step.INSPECT, RecordBatch.EMPTY, outcome, replies -> {
-            chooseTombstones(candidates, boundsBeforeRead, replies);
-            if (tombstones.getRecords().isEmpty()) {
+            long wallTimeMicros =
+                    replies.stream().mapToLong(Reply::wallTimeMicros).min().orElseThrow();
+            List<KeyedValue> tombstones = candidates.stream()
+                    .filter(header -> isPurgeable(
+                            header, wallTimeMicros, context.settings().purging()))
+                    .map(header -> createTombstone(header.key(), header.version()))
+                    .toList();
+            erasableTombstones = tombstones.stream()
+                    .filter(tombstone -> !tombstone.getHeader().isPermanentTombstone())
+                    .toList();
+            if (tombstones.isEmpty()) {
                 outcome.onComplete(new RepairException("nothing is purgeable by the slowest clock"));
-                return;
+            } else {
+                startPass(RecordBatch.of(tombstones, boundsBeforeRead), replies, outcome);
             }
-            runStep(
-                    Step.PREPARE,
-                    tombstones,
-                    outcome,
-                    _ -> runStep(Step.RAISE_HORIZON, RecordBatch.EMPTY, outcome, _ -> outcome.onComplete(null)));
         });
     }
 
-    /** Runs the last step. {@link #prepare} must have succeeded. */
-    void purge(Completion outcome) {
-        runStep(Step.PURGE, tombstones, outcome, _ -> outcome.onComplete(null));
+    /**
+     * Ends the first pass and starts the second. {@link #prepare} must have succeeded. Tombstones that were found sealed are
+     * not stored again, or overlapping rounds could undo each other's erasures forever.
+     */
+    void sealTombstones(Completion outcome) {
+        List<KeyedValue> unsealed = erasableTombstones.stream()
+                .filter(tombstone -> !tombstone.value().version().isSealed())
+                .toList();
+        runStep(
+                Step.PURGE,
+                RecordBatch.EMPTY,
+                outcome,
+                replies -> startPass(createSealedBatch(unsealed), replies, outcome));
+    }
+
+    /** Ends the second pass on all replicas, and only then erases. {@link #sealTombstones} must have succeeded. */
+    void eraseTombstones(Completion outcome) {
+        runStep(
+                Step.PURGE,
+                RecordBatch.EMPTY,
+                outcome,
+                _ -> runStep(
+                        Step.PURGE, createSealedBatch(erasableTombstones), outcome, _ -> outcome.onComplete(null)));
     }
 
     long getSizeBytes() {
-        return tombstones.getSizeBytes();
+        return erasableTombstones.stream().mapToLong(KeyedValue::getSizeBytes).sum();
     }
 
-    /** The slowest clock decides, so that one clock running ahead cannot delete values early. */
-    private void chooseTombstones(
-            List<RecordHeader> candidates, IntervalSnapshot<PurgeBounds> boundsBeforeRead, List<Reply> replies) {
-        long wallTimeMicros =
-                replies.stream().mapToLong(Reply::wallTimeMicros).min().orElseThrow();
-        round = replies.stream().mapToLong(Reply::promise).max().orElseThrow() + 1;
-        List<KeyedValue> records = new ArrayList<>();
-        for (RecordHeader header : candidates) {
-            if (isPurgeable(header, wallTimeMicros, context.settings().purging())) {
-                records.add(new KeyedValue(header.key(), VersionedValue.createTombstone(header.version())));
-                round = Math.max(round, header.version().timestampMicros());
-            }
+    /** A sealed tombstone supersedes nothing that is still valid, so it may be sent under any horizon. */
+    private RecordBatch createSealedBatch(List<KeyedValue> tombstones) {
+        List<KeyedValue> sealed = tombstones.stream()
+                .map(tombstone -> createTombstone(
+                        tombstone.key(), tombstone.value().version().toSealed()))
+                .toList();
+        return RecordBatch.of(sealed, context.bounds().getSnapshot());
+    }
+
+    private static KeyedValue createTombstone(Key key, Version version) {
+        return new KeyedValue(key, VersionedValue.createTombstone(version));
+    }
+
+    private void startPass(RecordBatch tombstones, List<Reply> latestReplies, Completion outcome) {
+        round = latestReplies.stream().mapToLong(Reply::promise).max().orElseThrow() + 1;
+        for (KeyedValue tombstone : tombstones.getRecords()) {
+            round = Math.max(round, tombstone.value().version().toUnsealed().timestampMicros());
         }
-        tombstones = RecordBatch.of(records, boundsBeforeRead);
+        runStep(Step.PREPARE, tombstones, outcome, _ -> {
+            if (erasableTombstones.isEmpty()) {
+                outcome.onComplete(new RepairException("all tombstones of round %d are permanent".formatted(round)));
+            } else {
+                runStep(Step.RAISE_HORIZON, RecordBatch.EMPTY, outcome, _ -> outcome.onComplete(null));
+            }
+        });
     }
 
     private void runStep(Step step, RecordBatch batch, Completion outcome, Consumer<List<Reply>> onAccepted) {

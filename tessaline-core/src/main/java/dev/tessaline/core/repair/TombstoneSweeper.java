@@ -9,31 +9,40 @@ import dev.tessaline.core.ring.IntervalSnapshot;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.Page;
 import dev.tessaline.core.store.RecordHeader;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Walks the local tombstones and expiring values in key order, and runs a {@link PurgeRound} per set of owners. */
+/**
+ * Walks the local tombstones and expiring values in key order, and runs a {@link PurgeRound} per set of owners. Confined to
+ * the control loop. It starts one pass at a time, because concurrent passes over one range refuse each other's numbers.
+ */
 final class TombstoneSweeper {
     /** Each record that was examined in vain delays the next sweep, so that a store full of expiring values stays cheap. */
     private static final Duration DELAY_PER_RETAINED_RECORD = Duration.ofNanos(100_000);
 
-    /** The rounds that wait out the floor delay hold at most this many chunks of tombstones. */
-    private static final int MAX_WAITING_CHUNKS = 4;
+    /** The rounds that wait out their two floor delays hold at most this many chunks of tombstones. */
+    private static final int MAX_WAITING_CHUNKS = 8;
 
     private final RepairContext context;
     private final RepairSettings.Purging settings;
     private final EventLoop loop;
+    /** The first element is running. */
+    private final Queue<Runnable> passStarts = new ArrayDeque<>();
+
     private long retainedRecordCount;
     private long waitingBytes;
 
@@ -86,7 +95,7 @@ final class TombstoneSweeper {
             boolean blocked = !canRunRound(state.value());
             if (blocked || !PurgeRound.isPurgeable(header, wallTimeMicros, settings)) {
                 // A young tombstone is purgeable soon, so it is no reason to delay the next sweep.
-                retainedRecordCount += blocked || !header.tombstone() ? 1 : 0;
+                retainedRecordCount += blocked || !header.tombstone() || header.isPermanentTombstone() ? 1 : 0;
                 continue;
             }
             Group group = groups.computeIfAbsent(
@@ -115,12 +124,32 @@ final class TombstoneSweeper {
         }
         Group group = groups.next();
         PurgeRound round = new PurgeRound(context, group.owners, group.states);
-        round.prepare(group.candidates, boundsBeforeRead, failure -> {
+        enqueuePassStart(outcome -> round.prepare(group.candidates, boundsBeforeRead, outcome), failure -> {
             if (failure == null) {
-                waitingBytes += round.getSizeBytes();
-                loop.schedule(settings.floorDelay(), () -> round.purge(_ -> waitingBytes -= round.getSizeBytes()));
+                finishRound(round);
             }
             loop.execute(() -> runRounds(groups, boundsBeforeRead, onFinished));
         });
+    }
+
+    private void finishRound(PurgeRound round) {
+        waitingBytes += round.getSizeBytes();
+        Completion onFinished = _ -> waitingBytes -= round.getSizeBytes();
+        Completion onSealed = Completions.continueWith(
+                onFinished, () -> loop.schedule(settings.floorDelay(), () -> round.eraseTombstones(onFinished)));
+        loop.schedule(settings.floorDelay(), () -> enqueuePassStart(round::sealTombstones, onSealed));
+    }
+
+    private void enqueuePassStart(Consumer<Completion> passStart, Completion outcome) {
+        passStarts.add(() -> passStart.accept(failure -> {
+            passStarts.remove();
+            if (!passStarts.isEmpty()) {
+                loop.execute(passStarts.element());
+            }
+            outcome.onComplete(failure);
+        }));
+        if (passStarts.size() == 1) {
+            passStarts.element().run();
+        }
     }
 }

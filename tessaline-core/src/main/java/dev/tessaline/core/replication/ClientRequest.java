@@ -31,6 +31,13 @@ sealed interface ClientRequest {
         }
     }
 
+    record Restore(long startNanos, VersionedValue value, Callback<Boolean> callback) implements ClientRequest {
+        @Override
+        public int getValueLength() {
+            return value.getValueLength();
+        }
+    }
+
     record SetNewer(long startNanos, VersionedValue value, Callback<WriteResult> callback) implements ClientRequest {
         @Override
         public int getValueLength() {

@@ -9,7 +9,6 @@ import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.store.Key;
-import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import org.jspecify.annotations.Nullable;
 
@@ -65,14 +64,15 @@ public final class Coordinator implements KeyValueService {
     }
 
     @Override
-    public void setNewer(
-            Key key, long eventTimeMillis, byte[] value, long expiresAtMillis, Callback<WriteResult> callback) {
-        checkValueLength(value);
-        Version version = Versions.createEventVersion(eventTimeMillis, value, expiresAtMillis);
-        queue.submitRequest(
-                key,
-                new ClientRequest.SetNewer(
-                        clock.getTimeNanos(), new VersionedValue(version, value, expiresAtMillis), callback));
+    public void setNewer(Key key, Report report, Callback<WriteResult> callback) {
+        checkValueLength(report.value());
+        queue.submitRequest(key, new ClientRequest.SetNewer(clock.getTimeNanos(), report.toRecord(), callback));
+    }
+
+    @Override
+    public void restoreReport(Key key, Report report, Callback<Boolean> callback) {
+        checkValueLength(report.value());
+        queue.submitRequest(key, new ClientRequest.Restore(clock.getTimeNanos(), report.toRecord(), callback));
     }
 
     @Override
@@ -96,9 +96,11 @@ public final class Coordinator implements KeyValueService {
     }
 
     private void startOperation(KeyQueue.Batch batch) {
-        Operation operation = batch.getRequests().getFirst() instanceof ClientRequest.SetNewer
-                ? new SetNewerOperation(rounds, batch)
-                : new RegisterOperation(rounds, versions, batch);
+        Operation operation = switch (batch.getRequests().getFirst()) {
+            case ClientRequest.SetNewer _ -> new SetNewerOperation(rounds, batch);
+            case ClientRequest.Restore _ -> new RestoreOperation(rounds, versions, batch);
+            case ClientRequest.Get _, ClientRequest.Write _ -> new RegisterOperation(rounds, versions, batch);
+        };
         operation.start();
     }
 

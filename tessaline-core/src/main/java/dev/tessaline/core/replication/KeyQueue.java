@@ -101,6 +101,9 @@ final class KeyQueue {
             // A read that finds the value expired has to store a tombstone, which needs a batch of its own.
             return write.expiresAtMillis() == VersionedValue.NO_EXPIRY;
         }
+        if (previous instanceof ClientRequest.Restore || next instanceof ClientRequest.Restore) {
+            return false;
+        }
         return (previous instanceof ClientRequest.SetNewer) == (next instanceof ClientRequest.SetNewer);
     }
 

@@ -11,9 +11,6 @@ import org.jspecify.annotations.Nullable;
  * RequestException}. An expiry is a Unix time in milliseconds or {@link VersionedValue#NO_EXPIRY}.
  */
 public interface KeyValueService {
-    /** The largest event time of {@link #setNewer}: the end of the year 9999. */
-    long MAX_EVENT_TIME_MILLIS = 253_402_300_799_999L;
-
     /** Reads a key. The result is null if the key is absent, deleted or expired, so it is never a tombstone. */
     void get(Key key, Callback<@Nullable VersionedValue> callback);
 
@@ -22,10 +19,16 @@ public interface KeyValueService {
     void delete(Key key, Callback<WriteResult> callback);
 
     /**
-     * Stores {@code value} unless the key holds a later record; success does not say which happened. A SET or DEL counts
+     * Stores {@code report} unless the key holds a later record; success does not say which happened. A SET or DEL counts
      * as an event at its own version's timestamp. Repeating a call has no further effect.
      */
-    void setNewer(Key key, long eventTimeMillis, byte[] value, long expiresAtMillis, Callback<WriteResult> callback);
+    void setNewer(Key key, Report report, Callback<WriteResult> callback);
+
+    /**
+     * Like {@link #setNewer}, but also stores {@code report} if the key was deleted or has expired since. The result is
+     * false if the key keeps a later value.
+     */
+    void restoreReport(Key key, Report report, Callback<Boolean> callback);
 
     /**
      * Lists keys in token order from {@code firstToken}, examining about {@code recordCount} records. A page holds

@@ -31,7 +31,7 @@ final class QueryRound extends Round {
                 roundId,
                 operation.batch.getKey(),
                 includeValue ? operation.batch.getMaxReadBytes() : 0,
-                knownValue == null ? null : knownValue.version());
+                knownValue == null ? null : knownValue.version().combineWithExpiry(knownValue.expiresAtMillis()));
     }
 
     @Override

@@ -50,7 +50,7 @@ final class RegisterOperation extends Operation {
         boolean expired = latest != null && versions.isExpired(latest.expiresAtMillis());
         current = latest == null || latest.isTombstone() || expired ? null : latest;
         if (lastWrite != null) {
-            VersionedValue value = lastWrite.createRecord(versions.createVersionAbove(result.highestTimestampMicros()));
+            VersionedValue value = lastWrite.createRecord(versions.createVersionAfter(result));
             new StoreRound(this, StoreRound.Kind.WRITE, value, 0).start(result.descriptor());
         } else if (latest != null && (expired || !result.storedByQuorum())) {
             VersionedValue value = expired ? VersionedValue.createTombstone(latest.version()) : latest;

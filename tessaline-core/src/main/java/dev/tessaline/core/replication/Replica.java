@@ -16,7 +16,6 @@ import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.RecordStore;
 import dev.tessaline.core.store.VersionedValue;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -222,7 +221,9 @@ public final class Replica {
         public void onSuccess(@Nullable RecordHeader header) {
             if (!query.isValueRequested() || header == null || header.tombstone()) {
                 replyRecord(convertHeader(header));
-            } else if (header.version().compareTo(Objects.requireNonNull(query.knownVersion())) == 0) {
+            } else if (header.version()
+                    .combineWithExpiry(header.expiresAtMillis())
+                    .equals(query.knownVersion())) {
                 replyUnderHorizon(new ReplyBody.Matched(horizon, purgeFence.getFloor(token)));
             } else {
                 readValue();

@@ -1,6 +1,7 @@
 package dev.tessaline.core.replication;
 
 import dev.tessaline.core.store.VersionedValue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a batch of SETNEWER requests by storing the one with the highest version. Replicas keep the highest version
@@ -22,6 +23,17 @@ final class SetNewerOperation extends Operation {
         }
     }
 
+    /** A sealed tombstone still rejects an earlier report here, because an unsealed copy of it may remain. */
+    static VersionedValue selectLater(VersionedValue report, @Nullable VersionedValue found) {
+        if (found == null) {
+            return report;
+        }
+        return report.supersedes(found)
+                        && report.version().compareTo(found.version().toUnsealed()) >= 0
+                ? report
+                : found;
+    }
+
     @Override
     void start() {
         new StoreRound(this, StoreRound.Kind.EVENT, newest, 0)
@@ -30,8 +42,7 @@ final class SetNewerOperation extends Operation {
 
     @Override
     void handleQueryResult(QueryResult result) {
-        VersionedValue latest = result.latest();
-        VersionedValue value = latest == null || newest.supersedes(latest) ? newest : latest;
+        VersionedValue value = selectLater(newest, result.latest());
         new StoreRound(this, StoreRound.Kind.EVENT, value, result.sourceHorizon()).start(result.descriptor());
     }
 

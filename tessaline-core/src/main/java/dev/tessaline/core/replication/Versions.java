@@ -8,12 +8,23 @@ import dev.tessaline.core.store.VersionedValue;
 import java.util.OptionalLong;
 
 /**
- * Creates the versions of writes. The sign of the write id tells the two kinds apart: SET and DEL use non-negative ids
- * that count up from a random value, and SETNEWER uses a negative hash of its contents, so that a repeated report has
- * the same version. An instance is confined to one data loop.
+ * Creates the versions of writes. An instance is confined to one data loop.
+ *
+ * <pre>
+ * Write            Timestamp                                     Write id, after the prefix that {@link Version} defines
+ * SET or DEL       the clock, or just above the queried record   a counter that starts at a random value
+ * Report           the event time, a whole millisecond           a hash of the arguments
+ * Restored report  just above a tombstone, no whole millisecond  the event time, then 20 bits of that hash
+ * </pre>
  */
 public final class Versions {
+    static final int EVENT_TIME_BITS = 43;
+
+    private static final int RESTORED_HASH_BITS = Long.SIZE - 1 - EVENT_TIME_BITS;
     private static final long MICROS_PER_MILLI = 1000;
+
+    /** Keeps a counter from having {@link Version#AFTER_REPORT_PREFIX} by chance. */
+    private static final long COUNTER_MASK = Long.MAX_VALUE >> 1;
 
     private final Clock clock;
     private long nextWriteId;
@@ -23,27 +34,44 @@ public final class Versions {
         this.nextWriteId = environment.random().nextLong();
     }
 
-    /** Returns the version under which SETNEWER stores these arguments. */
-    public static Version createEventVersion(long eventTimeMillis, byte[] value, long expiresAtMillis) {
-        if (eventTimeMillis < 0 || eventTimeMillis > KeyValueService.MAX_EVENT_TIME_MILLIS) {
-            throw new IllegalArgumentException("eventTimeMillis must be in [0, %d], got %d"
-                    .formatted(KeyValueService.MAX_EVENT_TIME_MILLIS, eventTimeMillis));
-        }
-        long hash = Hashing.xxh3_64().hashLongLongToLong(Hashing.xxh3_64().hashBytesToLong(value), expiresAtMillis);
-        return new Version(eventTimeMillis * MICROS_PER_MILLI, hash | Long.MIN_VALUE);
+    /** Returns a version that depends only on the client's arguments, so that a repeated report has the same one. */
+    static Version createReportVersion(Report report) {
+        long statedExpiry = report.timeToLiveMillis() == 0 ? report.expiresAtMillis() : -report.timeToLiveMillis();
+        long hash =
+                Hashing.xxh3_64().hashLongLongToLong(Hashing.xxh3_64().hashBytesToLong(report.value()), statedExpiry);
+        return new Version(report.eventTimeMillis() * MICROS_PER_MILLI, hash | Version.REPORT_FLAG);
     }
 
-    /** Returns the event time of a version that SETNEWER created. */
+    /** Returns a version that keeps the event time of {@code report}, but is ordered at {@code minTimestampMicros}. */
+    static Version createRestoredVersion(Version report, long minTimestampMicros) {
+        long eventTimeMillis = report.timestampMicros() / MICROS_PER_MILLI;
+        long hash = report.writeId() & ((1L << RESTORED_HASH_BITS) - 1);
+        return new Version(
+                minTimestampMicros + (minTimestampMicros % MICROS_PER_MILLI == 0 ? 1 : 0),
+                Version.REPORT_FLAG | (eventTimeMillis << RESTORED_HASH_BITS) | hash);
+    }
+
+    static boolean isRestored(Version version) {
+        return version.isReport() && version.timestampMicros() % MICROS_PER_MILLI != 0;
+    }
+
+    /** Returns the event time of a report's version. */
     public static OptionalLong getEventTimeMillis(Version version) {
-        return version.writeId() < 0
+        if (isRestored(version)) {
+            return OptionalLong.of((version.writeId() & ~Version.REPORT_FLAG) >> RESTORED_HASH_BITS);
+        }
+        return version.isReport()
                 ? OptionalLong.of(version.timestampMicros() / MICROS_PER_MILLI)
                 : OptionalLong.empty();
     }
 
-    /** Returns a unique version whose timestamp is above {@code highestTimestampMicros}. */
-    Version createVersionAbove(long highestTimestampMicros) {
+    /** Returns a unique version for a SET or DEL that replaces everything that {@code query} found. */
+    Version createVersionAfter(QueryResult query) {
+        VersionedValue latest = query.latest();
+        long prefix = latest != null && latest.version().hasReportHistory() ? Version.AFTER_REPORT_PREFIX : 0;
         return new Version(
-                Math.max(clock.getWallTimeMicros(), highestTimestampMicros + 1), nextWriteId++ & Long.MAX_VALUE);
+                Math.max(clock.getWallTimeMicros(), query.highestTimestampMicros() + 1),
+                prefix | (nextWriteId++ & COUNTER_MASK));
     }
 
     /** Returns whether this node's clock has reached {@code expiresAtMillis}. */

@@ -12,7 +12,17 @@ public record RecordHeader(Key key, Version version, boolean tombstone, long exp
     }
 
     public boolean supersedes(@Nullable RecordHeader other) {
-        return other == null || VersionedValue.supersedes(version, tombstone, other.version, other.tombstone);
+        return other == null
+                || MergeRule.supersedes(
+                        version,
+                        MergeRule.getEndMillis(tombstone, expiresAtMillis),
+                        other.version,
+                        MergeRule.getEndMillis(other.tombstone, other.expiresAtMillis));
+    }
+
+    /** Returns whether this is a tombstone that is never purged. */
+    public boolean isPermanentTombstone() {
+        return tombstone && version.hasReportHistory();
     }
 
     @Override

@@ -4,10 +4,54 @@ import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
 
-/** Orders the writes of one key: by {@code timestampMicros}, then by the unique {@code writeId}. */
+/**
+ * Orders the writes of one key: by {@code timestampMicros}, then by the unique {@code writeId}. The high bits of the two
+ * fields also say how the record is purged:
+ *
+ * <pre>
+ * writeId          1...                 a report, that is, a record of SETNEWER
+ *                  0111111111111111...  a SET or DEL that follows a report, directly or through other such writes
+ *                  anything else        a SET or DEL of a key that has held no report
+ * timestampMicros  1...                 a sealed tombstone; the other bits are its original timestamp
+ * </pre>
+ */
 public record Version(long timestampMicros, long writeId) implements Comparable<Version>, Encodable {
+    public static final long REPORT_FLAG = Long.MIN_VALUE;
+    public static final long AFTER_REPORT_PREFIX = 0x7FFFL << 48;
+    private static final long SEALED_FLAG = Long.MIN_VALUE;
+
     public static Version decode(WireReader reader) {
         return new Version(reader.readLong(), reader.readLong());
+    }
+
+    public boolean isReport() {
+        return (writeId & REPORT_FLAG) != 0;
+    }
+
+    /** Returns whether the key has held a report. Its tombstone is then never purged, because a report can be late by any time. */
+    public boolean hasReportHistory() {
+        return isReport() || writeId >= AFTER_REPORT_PREFIX;
+    }
+
+    /** Returns whether this is the version of a tombstone that a purge round is about to erase. */
+    public boolean isSealed() {
+        return (timestampMicros & SEALED_FLAG) != 0;
+    }
+
+    public Version toSealed() {
+        return new Version(timestampMicros | SEALED_FLAG, writeId);
+    }
+
+    public Version toUnsealed() {
+        return isSealed() ? new Version(timestampMicros & ~SEALED_FLAG, writeId) : this;
+    }
+
+    /**
+     * Returns a version, for equality tests only, that identifies the record of this version with {@code expiresAtMillis}.
+     * The repetitions of a report with a relative expiry share their version, and differ in their expiry.
+     */
+    public Version combineWithExpiry(long expiresAtMillis) {
+        return isReport() && expiresAtMillis != 0 ? new Version(timestampMicros, writeId ^ expiresAtMillis) : this;
     }
 
     @Override

@@ -29,14 +29,14 @@ public record VersionedValue(Version version, byte @Nullable [] value, long expi
                 : new VersionedValue(version, reader.readRaw(lengthPlusOne - 1), reader.readVarLong());
     }
 
-    /** The merge rule: the higher version wins, and a tombstone replaces an expired value of the same version. */
-    public static boolean supersedes(Version version, boolean tombstone, Version otherVersion, boolean otherTombstone) {
-        int order = version.compareTo(otherVersion);
-        return order > 0 || (order == 0 && tombstone && !otherTombstone);
-    }
-
+    /** Returns whether this record replaces {@code other} under the {@link MergeRule}. */
     public boolean supersedes(@Nullable VersionedValue other) {
-        return other == null || supersedes(version, isTombstone(), other.version, other.isTombstone());
+        return other == null
+                || MergeRule.supersedes(
+                        version,
+                        MergeRule.getEndMillis(isTombstone(), expiresAtMillis),
+                        other.version,
+                        MergeRule.getEndMillis(other.isTombstone(), other.expiresAtMillis));
     }
 
     public boolean isTombstone() {

@@ -9,6 +9,7 @@ public final class BackupProgress {
     private final LongAdder recordCount = new LongAdder();
     private final LongAdder byteCount = new LongAdder();
     private final LongAdder expiredCount = new LongAdder();
+    private final LongAdder supersededCount = new LongAdder();
 
     void countRecord(long sizeBytes) {
         recordCount.increment();
@@ -19,10 +20,20 @@ public final class BackupProgress {
         expiredCount.increment();
     }
 
+    void countSupersededRecord() {
+        supersededCount.increment();
+    }
+
     public String formatSummary() {
         double elapsedSeconds = (System.nanoTime() - startTimeNanos) / 1e9;
         String summary = String.format(
                 Locale.ROOT, "%,d keys (%,.1f MB) in %.1f s", recordCount.sum(), byteCount.sum() / 1e6, elapsedSeconds);
-        return expiredCount.sum() == 0 ? summary : summary + ", skipped " + expiredCount.sum() + " expired";
+        return summary
+                + formatSkipped(expiredCount.sum(), "expired")
+                + formatSkipped(supersededCount.sum(), "with a later value in the cluster");
+    }
+
+    private static String formatSkipped(long count, String reason) {
+        return count == 0 ? "" : String.format(Locale.ROOT, ", skipped %,d %s", count, reason);
     }
 }

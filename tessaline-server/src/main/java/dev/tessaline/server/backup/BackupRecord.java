@@ -23,7 +23,7 @@ record BackupRecord(byte[] key, byte[] value, long expiresAtMillis, long eventTi
     List<byte[]> toCommand() {
         List<byte[]> command = eventTimeMillis == ABSENT
                 ? NodeClient.createCommand("SET", key, value)
-                : NodeClient.createCommand("SETNEWER", key, eventTimeMillis, value);
+                : NodeClient.createCommand("RESTOREREPORT", key, eventTimeMillis, value);
         if (expiresAtMillis != ABSENT) {
             command.addAll(NodeClient.createCommand("PXAT", expiresAtMillis));
         }

@@ -3,6 +3,7 @@ package dev.tessaline.server.backup;
 import dev.tessaline.server.client.RetryingPipeline;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Stores the records of a JSON Lines file, in file order for each key. Running it again is harmless. */
@@ -13,8 +14,8 @@ public final class Importer {
     public static void importRecords(BackupSettings settings, InputStream input, BackupProgress progress)
             throws IOException, InterruptedException {
         JsonLinesReader reader = new JsonLinesReader(input);
-        try (ParallelPipelines writers = new ParallelPipelines(
-                settings, (command, _) -> progress.countRecord(RetryingPipeline.estimateSizeBytes(command)))) {
+        try (ParallelPipelines writers =
+                new ParallelPipelines(settings, (command, reply) -> countReply(command, reply, progress))) {
             for (BackupRecord record = readRecord(reader, writers);
                     record != null;
                     record = readRecord(reader, writers)) {
@@ -25,6 +26,14 @@ public final class Importer {
                 }
             }
             writers.awaitCompletion();
+        }
+    }
+
+    private static void countReply(List<byte[]> command, @Nullable Object reply, BackupProgress progress) {
+        if (reply instanceof Long restoredCount && restoredCount == 0) {
+            progress.countSupersededRecord();
+        } else {
+            progress.countRecord(RetryingPipeline.estimateSizeBytes(command));
         }
     }
 

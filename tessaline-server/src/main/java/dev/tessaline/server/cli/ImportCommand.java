@@ -11,7 +11,10 @@ import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "import", description = "Store the keys of a JSON Lines file, replacing existing values.")
+@Command(
+        name = "import",
+        description =
+                "Store the keys of a JSON Lines file, replacing existing values. A record with an event time does not replace a later value.")
 final class ImportCommand extends BackupCommand {
     @Parameters(paramLabel = "FILE", arity = "0..1", description = "Input file. Default: standard input.")
     private Path file = STANDARD_STREAM;

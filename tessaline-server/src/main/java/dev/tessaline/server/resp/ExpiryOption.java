@@ -20,8 +20,13 @@ enum ExpiryOption {
         this.relative = relative;
     }
 
-    /** Returns the expiry that the options from {@code firstIndex} state, or {@link VersionedValue#NO_EXPIRY}. */
-    static long parseOptions(Request request, int firstIndex, LongSupplier nowMillis) {
+    /** An expiry as a Unix time, and the relative time that the client stated, or 0 if it stated none. */
+    record Expiry(long expiresAtMillis, long timeToLiveMillis) {
+        static final Expiry NONE = new Expiry(VersionedValue.NO_EXPIRY, 0);
+    }
+
+    /** Returns the expiry that the options from {@code firstIndex} state. */
+    static Expiry parseOptions(Request request, int firstIndex, LongSupplier nowMillis) {
         ExpiryOption chosen = null;
         for (int index = firstIndex; index < request.getArgumentCount(); index += 2) {
             ExpiryOption option = parseName(request.getKeyword(index).toUpperCase(Locale.ROOT));
@@ -31,7 +36,7 @@ enum ExpiryOption {
             chosen = option;
         }
         return chosen == null
-                ? VersionedValue.NO_EXPIRY
+                ? Expiry.NONE
                 : chosen.parseExpiry(request, request.getArgumentCount() - 1, nowMillis.getAsLong());
     }
 
@@ -43,13 +48,13 @@ enum ExpiryOption {
         };
     }
 
-    /** Converts the argument at {@code index} to a Unix time in milliseconds. */
-    long parseExpiry(Request request, int index, long nowMillis) {
+    /** Parses the argument at {@code index}. */
+    Expiry parseExpiry(Request request, int index, long nowMillis) {
         long amount = request.getLong(index);
         long baseMillis = relative ? nowMillis : 0;
         if (amount <= 0 || amount > (Long.MAX_VALUE - baseMillis) / unitMillis) {
             throw new CommandException("ERR invalid expire time in '%s' command".formatted(request.getKeyword(0)));
         }
-        return baseMillis + amount * unitMillis;
+        return new Expiry(baseMillis + amount * unitMillis, relative ? amount * unitMillis : 0);
     }
 }

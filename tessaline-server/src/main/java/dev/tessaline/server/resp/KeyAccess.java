@@ -1,7 +1,6 @@
 package dev.tessaline.server.resp;
 
 import dev.tessaline.core.replication.RequestException;
-import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.runtime.Callback;
@@ -82,8 +81,7 @@ final class KeyAccess {
         });
     }
 
-    static Callback<WriteResult> createWriteCallback(
-            Function<WriteResult, Reply> formatter, Consumer<Reply> destination) {
+    static <T> Callback<T> createWriteCallback(Function<T, Reply> formatter, Consumer<Reply> destination) {
         return Callback.of(
                 result -> destination.accept(formatter.apply(result)),
                 cause -> destination.accept(getFailureReply(cause)));

@@ -1,12 +1,14 @@
 package dev.tessaline.server.resp;
 
 import dev.tessaline.core.replication.KeyValueService;
+import dev.tessaline.core.replication.Report;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.resp.Command.Category;
 import dev.tessaline.server.resp.Command.KeyLayout;
+import dev.tessaline.server.resp.ExpiryOption.Expiry;
 import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.Reply;
 import java.time.Duration;
@@ -42,6 +44,7 @@ final class WriteCommands {
                         KeyLayout.FIRST,
                         request -> runSetWithExpiry(request, ExpiryOption.PX)),
                 new Command("setnewer", -4, Category.WRITE, KeyLayout.FIRST, this::runSetNewer),
+                new Command("restorereport", -4, Category.WRITE, KeyLayout.FIRST, this::runRestoreReport),
                 new Command("mset", -3, Category.WRITE, KeyLayout.PAIRS, this::runMultiSet),
                 new Command("del", -2, Category.WRITE, KeyLayout.ALL, this::runDelete),
                 new Command("unlink", -2, Category.WRITE, KeyLayout.ALL, this::runDelete));
@@ -55,13 +58,35 @@ final class WriteCommands {
         storeValue(request, request.getBytes(3), option.parseExpiry(request, 2, server.getWallTimeMillis()));
     }
 
-    private void storeValue(Request request, byte[] value, long expiresAtMillis) {
+    private void storeValue(Request request, byte[] value, Expiry expiry) {
         request.getConnection()
                 .getService()
-                .set(keyAccess.getFirstKey(request), value, expiresAtMillis, createOkCallback(request::complete));
+                .set(
+                        keyAccess.getFirstKey(request),
+                        value,
+                        expiry.expiresAtMillis(),
+                        createOkCallback(request::complete));
     }
 
     private void runSetNewer(Request request) {
+        Report report = parseReport(request);
+        request.getConnection()
+                .getService()
+                .setNewer(keyAccess.getFirstKey(request), report, createOkCallback(request::complete));
+    }
+
+    private void runRestoreReport(Request request) {
+        Report report = parseReport(request);
+        request.getConnection()
+                .getService()
+                .restoreReport(
+                        keyAccess.getFirstKey(request),
+                        report,
+                        KeyAccess.createWriteCallback(
+                                restored -> Reply.ofInteger(restored ? 1 : 0), request::complete));
+    }
+
+    private Report parseReport(Request request) {
         long eventTimeMillis = request.getLong(2);
         long maxEventTimeMillis = server.getWallTimeMillis() + MAX_EVENT_TIME_LEAD.toMillis();
         if (eventTimeMillis < 0 || eventTimeMillis > maxEventTimeMillis) {
@@ -69,15 +94,8 @@ final class WriteCommands {
                     "ERR event_time_ms must be in [0, %d] (at most %d hours ahead of this node's clock), got %d"
                             .formatted(maxEventTimeMillis, MAX_EVENT_TIME_LEAD.toHours(), eventTimeMillis));
         }
-        long expiresAtMillis = ExpiryOption.parseOptions(request, 4, server::getWallTimeMillis);
-        request.getConnection()
-                .getService()
-                .setNewer(
-                        keyAccess.getFirstKey(request),
-                        eventTimeMillis,
-                        request.getBytes(3),
-                        expiresAtMillis,
-                        createOkCallback(request::complete));
+        Expiry expiry = ExpiryOption.parseOptions(request, 4, server::getWallTimeMillis);
+        return new Report(eventTimeMillis, request.getBytes(3), expiry.expiresAtMillis(), expiry.timeToLiveMillis());
     }
 
     private void runMultiSet(Request request) {

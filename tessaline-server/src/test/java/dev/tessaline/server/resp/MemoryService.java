@@ -1,9 +1,9 @@
 package dev.tessaline.server.resp;
 
 import dev.tessaline.core.replication.KeyValueService;
+import dev.tessaline.core.replication.Report;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.ScanPage;
-import dev.tessaline.core.replication.Versions;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.EventLoop;
@@ -54,13 +54,13 @@ final class MemoryService implements KeyValueService {
     }
 
     @Override
-    public void setNewer(
-            Key key, long eventTimeMillis, byte[] value, long expiresAtMillis, Callback<WriteResult> callback) {
-        storeValue(
-                key,
-                new VersionedValue(
-                        Versions.createEventVersion(eventTimeMillis, value, expiresAtMillis), value, expiresAtMillis),
-                callback);
+    public void setNewer(Key key, Report report, Callback<WriteResult> callback) {
+        storeValue(key, report.toRecord(), callback);
+    }
+
+    @Override
+    public void restoreReport(Key key, Report report, Callback<Boolean> callback) {
+        runRequest(key, callback, () -> values.putIfAbsent(key, report.toRecord()) == null);
     }
 
     @Override

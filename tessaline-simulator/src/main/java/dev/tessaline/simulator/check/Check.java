@@ -32,7 +32,7 @@ public enum Check {
     REPLICA_CONVERGENCE,
     /** Once moves finish, no node keeps records of a range that it does not own. */
     CLEANUP,
-    /** Once replicas converge, tombstones and expired values leave every disk. */
+    /** Once replicas converge, expired values and the tombstones of keys without reports leave every disk. */
     TOMBSTONES_PURGED,
     /** No node throws an exception. */
     NO_EXCEPTION

@@ -83,7 +83,7 @@ final class ReplicaConditions {
     static @Nullable String findUnpurgedRecord(NodeRegistry nodes) {
         return findRecord(nodes, "it is deleted or expired", (node, record) -> {
             long expiresAtMillis = record.value().expiresAtMillis();
-            return record.value().isTombstone()
+            return (record.value().isTombstone() && !record.getHeader().isPermanentTombstone())
                     || (expiresAtMillis != VersionedValue.NO_EXPIRY
                             && expiresAtMillis <= node.getHost().getWallTimeMicros() / 1000);
         });

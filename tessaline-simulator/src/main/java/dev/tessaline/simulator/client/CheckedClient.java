@@ -5,7 +5,7 @@ import dev.tessaline.checker.Operation;
 import dev.tessaline.checker.OperationType;
 import dev.tessaline.checker.Outcome;
 import dev.tessaline.core.replication.KeyValueService;
-import dev.tessaline.core.replication.Versions;
+import dev.tessaline.core.replication.Report;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.Key;
@@ -35,14 +35,20 @@ public final class CheckedClient {
     private final Connections connections;
     private final ReplicaMonitor monitor;
     private final LinearizabilityChecker histories;
+    private final ReportClient reportClient;
     private final ScanChecker scanChecker = new ScanChecker();
 
     public CheckedClient(NodeRegistry nodes) {
         connections = new Connections(nodes);
+        reportClient = new ReportClient(connections);
         monitor = new ReplicaMonitor(nodes);
         histories = new LinearizabilityChecker(nodes.getSimulation().getScheduler()::getTimeNanos);
         nodes.addObserver(monitor);
         nodes.addObserver(connections);
+    }
+
+    public ReportClient getReportClient() {
+        return reportClient;
     }
 
     public Call startSet(SimulatedNode coordinator, Key key) {
@@ -72,14 +78,13 @@ public final class CheckedClient {
     public Call startSetNewer(SimulatedNode coordinator, Key key, long eventTimeMillis) {
         Call call = new Call((int) (eventTimeMillis & Integer.MAX_VALUE));
         scanChecker.recordMutation(key, call, ScanChecker.Presence.PRESENT);
-        byte[] value = encodeValue(key, call.getValueId());
-        Version version = Versions.createEventVersion(eventTimeMillis, value, VersionedValue.NO_EXPIRY);
+        Report report = new Report(eventTimeMillis, encodeValue(key, call.getValueId()));
+        Version version = report.toRecord().version();
         ReplicaMonitor.Request request = monitor.beginRequest(key);
         connections.<WriteResult>sendRequest(
                 coordinator,
                 call,
-                (service, callback) ->
-                        service.setNewer(key, eventTimeMillis, value, VersionedValue.NO_EXPIRY, callback),
+                (service, callback) -> service.setNewer(key, report, callback),
                 _ -> request.completeWrite(version));
         return call;
     }

@@ -22,6 +22,7 @@ public final class Workload {
     private static final int MAX_BURST_HALVINGS = 8;
     private static final int MAX_TIME_TO_LIVE_MILLIS = 3000;
     private static final int MAX_EVENT_AGE_MILLIS = 20_000;
+    private static final int LIFECYCLE_SECONDS = 15;
     private static final int MAX_SCAN_RECORD_COUNT = 20;
 
     private final NodeRegistry nodes;
@@ -135,6 +136,26 @@ public final class Workload {
         });
     }
 
+    /**
+     * Keys are replaced regularly, and some are deleted in advance, so that first reports meet tombstones that are being
+     * purged. Event times are multiples of 5 s, so that reports repeat.
+     */
+    private Call startLifecycleRequest(SimulatedNode coordinator, int keyIndex, long nowMillis) {
+        ReportClient reports = client.getReportClient();
+        long generation = scheduler.getTime().toSeconds() / LIFECYCLE_SECONDS;
+        String keyPrefix = "vehicle-" + keyIndex % 4 + "-";
+        Key key = Key.of(keyPrefix + generation);
+        long eventTimeMillis = (nowMillis - random.nextInt(MAX_EVENT_AGE_MILLIS)) / 5000 * 5000;
+        long timeToLiveMillis = generation % 3 == 0 ? MAX_TIME_TO_LIVE_MILLIS : 0;
+        return switch (random.nextInt(16)) {
+            case 0 -> reports.startDelete(coordinator, Key.of(keyPrefix + (generation + 1)));
+            case 1 -> reports.startDelete(coordinator, key);
+            case 2 -> reports.startRestore(coordinator, key, eventTimeMillis);
+            case 3, 4, 5, 6, 7, 8 -> reports.startReport(coordinator, key, eventTimeMillis, timeToLiveMillis);
+            default -> reports.startGet(coordinator, key);
+        };
+    }
+
     private Call startRequest(SimulatedNode coordinator, int keyIndex) {
         Key key = registerKeys.get(keyIndex);
         long nowMillis = coordinator.getHost().getWallTimeMicros() / 1000;
@@ -149,6 +170,7 @@ public final class Workload {
                 client.startSetNewer(
                         coordinator, eventKeys.get(keyIndex), nowMillis - random.nextInt(MAX_EVENT_AGE_MILLIS));
             case GET_EVENT -> client.startGet(coordinator, eventKeys.get(keyIndex));
+            case REPORT_LIFECYCLE -> startLifecycleRequest(coordinator, keyIndex, nowMillis);
             case SCAN -> client.startScan(coordinator, random.nextLong(), 1 + random.nextInt(MAX_SCAN_RECORD_COUNT));
         };
     }

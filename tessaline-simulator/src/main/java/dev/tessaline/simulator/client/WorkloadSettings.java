@@ -29,6 +29,8 @@ public record WorkloadSettings(int keyCount, Duration meanInterval, List<Request
         SET_WITH_EXPIRY,
         SET_NEWER,
         GET_EVENT,
+        /** Any request of a {@link ReportClient}. */
+        REPORT_LIFECYCLE,
         SCAN
     }
 }

@@ -80,8 +80,17 @@ final class DisasterRecovery {
         context.scheduler.schedule(RECOVER_INTERVAL, this::repeatRecover);
     }
 
+    /** A report that expires during the recovery becomes a tombstone of its own version. */
+    private static boolean holdsRecord(SimulatedNode node, Key key, VersionedValue value) {
+        boolean expired = value.expiresAtMillis() != VersionedValue.NO_EXPIRY
+                && value.expiresAtMillis() <= node.getHost().getWallTimeMicros() / 1000;
+        VersionedValue stored = node.getStoredValue(key);
+        return value.equals(stored)
+                || (expired && VersionedValue.createTombstone(value.version()).equals(stored));
+    }
+
     private void checkRecordSurvives(Key key, VersionedValue value) {
-        if (context.nodes.getRunningMembers().stream().noneMatch(node -> value.equals(node.getStoredValue(key)))) {
+        if (context.nodes.getRunningMembers().stream().noneMatch(node -> holdsRecord(node, key, value))) {
             throw new CheckFailure(
                     Check.P1_DURABLE_WRITE,
                     "the recovery lost %s of key %s, which an undamaged rack held".formatted(value, key));

@@ -97,6 +97,7 @@ record RunParameters(
         kinds.addAll(random.drawSubset(List.of(RequestKind.SET_WITH_EXPIRY, RequestKind.SCAN), 0.3));
         if (random.drawBoolean(0.3)) {
             kinds.addAll(List.of(RequestKind.SET_NEWER, RequestKind.GET_EVENT));
+            kinds.addAll(Collections.nCopies(6, RequestKind.REPORT_LIFECYCLE));
         }
         return new WorkloadSettings(random.drawElement(List.of(2, 8, 24)), random.drawMillis(40, 600), kinds);
     }

@@ -11,6 +11,7 @@ import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.messaging.Sender;
 import dev.tessaline.core.node.AdminException;
 import dev.tessaline.core.replication.KeyValueService;
+import dev.tessaline.core.replication.Report;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
@@ -146,7 +147,7 @@ class MessageFuzzTest {
                 KeyValueService service = node.getNode().getCoordinator(0);
                 for (int index = 0; index < 5; index++) {
                     service.set(drawKey(), new byte[8], VersionedValue.NO_EXPIRY, ignoreResult());
-                    service.setNewer(drawKey(), index, new byte[8], VersionedValue.NO_EXPIRY, ignoreResult());
+                    service.setNewer(drawKey(), new Report(index, new byte[8]), ignoreResult());
                     service.delete(drawKey(), ignoreResult());
                     service.get(drawKey(), ignoreResult());
                     service.scan(random.nextLong(), 5, ignoreResult());

@@ -2,17 +2,21 @@ package dev.tessaline.simulator.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessaline.checker.HistoryChecker;
 import dev.tessaline.core.liveness.MembershipSettings;
 import dev.tessaline.core.node.ProtocolSettings;
 import dev.tessaline.core.ownership.OwnershipSettings;
 import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.repair.RepairSettings;
+import dev.tessaline.core.repair.protocol.PurgeProtocol;
 import dev.tessaline.core.replication.ReplicationSettings;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.simulator.client.Call;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.disk.DiskImage;
 import dev.tessaline.simulator.environment.NetworkRule;
+import dev.tessaline.simulator.environment.Packet;
 import dev.tessaline.simulator.node.ClusterSettings;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
@@ -31,6 +35,8 @@ class DeletedKeyScenariosTest {
     private static final int LAST_PURGE_STEP = 3;
     private static final List<String> KEYS =
             IntStream.range(0, 12).mapToObj(index -> "key" + index).toList();
+
+    private static final Key VEHICLE = Key.of("vehicle");
 
     private SimulatedCluster cluster = SimulatedCluster.create(1, 3);
 
@@ -125,10 +131,7 @@ class DeletedKeyScenariosTest {
     @Test
     void aWriteFromASlowClockBeatsTheTombstoneThatOneReplicaStillHolds() {
         writeKeys();
-        holdPurgeStepsTo("c1", LAST_PURGE_STEP);
-        deleteKeys();
-        cluster.runUntil("two replicas have purged", () -> isEmpty("a1") && isEmpty("b1"));
-        assertThat(isEmpty("c1")).isFalse();
+        deleteKeysAndEraseThemOnTwoReplicas();
         cluster.partition("c1");
         cluster.getNode("a1").getHost().setClockSkew(Duration.ofHours(-1));
 
@@ -166,6 +169,99 @@ class DeletedKeyScenariosTest {
         verifyKeysStayAbsent();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFirstReportSurvivesTheTombstoneThatOneReplicaStillHolds(boolean crash) {
+        writeKeys();
+        deleteKeysAndEraseThemOnTwoReplicas();
+        cluster.partition("c1");
+
+        sendReport(1000, 0);
+        assertThat(readEventTime("b1")).isEqualTo(1000);
+
+        if (crash) {
+            cluster.getNode("c1").restart();
+        }
+        cluster.getNetwork().heal();
+        cluster.awaitSettled();
+        assertThat(readEventTime("c1")).isEqualTo(1000);
+        cluster.getLiveness().awaitTombstonesPurged();
+        cluster.getLiveness().awaitReplicasConverged();
+        assertThat(readEventTime("c1")).isEqualTo(1000);
+    }
+
+    @Test
+    void lateAndRepeatedReportsNeverUndoADelete() {
+        sendReport(2000, 0);
+        for (int count = 0; count < 2; count++) {
+            awaitSuccess(cluster.getClient().getReportClient().startDelete(cluster.getNode("b1"), VEHICLE));
+        }
+        waitForPurgesAndCrashOneReplica();
+
+        for (long eventTimeMillis : new long[] {1000, 2000, 3000}) {
+            sendReport(eventTimeMillis, 0);
+            assertThat(readEventTime("b1")).isEqualTo(HistoryChecker.ABSENT);
+        }
+        long nowMillis = cluster.getNode("a1").getHost().getWallTimeMicros() / 1000;
+        sendReport(nowMillis, 0);
+        assertThat(readEventTime("b1")).isEqualTo((int) nowMillis);
+    }
+
+    @Test
+    void aReportThatIsRepeatedLongAfterItsExpiryStaysExpired() {
+        sendReport(2000, 10_000);
+        waitForPurgesAndCrashOneReplica();
+        assertThat(cluster.getNode("a1").getStoredValue(VEHICLE).isTombstone()).isTrue();
+
+        sendReport(2000, 10_000);
+
+        assertThat(readEventTime("b1")).isEqualTo(HistoryChecker.ABSENT);
+    }
+
+    private void waitForPurgesAndCrashOneReplica() {
+        deleteKeys();
+        cluster.runFor(Duration.ofMinutes(5));
+        cluster.getLiveness().awaitTombstonesPurged();
+        cluster.getNode("c1").crash();
+    }
+
+    private void sendReport(long eventTimeMillis, long timeToLiveMillis) {
+        awaitSuccess(cluster.getClient()
+                .getReportClient()
+                .startReport(cluster.getNode("a1"), VEHICLE, eventTimeMillis, timeToLiveMillis));
+    }
+
+    private int readEventTime(String coordinatorName) {
+        return awaitSuccess(cluster.getClient().getReportClient().startGet(cluster.getNode(coordinatorName), VEHICLE))
+                .getValueId();
+    }
+
+    private Call awaitSuccess(Call call) {
+        assertThat(cluster.awaitReply(call).isSuccessful()).isTrue();
+        return call;
+    }
+
+    private void deleteKeysAndEraseThemOnTwoReplicas() {
+        NetworkRule lostErasures = cluster.getNetwork()
+                .drop(packet -> isPurgeStepTo(packet, "c1", LAST_PURGE_STEP) && carriesTombstones(packet));
+        awaitSuccess(cluster.getClient().getReportClient().startDelete(cluster.getNode("b1"), VEHICLE));
+        deleteKeys();
+        cluster.runUntil("two replicas have purged", () -> isEmpty("a1") && isEmpty("b1"));
+        assertThat(cluster.getNode("c1").getDisk().getImage().getRecords()).hasSize(KEYS.size() + 1);
+        lostErasures.remove();
+    }
+
+    private static boolean carriesTombstones(Packet packet) {
+        WireReader reader = new WireReader(packet.payload());
+        reader.skip(Long.BYTES);
+        return !PurgeProtocol.RUN_STEP
+                .requestDecoder()
+                .apply(reader)
+                .tombstones()
+                .getRecords()
+                .isEmpty();
+    }
+
     private void writeKeys() {
         KEYS.forEach(key -> assertThat(cluster.set("b1", key).isSuccessful()).isTrue());
         cluster.runFor(Duration.ofMillis(100));
@@ -181,12 +277,15 @@ class DeletedKeyScenariosTest {
         return rule;
     }
 
-    /** The step is the first byte after the call id. */
     private NetworkRule holdPurgeStepsTo(String name, int step) {
-        return cluster.getNetwork()
-                .hold(packet -> packet.type() == PURGE_STEP_TYPE
-                        && packet.payload()[Long.BYTES] == step
-                        && packet.destination().getName().equals(name));
+        return cluster.getNetwork().hold(packet -> isPurgeStepTo(packet, name, step));
+    }
+
+    /** The step is the first byte after the call id. */
+    private static boolean isPurgeStepTo(Packet packet, String name, int step) {
+        return packet.type() == PURGE_STEP_TYPE
+                && packet.payload()[Long.BYTES] == step
+                && packet.destination().getName().equals(name);
     }
 
     private void waitUntilPending(SimulatedNode node) {

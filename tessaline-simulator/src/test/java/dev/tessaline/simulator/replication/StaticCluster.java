@@ -11,6 +11,7 @@ import dev.tessaline.core.replication.Coordinator;
 import dev.tessaline.core.replication.PurgeFence;
 import dev.tessaline.core.replication.Replica;
 import dev.tessaline.core.replication.ReplicationSettings;
+import dev.tessaline.core.replication.Report;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.ring.ClusterView;
@@ -176,8 +177,11 @@ final class StaticCluster implements ClusterView {
         }
 
         CompletableFuture<WriteResult> setNewer(Key key, long eventTimeMillis, String value) {
-            return startRequest(callback -> coordinator.setNewer(
-                    key, eventTimeMillis, value.getBytes(StandardCharsets.UTF_8), VersionedValue.NO_EXPIRY, callback));
+            return setNewer(key, new Report(eventTimeMillis, value.getBytes(StandardCharsets.UTF_8)));
+        }
+
+        CompletableFuture<WriteResult> setNewer(Key key, Report report) {
+            return startRequest(callback -> coordinator.setNewer(key, report, callback));
         }
 
         CompletableFuture<WriteResult> delete(Key key) {

@@ -15,7 +15,7 @@ public final class Fingerprints {
     /** Identifies one write: its key, its version, and whether it is a tombstone. */
     static long hashHeader(RecordHeader header) {
         long keyHash = HASHER.hashBytesToLong(header.key().getBytes());
-        Version version = header.version();
+        Version version = header.version().combineWithExpiry(header.expiresAtMillis());
         return HASHER.hashLongLongLongToLong(
                 header.tombstone() ? ~keyHash : keyHash, version.timestampMicros(), version.writeId());
     }

@@ -1,0 +1,71 @@
+package dev.tessaline.simulator.client;
+
+import dev.tessaline.checker.HistoryChecker;
+import dev.tessaline.core.replication.Report;
+import dev.tessaline.core.replication.Versions;
+import dev.tessaline.core.replication.WriteResult;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.simulator.node.SimulatedNode;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Starts requests on keys that mix SETNEWER with DEL, expiry and restores, and checks each with a {@link ReportChecker}. */
+public final class ReportClient {
+    private final Connections connections;
+    private final Map<Key, ReportChecker> checkers = new HashMap<>();
+
+    ReportClient(Connections connections) {
+        this.connections = connections;
+    }
+
+    /** Sends a SETNEWER, with a relative expiry unless {@code timeToLiveMillis} is 0. Equal arguments repeat a report. */
+    public Call startReport(SimulatedNode coordinator, Key key, long eventTimeMillis, long timeToLiveMillis) {
+        long expiresAtMillis = timeToLiveMillis == 0
+                ? VersionedValue.NO_EXPIRY
+                : coordinator.getHost().getWallTimeMicros() / 1000 + timeToLiveMillis;
+        Report report = new Report(eventTimeMillis, new byte[1], expiresAtMillis, timeToLiveMillis);
+        Call call = new Call(HistoryChecker.ABSENT);
+        Consumer<WriteResult> check = getChecker(key).beginReport(report.toRecord());
+        connections.sendRequest(
+                coordinator, call, (service, callback) -> service.setNewer(key, report, callback), check);
+        return call;
+    }
+
+    public Call startRestore(SimulatedNode coordinator, Key key, long eventTimeMillis) {
+        Report report = new Report(eventTimeMillis, new byte[1]);
+        Call call = new Call(HistoryChecker.ABSENT);
+        Consumer<Boolean> check = getChecker(key).beginRestore();
+        connections.sendRequest(
+                coordinator, call, (service, callback) -> service.restoreReport(key, report, callback), check);
+        return call;
+    }
+
+    public Call startDelete(SimulatedNode coordinator, Key key) {
+        Call call = new Call(HistoryChecker.ABSENT);
+        Consumer<WriteResult> check = getChecker(key).beginDelete(call);
+        connections.sendRequest(coordinator, call, (service, callback) -> service.delete(key, callback), check);
+        return call;
+    }
+
+    /** Sends a GET. The value id of the call becomes the low bits of the event time that it finds. */
+    public Call startGet(SimulatedNode coordinator, Key key) {
+        Call call = new Call(HistoryChecker.ABSENT);
+        Consumer<@Nullable VersionedValue> check = getChecker(key).beginRead();
+        connections.<@Nullable VersionedValue>sendRequest(
+                coordinator, call, (service, callback) -> service.get(key, callback), value -> {
+                    check.accept(value);
+                    if (value != null) {
+                        call.setValueId((int)
+                                Versions.getEventTimeMillis(value.version()).orElseThrow());
+                    }
+                });
+        return call;
+    }
+
+    private ReportChecker getChecker(Key key) {
+        return checkers.computeIfAbsent(key, ReportChecker::new);
+    }
+}
