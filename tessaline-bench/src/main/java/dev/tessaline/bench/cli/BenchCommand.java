@@ -1,6 +1,7 @@
 package dev.tessaline.bench.cli;
 
 import dev.tessaline.bench.audit.AuditCommand;
+import dev.tessaline.bench.colddata.ColdDataCommand;
 import dev.tessaline.bench.compare.CompareCommand;
 import dev.tessaline.bench.jmh.MicrobenchmarkCommand;
 import dev.tessaline.bench.load.Workload;
@@ -37,6 +38,7 @@ import picocli.CommandLine.Option;
         subcommands = {
             FleetCommand.class,
             CompareCommand.class,
+            ColdDataCommand.class,
             CatchUpCommand.class,
             StreamingCommand.class,
             ScenarioCommand.class,
