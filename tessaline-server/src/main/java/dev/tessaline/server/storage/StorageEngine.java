@@ -10,6 +10,7 @@ import dev.tessaline.server.storage.directory.CopyMarker;
 import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.directory.ResourceScope;
+import dev.tessaline.server.storage.directory.SpaceReserve;
 import dev.tessaline.server.storage.records.ColdStore;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import dev.tessaline.server.storage.records.StorageSettings;
@@ -30,13 +31,13 @@ public final class StorageEngine implements Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(StorageEngine.class);
     private static final int POINT_READ_THREAD_COUNT = 8;
     private static final int SCAN_THREAD_COUNT = 2;
-    private static final long MARKER_INTERVAL_SECONDS = 10;
+    private static final long MAINTENANCE_INTERVAL_SECONDS = 10;
 
     private final DataDirectory directory;
     private final Databases databases;
     private final StorageSession.Backend backend;
     private final AtomicBoolean closed = new AtomicBoolean();
-    private final ScheduledExecutorService markerThread = StorageThreads.createScheduler("storage-marker");
+    private final ScheduledExecutorService maintenanceThread = StorageThreads.createScheduler("storage-maintenance");
     private volatile DiskCondition unacknowledgedCondition;
     private @Nullable CopyMarker lastMarker;
 
@@ -57,7 +58,15 @@ public final class StorageEngine implements Closeable {
                 new BackgroundReader("storage-read", POINT_READ_THREAD_COUNT, health),
                 new BackgroundReader("storage-scan", SCAN_THREAD_COUNT, health));
         registerGauges(metrics, databases.records());
-        var _ = markerThread.scheduleWithFixedDelay(this::refreshMarker, 0, MARKER_INTERVAL_SECONDS, TimeUnit.SECONDS);
+        var _ = maintenanceThread.scheduleWithFixedDelay(
+                this::refreshMarker, 0, MAINTENANCE_INTERVAL_SECONDS, TimeUnit.SECONDS);
+        var _ = maintenanceThread.scheduleWithFixedDelay(
+                this::reserveSpace, 0, MAINTENANCE_INTERVAL_SECONDS, TimeUnit.SECONDS);
+        var _ = maintenanceThread.scheduleWithFixedDelay(
+                new Scrubber(databases.records(), health),
+                Scrubber.START_DELAY.toSeconds(),
+                Scrubber.STEP_INTERVAL.toSeconds(),
+                TimeUnit.SECONDS);
     }
 
     /**
@@ -72,6 +81,7 @@ public final class StorageEngine implements Closeable {
             throws IOException {
         try (var resources = new ResourceScope()) {
             DataDirectory directory = resources.add(DataDirectory.open(path));
+            new SpaceReserve(directory.getRoot()).release();
             var engine =
                     new StorageEngine(directory, Databases.open(directory, settings), settings, metrics, onCorruption);
             resources.release();
@@ -109,7 +119,7 @@ public final class StorageEngine implements Closeable {
             backend.committer().close();
             backend.pointReader().close();
             backend.scanReader().close();
-            markerThread.close();
+            maintenanceThread.close();
             refreshMarker();
         }
     }
@@ -134,9 +144,17 @@ public final class StorageEngine implements Closeable {
     private void acknowledgeCondition() {
         unacknowledgedCondition = DiskCondition.INTACT;
         try {
-            markerThread.execute(this::refreshMarker);
+            maintenanceThread.execute(this::refreshMarker);
         } catch (RejectedExecutionException e) {
             LOGGER.debug("The engine closed before the condition was acknowledged", e);
+        }
+    }
+
+    private void reserveSpace() {
+        try {
+            new SpaceReserve(directory.getRoot()).createIfSpaceIsLow();
+        } catch (IOException e) {
+            LOGGER.warn("Cannot reserve disk space in {}: {}", directory.getRoot(), e.getMessage());
         }
     }
 

@@ -26,10 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** One event loop's access to storage. No method but {@link #load} blocks. Confined to that loop. */
 final class StorageSession implements RecordStore, MetadataStore {
@@ -41,20 +38,6 @@ final class StorageSession implements RecordStore, MetadataStore {
             BackgroundReader pointReader,
             BackgroundReader scanReader) {}
 
-    /** Drops tasks once the loop has shut down. Equal for all sessions of one loop, which keeps their mutations ordered. */
-    private record LoopExecutor(EventLoop loop) implements Executor {
-        @Override
-        public void execute(Runnable task) {
-            try {
-                loop.execute(task);
-            } catch (RejectedExecutionException e) {
-                LOGGER.debug("Dropped a storage callback because its event loop has shut down", e);
-            }
-        }
-    }
-
-    private static final Logger LOGGER = LoggerFactory.getLogger(StorageSession.class);
-
     /** An estimate of the heap that a queued request and its callback hold beyond the key and value. */
     private static final int REQUEST_OVERHEAD_BYTES = 256;
 
@@ -63,7 +46,7 @@ final class StorageSession implements RecordStore, MetadataStore {
     private final RecordDatabase records;
 
     StorageSession(EventLoop loop, Backend backend) {
-        this.loop = new LoopExecutor(loop);
+        this.loop = loop;
         this.backend = backend;
         this.records = backend.databases().records();
     }

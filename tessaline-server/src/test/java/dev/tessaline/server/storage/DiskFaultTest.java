@@ -167,6 +167,25 @@ class DiskFaultTest {
         }
     }
 
+    /** Needs root, to mount a file system. */
+    @Test
+    @Tag("external")
+    void opensOnAFullDisk() throws Exception {
+        TestFiles.runProgram("mount", "--types=tmpfs", "--options=size=200m", "tmpfs", directory.toString());
+        try {
+            writeRecords();
+            assertThatThrownBy(() -> Files.write(directory.resolve("filler"), new byte[200 << 20]))
+                    .isInstanceOf(IOException.class);
+            try (var store = new TestStore(directory)) {
+                store.writeMetadata("node/generation", 2);
+                assertThat(store.getCondition()).isEqualTo(DiskCondition.INTACT);
+                assertThat(store.scanAll()).containsExactlyInAnyOrderElementsOf(RECORDS);
+            }
+        } finally {
+            TestFiles.runProgram("umount", "--lazy", directory.toString());
+        }
+    }
+
     private static void retryUntilSuccess(Consumer<Completion> mutation) throws InterruptedException {
         long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
         while (TestStore.start(mutation).handle((_, failure) -> failure != null).join()) {

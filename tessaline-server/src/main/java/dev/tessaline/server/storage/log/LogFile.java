@@ -9,6 +9,7 @@ import dev.tessaline.server.storage.directory.ResourceScope;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -89,6 +90,16 @@ public final class LogFile implements Closeable {
         sizeBytes = Math.max(sizeBytes, alignedEnd);
     }
 
+    /** Returns whether the file has the bytes from {@code start} to {@code end} of {@code memory}. For any thread. */
+    boolean matches(MemorySegment memory, long start, long end) throws IOException {
+        long alignedStart = start & -BLOCK_BYTES;
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment stored = arena.allocate(alignUp(end, BLOCK_BYTES) - alignedStart, BLOCK_BYTES);
+            return tryRead(stored.asByteBuffer(), alignedStart, end)
+                    && MemorySegment.mismatch(memory, start, end, stored, start - alignedStart, end - alignedStart) < 0;
+        }
+    }
+
     void truncate() throws IOException {
         sizeBytes = 0;
         channel.truncate(0);
@@ -103,14 +114,22 @@ public final class LogFile implements Closeable {
         ByteBuffer buffer =
                 memory.asSlice(start, alignUp(end, BLOCK_BYTES) - start).asByteBuffer();
         try {
-            while (buffer.position() < end - start) {
-                if (channel.read(buffer, start + buffer.position()) < 0) {
-                    throw new IOException("the file ends before offset " + end);
-                }
+            if (!tryRead(buffer, start, end)) {
+                throw new IOException("the file ends before offset " + end);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Returns false if the file ends before {@code end}. */
+    private boolean tryRead(ByteBuffer buffer, long start, long end) throws IOException {
+        while (buffer.position() < end - start) {
+            if (channel.read(buffer, start + buffer.position()) < 0) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private static FileChannel openChannel(Path path) throws IOException {

@@ -131,6 +131,30 @@ public final class RingLog implements Closeable {
         return frame;
     }
 
+    /**
+     * Compares about {@code maxBytes} of the frames between two durable positions with the file, and returns the position
+     * after them. For any thread.
+     */
+    public long verifyFrames(long from, long to, int maxBytes) throws IOException {
+        long start = Math.max(from, head);
+        long offset = getOffset(start);
+        long end = start;
+        long next = start;
+        while (next == end && next < Math.min(to, start + maxBytes)) {
+            FrameHeader frame = readHeader(next);
+            if (frame == null) {
+                return next;
+            }
+            end = frame.getPayloadEnd();
+            next = getNextPosition(frame);
+        }
+        if (end > start && !file.matches(memory, offset, offset + end - start) && isRetained(start)) {
+            throw new CorruptionException(
+                    file.getPath(), "the frames from offset %d have changed on disk".formatted(offset));
+        }
+        return next;
+    }
+
     /** Returns the disk space of the log if it holds no frame. For the appending thread. */
     public void truncateIfEmpty() throws IOException {
         if (head == tail) {

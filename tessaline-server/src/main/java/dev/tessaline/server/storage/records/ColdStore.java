@@ -127,7 +127,8 @@ public final class ColdStore implements Closeable {
         return database.read((rocks, _) -> RowCodec.decodeState(key, rocks.get(RowCodec.encodeKey(key))));
     }
 
-    <T> Page<T> scan(ScanKind<T> kind, RangeSet ranges, @Nullable Key afterKey, long maxWeight) throws IOException {
+    public <T> Page<T> scan(ScanKind<T> kind, RangeSet ranges, @Nullable Key afterKey, long maxWeight)
+            throws IOException {
         return database.read((rocks, families) -> {
             try (var snapshot = new ColdSnapshot(rocks, families)) {
                 return snapshot.scan(kind, ranges, afterKey, maxWeight);
