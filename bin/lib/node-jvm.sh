@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # Derives a node's JVM options from its memory setting. Sourced by bin/tessaline.
-# The heap gets 3/8 of the setting and network buffers 1/8; the node gives storage the other half.
+# The heap gets 1/4 of the setting and network buffers 1/8; the node gives storage the other 5/8.
 
 readonly DEFAULT_MEMORY_MIB=2048
 readonly SMALL_NODE_MAX_MIB=512
@@ -49,7 +49,7 @@ convert_to_mib() {
 add_node_jvm_options() {
   local memory_mib heap_mib direct_mib
   memory_mib=$(convert_to_mib "$(get_memory_setting "$@")")
-  heap_mib=$((memory_mib * 3 / 8 > MIN_HEAP_MIB ? memory_mib * 3 / 8 : MIN_HEAP_MIB))
+  heap_mib=$((memory_mib / 4 > MIN_HEAP_MIB ? memory_mib / 4 : MIN_HEAP_MIB))
   direct_mib=$((memory_mib / 8 > MIN_DIRECT_MIB ? memory_mib / 8 : MIN_DIRECT_MIB))
   jvm_options+=("-Xmx${heap_mib}m" "-XX:MaxDirectMemorySize=${direct_mib}m" -XX:+ExitOnOutOfMemoryError)
   if ((memory_mib <= C1_ONLY_MAX_MIB)); then

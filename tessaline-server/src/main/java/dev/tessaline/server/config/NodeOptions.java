@@ -204,12 +204,12 @@ public final class NodeOptions {
 
     /** Returns storage's share of the memory. The launcher gives the rest to the JVM: see bin/lib/node-jvm.sh. */
     public long getStorageMemoryBytes() {
-        return memoryBytes / 2;
+        return memoryBytes / 8 * 5;
     }
 
     /** Returns the share of the memory that the limits on queues and buffers are derived from. */
     public long getHeapMemoryBytes() {
-        return Math.max(MIN_MEMORY_BYTES, memoryBytes / 8 * 3);
+        return Math.max(MIN_MEMORY_BYTES, memoryBytes / 4);
     }
 
     public int getDataLoopCount() {

@@ -1,7 +1,9 @@
 package dev.tessaline.server.storage;
 
 import dev.tessaline.core.runtime.Completion;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
@@ -34,7 +36,7 @@ final class CommitQueue {
     private final long maxQueuedBytes;
     private final Queue<Request> incoming = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
-    private List<Request> deferred = new ArrayList<>();
+    private final Deque<Request> waiting = new ArrayDeque<>();
 
     CommitQueue(long maxQueuedBytes) {
         this.maxQueuedBytes = maxQueuedBytes;
@@ -55,28 +57,29 @@ final class CommitQueue {
 
     /** Returns whether the last group left requests behind. */
     boolean hasBacklog() {
-        return !deferred.isEmpty();
+        return !waiting.isEmpty();
     }
 
     boolean isEmpty() {
-        return deferred.isEmpty() && incoming.isEmpty();
+        return waiting.isEmpty() && incoming.isEmpty();
     }
 
     /** Removes the oldest request, and the later ones that can share its sync without overtaking one of their loop. */
     List<Request> takeGroup() {
-        List<Request> candidates = deferred;
         for (Request request = incoming.poll(); request != null; request = incoming.poll()) {
-            candidates.add(request);
+            waiting.add(request);
         }
-        deferred = new ArrayList<>();
-        List<Request> group = new ArrayList<>(candidates.size());
+        Mutation first = waiting.element().mutation();
+        List<Request> group = new ArrayList<>();
+        List<Request> deferred = new ArrayList<>();
         Set<Executor> blockedLoops = new HashSet<>();
         long groupBytes = 0;
         int bulkKeyCount = 0;
-        for (Request request : candidates) {
-            if (groupBytes < MAX_GROUP_BYTES
-                    && (bulkKeyCount < MAX_BULK_KEY_COUNT || request.getBulkKeyCount() == 0)
-                    && canShareSync(candidates.getFirst().mutation(), request.mutation())
+        // Visiting the whole backlog for each group would slow the commit thread most when it is behind.
+        while (groupBytes < MAX_GROUP_BYTES && !waiting.isEmpty()) {
+            Request request = waiting.remove();
+            if ((bulkKeyCount < MAX_BULK_KEY_COUNT || request.getBulkKeyCount() == 0)
+                    && canShareSync(first, request.mutation())
                     && !blockedLoops.contains(request.loop())) {
                 group.add(request);
                 groupBytes += request.sizeBytes();
@@ -86,6 +89,7 @@ final class CommitQueue {
                 blockedLoops.add(request.loop());
             }
         }
+        deferred.reversed().forEach(waiting::addFirst);
         queuedBytes.addAndGet(-groupBytes);
         return group;
     }

@@ -70,7 +70,7 @@ final class StateLoader {
                         .isAboveAllVersions(merge.records().get(index).value().version())) {
             return KeyState.SUPERSEDED;
         }
-        return state;
+        return state != null ? state : records.cold().getReader().getCachedState(mutation.getKey(index));
     }
 
     private static long[] collectTokens(List<Mutation.OfRecords> mutations) {
@@ -113,7 +113,7 @@ final class StateLoader {
     private Optional<IOException> readStates(List<Key> keys, Map<Key, KeyState> states) {
         try {
             for (Key key : keys) {
-                states.put(key, records.cold().readState(key));
+                states.put(key, records.cold().getReader().readState(key));
             }
             return Optional.empty();
         } catch (IOException e) {

@@ -17,24 +17,28 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Measures the engine alone; docs/storage.md has the command. Arguments: directory, memory in MiB, and phases, which run
  * in order: {@code load:KEYS}, {@code write:KEYS:RATE:SECONDS}, {@code read:KEYS:SECONDS}, {@code ingest:COUNT:BYTES},
- * {@code scan}.
+ * {@code scan}, and {@code fleet:KEYS:RATE:SECONDS}, which adds to each write the reads that one of three replicas gets.
  */
 final class StorageBenchmark {
     private static final String KEY_PREFIX = System.getProperty("keyPrefix", "vehicle:");
     private static final int VALUE_BYTES = Integer.getInteger("valueBytes", 560);
     private static final int CHUNK_BYTES = 1 << 20;
     private static final int STREAM_COUNT = 8;
-    private static final int MAX_WRITES_IN_FLIGHT = 8192;
+    private static final int MAX_WRITES_IN_FLIGHT = Integer.getInteger("writesInFlight", 8192);
 
     private final TestStore store;
     private final byte[] valueBytes = TestStore.createValue(0, VALUE_BYTES).value();
+    private final SplittableRandom random = new SplittableRandom();
+    private final LongAdder backgroundReadCount = new LongAdder();
     private long writeCount;
 
     private StorageBenchmark(TestStore store) {
@@ -56,8 +60,9 @@ final class StorageBenchmark {
         long startNanos = System.nanoTime();
         long startCpuNanos = getCpuNanos();
         long count = switch (fields[0]) {
-            case "load" -> writeInTurn(numbers[0], Integer.MAX_VALUE, numbers[0]);
-            case "write" -> writeInTurn(numbers[0], numbers[1], numbers[1] * numbers[2]);
+            case "load" -> writeInTurn(numbers[0], Integer.MAX_VALUE, numbers[0], false);
+            case "write", "fleet" ->
+                writeInTurn(numbers[0], numbers[1], numbers[1] * numbers[2], fields[0].equals("fleet"));
             case "read" -> readUniformly(numbers[0], numbers[1]);
             case "ingest" -> ingestSorted(numbers[0], numbers[1]);
             case "scan" -> scanAll();
@@ -69,7 +74,7 @@ final class StorageBenchmark {
                 "%s: %.1f s, %,.0f records/s, %.2f us CPU each%n", phase, seconds, count / seconds, cpuMicros);
     }
 
-    private long writeInTurn(int keyCount, int rate, int count) {
+    private long writeInTurn(int keyCount, int rate, int count, boolean withReads) {
         var permits = new Semaphore(MAX_WRITES_IN_FLIGHT);
         int[] countsByMillis = new int[1000];
         long startNanos = System.nanoTime();
@@ -80,6 +85,9 @@ final class StorageBenchmark {
                 LockSupport.parkNanos(250_000);
             }
             permits.acquireUninterruptibly();
+            if (withReads && index % 3 > 0) {
+                readAsReplica(keyCount);
+            }
             var value = new VersionedValue(
                     new Version(System.currentTimeMillis() * 1000, index), valueBytes, VersionedValue.NO_EXPIRY);
             store.session.write(createKey(writeCount++ % keyCount), value, failure -> {
@@ -90,7 +98,8 @@ final class StorageBenchmark {
         permits.acquireUninterruptibly(MAX_WRITES_IN_FLIGHT);
         Arrays.parallelPrefix(countsByMillis, Integer::sum);
         System.out.printf(
-                "(p99 < %d ms) ",
+                "(%.3f background reads per write, p99 < %d ms) ",
+                (double) backgroundReadCount.sumThenReset() / count,
                 1
                         + IntStream.of(countsByMillis)
                                 .filter(sum -> sum < count * 0.99)
@@ -98,8 +107,30 @@ final class StorageBenchmark {
         return count;
     }
 
+    private void readAsReplica(int keyCount) {
+        store.session.readHeader(createKey(writeCount % keyCount), createCheck(header -> !header.tombstone()));
+        store.session.readHeader(chooseSkewedKey(keyCount), createCheck(header -> !header.tombstone()));
+        store.session.read(chooseSkewedKey(keyCount), createCheck(value -> Arrays.equals(value.value(), valueBytes)));
+    }
+
+    /** Approximates a Zipf distribution of exponent 1, and scatters the ranks with a prime. */
+    private Key chooseSkewedKey(int keyCount) {
+        return createKey(((long) Math.pow(keyCount, random.nextDouble())) * 2_654_435_761L % keyCount);
+    }
+
+    private <T> Callback<T> createCheck(Predicate<T> isCorrect) {
+        Thread caller = Thread.currentThread();
+        return Callback.of(
+                result -> {
+                    backgroundReadCount.add(Thread.currentThread().equals(caller) ? 0 : 1);
+                    if (result == null || !isCorrect.test(result)) {
+                        exitWithFailure(new IllegalStateException("a read returned " + result));
+                    }
+                },
+                StorageBenchmark::exitWithFailure);
+    }
+
     private long readUniformly(int keyCount, int seconds) {
-        var random = new SplittableRandom();
         long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(seconds);
         long count = 0;
         for (; count % 1024 != 0 || System.nanoTime() - deadlineNanos < 0; count++) {
@@ -148,10 +179,14 @@ final class StorageBenchmark {
 
     private static void release(Semaphore permits, Exception failure) {
         if (failure != null) {
-            System.err.println("a write failed: " + failure);
-            Runtime.getRuntime().halt(1);
+            exitWithFailure(failure);
         }
         permits.release();
+    }
+
+    private static void exitWithFailure(Exception failure) {
+        System.err.println("an operation failed: " + failure);
+        Runtime.getRuntime().halt(1);
     }
 
     private static Key createKey(long index) {

@@ -25,10 +25,10 @@ public final class NativeMemory {
     private NativeMemory() {}
 
     /** Returns a buffer that is aligned to a huge page, and is freed when {@code arena} closes. */
-    static MemorySegment allocate(long sizeBytes, Arena arena) throws IOException {
+    public static MemorySegment allocate(long sizeBytes, Arena arena) throws IOException {
         var pointer = (MemorySegment) invoke(CALLOC, 1L, sizeBytes + HUGE_PAGE_BYTES);
         if (pointer.address() == 0) {
-            throw new IOException("cannot allocate %d bytes for the log; lower --memory".formatted(sizeBytes));
+            throw new IOException("cannot allocate %d bytes for storage; lower --memory".formatted(sizeBytes));
         }
         MemorySegment memory = pointer.reinterpret(sizeBytes + HUGE_PAGE_BYTES, arena, _ -> invoke(FREE, pointer))
                 .asSlice(Math.floorMod(-pointer.address(), HUGE_PAGE_BYTES), sizeBytes);

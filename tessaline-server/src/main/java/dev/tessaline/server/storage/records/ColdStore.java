@@ -6,6 +6,7 @@ import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.Page;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.server.storage.directory.ResourceScope;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -13,18 +14,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.BlockBasedTableConfig;
-import org.rocksdb.BloomFilter;
-import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.CompressionType;
 import org.rocksdb.FlushOptions;
-import org.rocksdb.Holder;
-import org.rocksdb.IndexType;
-import org.rocksdb.LRUCache;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -38,19 +30,11 @@ import org.rocksdb.WriteOptions;
 public final class ColdStore implements Closeable {
     private static final byte[] CHECKPOINT_KEY = {};
     private static final List<ColdFamily> SIDE_FAMILIES = List.of(ColdFamily.PURGE_CANDIDATES, ColdFamily.LARGE_VALUES);
-    private static final int FILTER_BITS_PER_KEY = 10;
-    private static final int BACKGROUND_JOB_COUNT = 3;
-    private static final int BLOCK_BYTES = 8192;
-    private static final double MAX_BLOB_GARBAGE_FRACTION = 0.2;
-    private static final double MEMTABLE_FILTER_FRACTION = 0.01;
-    private static final int LEVEL_0_SLOWDOWN_FILE_COUNT = 64;
-    private static final int LEVEL_0_STOP_FILE_COUNT = 96;
+    static final double MAX_BLOB_GARBAGE_FRACTION = 0.2;
 
-    /** Spreads the write-back of large files, which would otherwise delay the syncs of the log. */
-    private static final long BYTES_PER_SYNC = 1L << 20;
-
-    private final LRUCache blockCache;
-    private final BloomFilter filter = new BloomFilter(FILTER_BITS_PER_KEY);
+    private final ColdOptions coldOptions;
+    private final RecordCache cache;
+    private final ColdReader reader;
     private final RocksDatabase database;
     private final AtomicLong maxTimestampMicros = new AtomicLong(Long.MIN_VALUE);
 
@@ -58,19 +42,18 @@ public final class ColdStore implements Closeable {
     private @Nullable RocksDB collectingInstance;
 
     ColdStore(Path directory, StorageSettings settings) throws IOException {
-        blockCache = new LRUCache(settings.getBlockCacheBytes());
+        try (var resources = new ResourceScope()) {
+            coldOptions = resources.add(new ColdOptions(settings));
+            cache = resources.add(new RecordCache(settings));
+            database =
+                    new RocksDatabase(directory, coldOptions.createDatabaseOptions(), coldOptions.describeFamilies());
+            reader = new ColdReader(database, cache);
+            resources.release();
+        }
+    }
 
-        database = new RocksDatabase(
-                directory,
-                RocksDatabase.createOptions()
-                        .setAtomicFlush(true)
-                        .setAvoidFlushDuringShutdown(true)
-                        .setAvoidUnnecessaryBlockingIO(true)
-                        .setBytesPerSync(BYTES_PER_SYNC)
-                        .setMaxBackgroundJobs(BACKGROUND_JOB_COUNT),
-                Stream.of(ColdFamily.values())
-                        .map(family -> describeFamily(family, settings))
-                        .toList());
+    public ColdReader getReader() {
+        return reader;
     }
 
     /** Completes the opening, and returns the log position before which every change is in this store. */
@@ -87,44 +70,6 @@ public final class ColdStore implements Closeable {
     /** Returns whether {@code version} is higher than every version in this store, as that of a new write usually is. */
     public boolean isAboveAllVersions(Version version) {
         return version.timestampMicros() > maxTimestampMicros.get();
-    }
-
-    /** Reads a record if that needs no disk access, and otherwise returns null. */
-    @Nullable
-    Lookup<VersionedValue> tryRead(Key key) {
-        Lookup<byte[]> lookup = tryReadRow(key);
-        if (lookup == null) {
-            return null;
-        }
-        byte[] row = lookup.result();
-        if (row == null) {
-            return new Lookup<>(null);
-        }
-        return RowCodec.hasSeparateValue(row) ? null : new Lookup<>(RowCodec.decodeValue(key, row));
-    }
-
-    /** Reads the state of a key if that needs no disk access, and otherwise returns null. */
-    @Nullable
-    KeyState tryReadState(Key key) {
-        Lookup<byte[]> lookup = tryReadRow(key);
-        return lookup == null ? null : RowCodec.decodeState(key, lookup.result());
-    }
-
-    @Nullable
-    VersionedValue read(Key key) throws IOException {
-        return database.<@Nullable VersionedValue>read((rocks, families) -> {
-            byte[] row = rocks.get(RowCodec.encodeKey(key));
-            if (row == null || !RowCodec.hasSeparateValue(row)) {
-                return row == null ? null : RowCodec.decodeValue(key, row);
-            }
-            try (var snapshot = new ColdSnapshot(rocks, families)) {
-                return snapshot.read(key);
-            }
-        });
-    }
-
-    public KeyState readState(Key key) throws IOException {
-        return database.read((rocks, _) -> RowCodec.decodeState(key, rocks.get(RowCodec.encodeKey(key))));
     }
 
     public <T> Page<T> scan(ScanKind<T> kind, RangeSet ranges, @Nullable Key afterKey, long maxWeight)
@@ -162,6 +107,7 @@ public final class ColdStore implements Closeable {
                 rocks.write(options, batch);
             }
         });
+        cache.applyChanges(changes);
     }
 
     /** Makes all writes durable. If it or any of them fails, the writes since the last flush may be lost. */
@@ -216,38 +162,8 @@ public final class ColdStore implements Closeable {
     @Override
     public void close() {
         database.close();
-        filter.close();
-        blockCache.close();
-    }
-
-    /** Filters stay outside the block cache, at 1.25 bytes per key: a lookup probes one for each level-0 file. */
-    private ColumnFamilyDescriptor describeFamily(ColdFamily family, StorageSettings settings) {
-        var options = new ColumnFamilyOptions()
-                .setWriteBufferSize(settings.getMemtableBytes())
-                .setMemtableWholeKeyFiltering(true)
-                .setMemtablePrefixBloomSizeRatio(MEMTABLE_FILTER_FRACTION)
-                .setCompressionType(CompressionType.NO_COMPRESSION)
-                .setLevel0SlowdownWritesTrigger(LEVEL_0_SLOWDOWN_FILE_COUNT)
-                .setLevel0StopWritesTrigger(LEVEL_0_STOP_FILE_COUNT)
-                .setEnableBlobFiles(family == ColdFamily.LARGE_VALUES)
-                .setBlobGarbageCollectionForceThreshold(MAX_BLOB_GARBAGE_FRACTION)
-                .setTableFormatConfig(new BlockBasedTableConfig()
-                        .setBlockCache(blockCache)
-                        .setBlockSize(BLOCK_BYTES)
-                        .setFilterPolicy(filter)
-                        .setIndexType(IndexType.kTwoLevelIndexSearch));
-        return new ColumnFamilyDescriptor(family.getStoredName(), options);
-    }
-
-    private @Nullable Lookup<byte[]> tryReadRow(Key key) {
-        return database.<@Nullable Lookup<byte[]>>tryRead((rocks, _) -> {
-            Holder<byte[]> holder = new Holder<>();
-            if (!rocks.keyMayExist(RowCodec.encodeKey(key), holder)) {
-                return new Lookup<byte[]>(null);
-            }
-            byte[] row = holder.getValue();
-            return row == null || row.length == 0 ? null : new Lookup<byte[]>(row);
-        });
+        cache.close();
+        coldOptions.close();
     }
 
     private void addKeyChange(

@@ -27,6 +27,7 @@ final class HotIndex {
     private static final long PURGE_CANDIDATE_FLAG = 2;
     private static final long POSITION_MASK = -Long.BYTES;
     private static final int CELL_LENGTH = 2;
+    private static final int MIN_CELL_COUNT = 4;
 
     /** A table of one cell, which is replaced before its first insertion. */
     private static final long[] EMPTY_TABLE = new long[CELL_LENGTH];
@@ -63,9 +64,7 @@ final class HotIndex {
     void put(LogEntry entry, long position, long head, LongPredicate matcher) {
         long token = entry.getToken();
         int slot = KeyTokens.getSlot(token);
-        if (occupiedCounts[slot] >= tables.get(slot).length / CELL_LENGTH * 3 / 4) {
-            rebuild(slot, head, _ -> true);
-        }
+        ensureSpace(slot, head);
         long[] table = tables.get(slot);
         int cell = chooseCell(table, token, head, matcher);
         if (table[cell + 1] == 0) {
@@ -135,11 +134,44 @@ final class HotIndex {
         return expiredCell < 0 ? cell : expiredCell;
     }
 
+    private void ensureSpace(int slot, long head) {
+        int cellCount = tables.get(slot).length / CELL_LENGTH;
+        if (occupiedCounts[slot] >= cellCount * 3L / 4) {
+            clearExpiredCells(slot, head);
+            if (occupiedCounts[slot] >= cellCount * 11L / 16) {
+                rebuild(slot, head, _ -> true);
+            }
+        }
+    }
+
+    /**
+     * Empties the expired cells that are in no key's probe sequence. A steady turnover of keys then allocates no tables,
+     * which the collector would copy in its pauses.
+     */
+    private void clearExpiredCells(int slot, long head) {
+        long[] table = tables.get(slot);
+        int emptyCell = 0;
+        while (table[emptyCell + 1] != 0) {
+            emptyCell += CELL_LENGTH;
+        }
+        int probedLength = 0;
+        for (int distance = CELL_LENGTH; distance < table.length; distance += CELL_LENGTH) {
+            int cell = Math.floorMod(emptyCell - distance, table.length);
+            probedLength -= CELL_LENGTH;
+            if (isMatch(table[cell + 1], head, 0)) {
+                probedLength =
+                        Math.max(probedLength, Math.floorMod(cell - getHomeCell(table, table[cell]), table.length));
+            } else if (table[cell + 1] != 0 && probedLength < 0) {
+                LONGS.setRelease(table, cell + 1, 0L);
+                occupiedCounts[slot]--;
+            }
+        }
+    }
+
     private void rebuild(int slot, long head, LongPredicate tokenFilter) {
         long[] oldTable = tables.get(slot);
         int count = countCells(oldTable, head, 0, tokenFilter);
-        // The new table is between 5/16 and 5/8 full.
-        long[] table = new long[CELL_LENGTH * Math.max(4, 2 * Integer.highestOneBit(count * 8 / 5))];
+        long[] table = new long[CELL_LENGTH * (2 * count + MIN_CELL_COUNT)];
         for (int oldCell = 0; oldCell < oldTable.length; oldCell += CELL_LENGTH) {
             if (isMatch(oldTable[oldCell + 1], head, 0) && tokenFilter.test(oldTable[oldCell])) {
                 int cell = chooseCell(table, oldTable[oldCell], head, _ -> false);
@@ -168,12 +200,11 @@ final class HotIndex {
         return (long) LONGS.getAcquire(table, cell + 1);
     }
 
-    /** The low bits of a token are a hash of the key, however small the node's share of the slot. */
     private static int getHomeCell(long[] table, long token) {
-        return ((int) token * CELL_LENGTH) & (table.length - 1);
+        return (int) TokenHash.chooseIndex(token, table.length / CELL_LENGTH) * CELL_LENGTH;
     }
 
     private static int getNextCell(long[] table, int cell) {
-        return (cell + CELL_LENGTH) & (table.length - 1);
+        return cell + CELL_LENGTH == table.length ? 0 : cell + CELL_LENGTH;
     }
 }

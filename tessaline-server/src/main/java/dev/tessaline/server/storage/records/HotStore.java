@@ -242,7 +242,7 @@ public final class HotStore implements Closeable {
         log.close();
     }
 
-    private LogEntry readEntry(long position) {
+    LogEntry readEntry(long position) {
         return LogEntry.read(log.getMemory(), log.getOffset(position));
     }
 

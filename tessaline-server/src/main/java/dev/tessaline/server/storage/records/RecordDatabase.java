@@ -43,23 +43,23 @@ public record RecordDatabase(HotStore hot, ColdStore cold) implements Closeable 
     /** Reads a record if that needs no disk access, and otherwise returns null. */
     public @Nullable Lookup<VersionedValue> tryRead(Key key) {
         Lookup<VersionedValue> lookup = readFromLog(key);
-        return lookup != null ? lookup : cold.tryRead(key);
+        return lookup != null ? lookup : cold.getReader().tryRead(key);
     }
 
     public @Nullable VersionedValue read(Key key) throws IOException {
         Lookup<VersionedValue> lookup = readFromLog(key);
-        return lookup != null ? lookup.result() : cold.read(key);
+        return lookup != null ? lookup.result() : cold.getReader().read(key);
     }
 
     /** Reads the state of a key if that needs no disk access, and otherwise returns null. */
     public @Nullable KeyState tryReadState(Key key) {
         KeyState state = readStateFromLog(key);
-        return state != null ? state : cold.tryReadState(key);
+        return state != null ? state : cold.getReader().tryReadState(key);
     }
 
     public KeyState readState(Key key) throws IOException {
         KeyState state = readStateFromLog(key);
-        return state != null ? state : cold.readState(key);
+        return state != null ? state : cold.getReader().readState(key);
     }
 
     /** Returns the state of a key, or null if the cold store decides it. */

@@ -22,20 +22,32 @@ public record StorageSettings(long memoryBytes) {
     }
 
     long getLogBytes() {
-        return Math.min(memoryBytes / 8 * 7, MAX_LOG_BYTES);
+        return Math.min(memoryBytes / 10 * 7, MAX_LOG_BYTES);
     }
 
-    /** Returns the size of one memtable. Up to four are full at a time. */
+    /** Returns the size of one memtable, which a checkpoint does not fill unless the log is very small or very large. */
     long getMemtableBytes() {
-        return Math.clamp(memoryBytes / 64, 1L << 20, MAX_MEMTABLE_BYTES);
+        return Math.clamp(memoryBytes / 36, 1L << 20, MAX_MEMTABLE_BYTES);
+    }
+
+    long getVersionCacheBytes() {
+        return getCacheBytes() / 8 * 5;
+    }
+
+    long getValueCacheBytes() {
+        return getCacheBytes() / 4;
     }
 
     long getBlockCacheBytes() {
-        return Math.max(memoryBytes / 16, memoryBytes - getLogBytes() - 4 * getMemtableBytes());
+        return getCacheBytes() / 8;
     }
 
     /** Returns the heap size of queued writes above which further writes are refused. */
     public long getMaxQueuedBytes() {
-        return Math.clamp(memoryBytes / 8, 12L << 20, 256L << 20);
+        return Math.clamp(memoryBytes / 16, 12L << 20, 256L << 20);
+    }
+
+    private long getCacheBytes() {
+        return Math.max(memoryBytes / 8, memoryBytes - getLogBytes() - getMemtableBytes());
     }
 }
