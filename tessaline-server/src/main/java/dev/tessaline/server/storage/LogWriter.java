@@ -1,14 +1,12 @@
 package dev.tessaline.server.storage;
 
 import dev.tessaline.server.storage.log.FrameHeader;
-import dev.tessaline.server.storage.log.NativeMemory;
 import dev.tessaline.server.storage.log.RingLog;
 import dev.tessaline.server.storage.records.Checkpoint;
 import dev.tessaline.server.storage.records.LogChange;
 import dev.tessaline.server.storage.records.LogEntry;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -29,12 +27,11 @@ final class LogWriter {
     private static final int STEP_DIVISOR = 32;
 
     private static final long PREFERRED_MIN_STEP_BYTES = 16L << 20;
-    private static final long MIN_POPULATE_BYTES = 2L << 20;
-    private static final long MAX_POPULATE_BYTES = 64L << 20;
 
     private final RecordDatabase records;
     private final RingLog log;
     private final Executor checkpointThread;
+    private final MemoryPopulator populator;
     private final long stepBytes;
     private final long maxUsedBytes;
     private final ReentrantLock appendLock = new ReentrantLock();
@@ -42,12 +39,12 @@ final class LogWriter {
             CompletableFuture.completedFuture(Optional.empty());
     private volatile boolean reserveHalfUsed;
     private boolean lastAppendFailed;
-    private long populatedBytes = MIN_POPULATE_BYTES;
 
     LogWriter(RecordDatabase records, Executor checkpointThread) {
         this.records = records;
         this.checkpointThread = checkpointThread;
         log = records.hot().getLog();
+        populator = new MemoryPopulator(records, checkpointThread);
         long usableBytes = log.getUsableBytes();
         stepBytes = Math.clamp(PREFERRED_MIN_STEP_BYTES, usableBytes / STEP_DIVISOR, usableBytes / 8);
         maxUsedBytes = usableBytes - Math.max(stepBytes, usableBytes / RESERVE_DIVISOR);
@@ -109,7 +106,7 @@ final class LogWriter {
             startCheckpoint();
         }
         long offset = log.getOffset(log.getTail()) + FrameHeader.BYTES;
-        populateAhead(offset);
+        populator.populateAhead(offset);
         for (LogChange change : changes) {
             LogEntry.write(log.getMemory(), offset, change);
             offset += LogEntry.computeSizeBytes(change);
@@ -119,17 +116,6 @@ final class LogWriter {
         lastAppendFailed = false;
         records.hot().publishFrame(frame);
         records.hot().sweepIndex();
-    }
-
-    /** Takes the page faults of the log's first lap off the commit thread: in a virtual machine they last milliseconds. */
-    private void populateAhead(long offset) {
-        long aheadBytes = Math.min(populatedBytes, MAX_POPULATE_BYTES);
-        if (populatedBytes < log.getUsableBytes() && offset > populatedBytes - aheadBytes / 2) {
-            MemorySegment pages = log.getMemory()
-                    .asSlice(populatedBytes, Math.min(aheadBytes, log.getUsableBytes() - populatedBytes));
-            populatedBytes += aheadBytes;
-            checkpointThread.execute(() -> NativeMemory.populate(pages));
-        }
     }
 
     /** Starts a checkpoint unless one is running. If the last one failed, it throws that failure instead, once. */

@@ -69,7 +69,7 @@ final class SpaceReclaimer implements Runnable {
         long erasedCount = records.hot().getErasedRecordCount() - reclaimedRecordCount;
         if (erasedCount > 0
                 && records.hot().getLog().getUsedBytes(lastPosition) >= MIN_TRUNCATED_BYTES
-                && erasedCount >= records.hot().countRecords()) {
+                && erasedCount >= records.hot().countValues()) {
             logWriter.truncate();
             reclaimedRecordCount += erasedCount;
             if (erasedCount >= records.cold().getProperty("rocksdb.estimate-num-keys") / 4) {

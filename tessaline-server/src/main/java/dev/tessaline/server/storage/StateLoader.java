@@ -64,13 +64,16 @@ final class StateLoader {
 
     private @Nullable KeyState findStateInMemory(Mutation.OfRecords mutation, int index) {
         KeyState state = records.readStateFromLog(mutation.getKey(index));
+        if (state == null) {
+            state = records.cold().getReader().getCachedState(mutation.getKey(index));
+        }
         if (state == null
                 && mutation instanceof Mutation.Merge merge
                 && records.cold()
                         .isAboveAllVersions(merge.records().get(index).value().version())) {
             return KeyState.SUPERSEDED;
         }
-        return state != null ? state : records.cold().getReader().getCachedState(mutation.getKey(index));
+        return state;
     }
 
     private static long[] collectTokens(List<Mutation.OfRecords> mutations) {

@@ -11,7 +11,9 @@ import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.core.store.RecordHeader;
+import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.server.storage.records.StorageSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +32,20 @@ class StorageEngineTest {
 
     @TempDir
     Path directory;
+
+    @Test
+    void sealedTombstoneInTheTablesRejectsAnOlderValue() throws IOException {
+        Key key = Key.of("deleted");
+        VersionedValue sealed = VersionedValue.createTombstone(new Version(10, 1).toSealed());
+        try (var store = new TestStore(directory)) {
+            store.write(key, sealed);
+        }
+        // Another memory setting moves the log to the tables, and leaves the caches empty.
+        try (var store = new TestStore(directory, StorageSettings.DEFAULT)) {
+            store.write(key, TestStore.createValue(5, 10));
+            assertThat(store.read(key)).isEqualTo(sealed);
+        }
+    }
 
     @Test
     void keepsTheHighestVersionAcrossReopening() throws IOException {

@@ -11,7 +11,7 @@ import java.lang.invoke.MethodHandle;
 /** Allocates large zeroed buffers whose pages become resident only when used; an {@link Arena} would touch them all. */
 @SuppressWarnings("restricted") // The C library has no other binding.
 public final class NativeMemory {
-    private static final long HUGE_PAGE_BYTES = 2L << 20;
+    public static final long HUGE_PAGE_BYTES = 2L << 20;
     private static final int MADV_HUGEPAGE = 14;
     private static final int MADV_POPULATE_WRITE = 23;
     private static final MethodHandle CALLOC =
@@ -37,9 +37,16 @@ public final class NativeMemory {
         return memory;
     }
 
-    /** Makes the pages of {@code memory}, which starts at a page boundary, resident without changing their contents. */
-    public static void populate(MemorySegment memory) {
-        invoke(MADVISE, memory, memory.byteSize(), MADV_POPULATE_WRITE);
+    /**
+     * Makes one huge page of {@code memory} resident without changing its contents. The call holds the lock of the address
+     * space, so a longer range would stall every thread that maps memory.
+     */
+    public static void populatePage(MemorySegment memory, long offset) {
+        invoke(
+                MADVISE,
+                memory.asSlice(offset),
+                Math.min(HUGE_PAGE_BYTES, memory.byteSize() - offset),
+                MADV_POPULATE_WRITE);
     }
 
     private static MethodHandle link(String name, FunctionDescriptor descriptor) {

@@ -9,6 +9,7 @@ import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.storage.directory.ResourceScope;
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
@@ -50,6 +51,11 @@ public final class ColdStore implements Closeable {
             reader = new ColdReader(database, cache);
             resources.release();
         }
+    }
+
+    /** Returns the native memory of the caches, which becomes resident when it is first written. */
+    public MemorySegment getCacheMemory() {
+        return cache.getMemory();
     }
 
     public ColdReader getReader() {
@@ -182,7 +188,7 @@ public final class ColdStore implements Closeable {
             batch.delete(rowKey);
             return;
         }
-        maxTimestampMicros.accumulateAndGet(value.version().timestampMicros(), Math::max);
+        maxTimestampMicros.accumulateAndGet(value.version().toUnsealed().timestampMicros(), Math::max);
         if (RowCodec.isLarge(value.getValueLength())) {
             batch.put(rowKey, RowCodec.encodeHeader(value));
             batch.put(ColdFamily.LARGE_VALUES.getHandle(families), rowKey, RowCodec.encodeValue(value));

@@ -23,7 +23,7 @@ final class HotIndex {
     static final long NOT_FOUND = -1;
 
     private static final VarHandle LONGS = MethodHandles.arrayElementVarHandle(long[].class);
-    private static final long RECORD_FLAG = 1;
+    private static final long VALUE_FLAG = 1;
     private static final long PURGE_CANDIDATE_FLAG = 2;
     private static final long POSITION_MASK = -Long.BYTES;
     private static final int CELL_LENGTH = 2;
@@ -70,7 +70,7 @@ final class HotIndex {
         if (table[cell + 1] == 0) {
             occupiedCounts[slot]++;
         }
-        long flags = (entry.isRecord() ? RECORD_FLAG : 0) | (entry.isPurgeCandidate() ? PURGE_CANDIDATE_FLAG : 0);
+        long flags = (entry.hasValue() ? VALUE_FLAG : 0) | (entry.isPurgeCandidate() ? PURGE_CANDIDATE_FLAG : 0);
         table[cell] = token;
         LONGS.setRelease(table, cell + 1, position | flags);
     }
@@ -80,7 +80,7 @@ final class HotIndex {
         int removedCount = 0;
         for (int slot = KeyTokens.getSlot(range.first()); slot <= KeyTokens.getSlot(range.last()); slot++) {
             if (occupiedCounts[slot] > 0) {
-                removedCount += countCells(tables.get(slot), head, RECORD_FLAG, range::contains);
+                removedCount += countCells(tables.get(slot), head, VALUE_FLAG, range::contains);
                 rebuild(slot, head, token -> !range.contains(token));
             }
         }
@@ -113,10 +113,10 @@ final class HotIndex {
         return window;
     }
 
-    /** Returns the number of keys whose latest entry is a value or a tombstone. */
-    long countRecords(long head) {
+    /** Returns the number of keys whose latest entry is a value. */
+    long countValues(long head) {
         return IntStream.range(0, KeyTokens.SLOT_COUNT)
-                .mapToLong(slot -> countCells(tables.get(slot), head, RECORD_FLAG, _ -> true))
+                .mapToLong(slot -> countCells(tables.get(slot), head, VALUE_FLAG, _ -> true))
                 .sum();
     }
 

@@ -79,13 +79,13 @@ public final class HotStore implements Closeable {
         return durablePosition;
     }
 
-    /** Returns how many records were purged, or erased from the log with their range, since the head at the opening. */
+    /** Returns how many records were finally deleted, or erased from the log with their range, since the head at the opening. */
     public long getErasedRecordCount() {
         return erasedRecordCount.sum();
     }
 
-    public long countRecords() {
-        return index.countRecords(log.getHead());
+    public long countValues() {
+        return index.countValues(log.getHead());
     }
 
     /** Makes a durable frame visible. A frame holds either range erasures or other entries. For the commit thread. */
@@ -100,7 +100,7 @@ public final class HotStore implements Closeable {
                 return;
             }
             index.put(entry, position, head, other -> readEntry(other).hasSameKey(entry));
-            if (!entry.isRecord()) {
+            if (entry.isFinalDeletion()) {
                 erasedRecordCount.increment();
             }
         });

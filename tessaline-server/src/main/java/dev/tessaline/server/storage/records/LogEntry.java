@@ -83,6 +83,15 @@ public record LogEntry(MemorySegment memory, long offset, int valueLength, int k
         return !hasFlag(ERASURE | RANGE_ERASURE);
     }
 
+    boolean hasValue() {
+        return !hasFlag(TOMBSTONE | ERASURE | RANGE_ERASURE);
+    }
+
+    /** Returns whether the entry ends a deletion: as an erasure, or as a tombstone that no erasure will follow. */
+    boolean isFinalDeletion() {
+        return hasFlag(ERASURE) || (hasFlag(TOMBSTONE) && decodeVersion().hasReportHistory());
+    }
+
     boolean isRangeErasure() {
         return hasFlag(RANGE_ERASURE);
     }

@@ -57,20 +57,27 @@ final class RecordCache implements Closeable {
     private static final int CACHE_LINE_BYTES = 64;
 
     private final Arena arena = Arena.ofShared();
+    private final MemorySegment memory;
     private final Shard[] shards = new Shard[TokenHash.SHARD_COUNT];
     private final AtomicLong generation = new AtomicLong();
 
     RecordCache(StorageSettings settings) throws IOException {
         var random = new SecureRandom();
         Hasher64 hasher = Hashing.polymurHash2_0(random.nextLong(), random.nextLong(), random.nextLong());
-        MemorySegment versions = NativeMemory.allocate(settings.getVersionCacheBytes(), arena);
-        MemorySegment values = NativeMemory.allocate(settings.getValueCacheBytes(), arena);
+        long versionBytes = settings.getVersionCacheBytes() & -CACHE_LINE_BYTES;
+        memory = NativeMemory.allocate(versionBytes + settings.getValueCacheBytes(), arena);
+        MemorySegment versions = memory.asSlice(0, versionBytes);
+        MemorySegment values = memory.asSlice(versionBytes);
         Arrays.setAll(
                 shards,
                 index -> new Shard(
                         new ReentrantLock(),
                         new VersionCache(sliceShard(versions, index), hasher),
                         new ValueCache(sliceShard(values, index))));
+    }
+
+    MemorySegment getMemory() {
+        return memory;
     }
 
     long getGeneration() {

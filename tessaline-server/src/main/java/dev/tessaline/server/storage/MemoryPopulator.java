@@ -1,0 +1,50 @@
+package dev.tessaline.server.storage;
+
+import static dev.tessaline.server.storage.log.NativeMemory.HUGE_PAGE_BYTES;
+
+import dev.tessaline.server.storage.log.NativeMemory;
+import dev.tessaline.server.storage.log.RingLog;
+import dev.tessaline.server.storage.records.RecordDatabase;
+import java.lang.foreign.MemorySegment;
+import java.util.concurrent.Executor;
+
+/**
+ * Takes the page faults of the log's first lap off the commit thread: in a virtual machine they last milliseconds. The
+ * caches grow in proportion, so that they are resident by the first checkpoint.
+ */
+final class MemoryPopulator {
+    private static final long MAX_AHEAD_BYTES = 64L << 20;
+
+    private final MemorySegment logMemory;
+    private final MemorySegment cacheMemory;
+    private final Executor backgroundThread;
+
+    /** Owned by the commit thread. */
+    private long requestedLogBytes = HUGE_PAGE_BYTES;
+
+    /** Owned by the background thread. */
+    private long populatedCacheBytes;
+
+    MemoryPopulator(RecordDatabase records, Executor backgroundThread) {
+        RingLog log = records.hot().getLog();
+        logMemory = log.getMemory().asSlice(0, log.getUsableBytes());
+        cacheMemory = records.cold().getCacheMemory();
+        this.backgroundThread = backgroundThread;
+    }
+
+    void populateAhead(long logOffset) {
+        long end = Math.min(logMemory.byteSize(), logOffset + Math.min(logOffset, MAX_AHEAD_BYTES));
+        for (; requestedLogBytes < end; requestedLogBytes += HUGE_PAGE_BYTES) {
+            long pageOffset = requestedLogBytes;
+            backgroundThread.execute(() -> populatePages(pageOffset));
+        }
+    }
+
+    private void populatePages(long logOffset) {
+        NativeMemory.populatePage(logMemory, logOffset);
+        double fraction = (double) logOffset / logMemory.byteSize();
+        for (; populatedCacheBytes < fraction * cacheMemory.byteSize(); populatedCacheBytes += HUGE_PAGE_BYTES) {
+            NativeMemory.populatePage(cacheMemory, populatedCacheBytes);
+        }
+    }
+}
