@@ -35,6 +35,7 @@ final class ChangeFeed {
 
     private final RecordStore store;
     private final Clock clock;
+    private final ChangeLogGaps gaps;
 
     /** A batch is served only at this age, by when the peer has applied the same writes and cached their fingerprints. */
     private final long minBatchAgeNanos;
@@ -63,7 +64,8 @@ final class ChangeFeed {
         }
     }
 
-    ChangeFeed(RecordStore store, Clock clock, RepairSettings settings) {
+    ChangeFeed(RecordStore store, ChangeLogGaps gaps, Clock clock, RepairSettings settings) {
+        this.gaps = gaps;
         this.clock = clock;
         this.minBatchAgeNanos = settings.polling().interval().toNanos() / 2;
         this.store = store;
@@ -102,12 +104,21 @@ final class ChangeFeed {
     }
 
     void readChanges(ChangesRequest request, Callback<ChangesReply> callback) {
-        if (request.lagAllowed() && isBuffered(request.cursor())) {
-            callback.onSuccess(selectChanges(request.cursor(), findBatchesAfter(request.cursor()), request.ranges()));
+        if (gaps.hasGapAfter(request.cursor(), request.ranges())) {
+            callback.onSuccess(ChangesReply.REFUSED);
             return;
         }
+        if (request.lagAllowed() && isBuffered(request.cursor())) {
+            callback.onSuccess(selectChanges(
+                    request.cursor(),
+                    findBatchesAfter(request.cursor()),
+                    request.ranges(),
+                    request.fingerprintsOnly()));
+            return;
+        }
+        // A gap may be added during the read.
         Consumer<@Nullable ChangePage> onPage = page -> callback.onSuccess(
-                page == null
+                page == null || gaps.hasGapAfter(request.cursor(), request.ranges())
                         ? ChangesReply.REFUSED
                         : new ChangesReply(page.next(), page.complete(), ChangeList.of(page.changes())));
         store.readChanges(
@@ -119,7 +130,7 @@ final class ChangeFeed {
 
     ProbeReply answerProbe(@Nullable ChangeCursor peerCursor, RangeSet ranges) {
         ChangeCursor cursor = peerCursor != null ? peerCursor : emptyStoreCursor;
-        if (cursor == null || !isBuffered(cursor)) {
+        if (cursor == null || !isBuffered(cursor) || gaps.hasGapAfter(cursor, ranges)) {
             return ProbeReply.UNKNOWN;
         }
         List<Batch> newBatches = findBatchesAfter(cursor);
@@ -130,12 +141,26 @@ final class ChangeFeed {
                 > 2.0 * TYPICAL_ENTRY_BYTES * ProbeReply.MAX_FINGERPRINT_COUNT) {
             return new ProbeReply(cursor, false, List.of());
         }
-        ChangesReply reply = selectChanges(cursor, newBatches, ranges);
+        ChangesReply reply = selectChanges(cursor, newBatches, ranges, true);
         long[] fingerprints = reply.changes().getFingerprints();
         return reply.complete() && fingerprints.length <= ProbeReply.MAX_FINGERPRINT_COUNT
                 ? new ProbeReply(
                         reply.next(), true, Arrays.stream(fingerprints).boxed().toList())
                 : new ProbeReply(cursor, false, List.of());
+    }
+
+    /**
+     * Returns whether polls still get cursors from before the last gap. A peer gives all its ranges the lowest of their
+     * cursors, so if it compared the loaded ranges now, that cursor would be refused for all of them.
+     */
+    boolean isBeforeLastGap() {
+        List<Batch> servedBatches = findBatchesAfter(bufferStart);
+        return (servedBatches.isEmpty() ? bufferStart : servedBatches.getLast().end).position()
+                < gaps.getLastGapPosition();
+    }
+
+    private ChangeCursor getBufferEnd() {
+        return batches.isEmpty() ? bufferStart : batches.getLast().end;
     }
 
     private boolean isBuffered(ChangeCursor cursor) {
@@ -151,7 +176,8 @@ final class ChangeFeed {
                 .reversed();
     }
 
-    private static ChangesReply selectChanges(ChangeCursor cursor, List<Batch> newBatches, RangeSet ranges) {
+    private static ChangesReply selectChanges(
+            ChangeCursor cursor, List<Batch> newBatches, RangeSet ranges, boolean fingerprintsOnly) {
         List<ChangeList> lists = new ArrayList<>();
         ChangeCursor next = cursor;
         for (int byteCount = 0; lists.size() < newBatches.size() && byteCount < MAX_SELECTED_BYTES; ) {
@@ -160,11 +186,12 @@ final class ChangeFeed {
             byteCount += batch.getSizeBytes();
             next = batch.end;
         }
-        return new ChangesReply(next, lists.size() == newBatches.size(), ChangeList.select(lists, ranges));
+        return new ChangesReply(
+                next, lists.size() == newBatches.size(), ChangeList.select(lists, ranges, fingerprintsOnly));
     }
 
     private void readPages(long endPosition, Runnable onFinished) {
-        if (readCursor.position() >= endPosition) {
+        if (readCursor.position() >= endPosition && getBufferEnd().position() >= gaps.getLastGapPosition()) {
             onFinished.run();
             return;
         }
@@ -192,8 +219,8 @@ final class ChangeFeed {
             return;
         }
         // An empty page adds no batch and so moves no peer's cursor. Otherwise idle nodes would persist cursors for
-        // ever, since persisting one may advance the log.
-        if (!page.changes().isEmpty()) {
+        // ever, since persisting one may advance the log. They must pass a gap, though; see isBeforeLastGap.
+        if (!page.changes().isEmpty() || getBufferEnd().position() < gaps.getLastGapPosition()) {
             addBatch(new Batch(ChangeList.of(page.changes()), page.next(), clock.getTimeNanos()));
         }
         readCursor = page.next();

@@ -3,18 +3,20 @@ package dev.tessaline.core.repair;
 import dev.tessaline.core.repair.protocol.CopyProtocol;
 import dev.tessaline.core.repair.protocol.CopyProtocol.ChangesReply;
 import dev.tessaline.core.repair.protocol.CopyProtocol.ChangesRequest;
+import dev.tessaline.core.repair.protocol.FingerprintCache;
 import dev.tessaline.core.repair.protocol.RangeCursor;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.runtime.Completions;
 import dev.tessaline.core.store.ChangeCursor;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.RecordHeader;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -24,12 +26,18 @@ import org.jspecify.annotations.Nullable;
  * A cursor that the peer refuses is removed, which leaves its ranges to a full comparison.
  */
 final class ChangePull {
+    /** The time that another pull gets to store a record that it has requested. */
+    private static final Duration REPETITION_DELAY = Duration.ofMillis(100);
+
     private final RepairContext context;
     private final PeerSession session;
     private final Iterator<RangeCursor> segments;
     private final @Nullable ChangeCursor target;
     private final Consumer<RangeSet> onFinished;
     private RangeSet pulledRanges = RangeSet.EMPTY;
+
+    /** Holds until a page has a write that this node has not just applied too. */
+    private boolean fingerprintsOnly;
 
     /**
      * Creates a pull.
@@ -47,6 +55,7 @@ final class ChangePull {
         this.session = session;
         this.segments = segments.iterator();
         this.target = target;
+        this.fingerprintsOnly = target == null;
         this.onFinished = onFinished;
     }
 
@@ -60,11 +69,21 @@ final class ChangePull {
     }
 
     private void requestPage(RangeSet ranges, ChangeCursor cursor) {
-        ChangesRequest request = new ChangesRequest(cursor, ranges, target == null);
-        session.call(CopyProtocol.READ_CHANGES, request, reply -> mergePage(ranges, reply));
+        ChangesRequest request = new ChangesRequest(cursor, ranges, target == null, fingerprintsOnly);
+        session.call(CopyProtocol.READ_CHANGES, request, reply -> {
+            FingerprintCache localWrites = context.feed().getLocalWrites();
+            if (!reply.changes().omitsHeaders()) {
+                mergePage(ranges, reply, reply.changes().decodeUnknownHeaders(localWrites));
+            } else if (reply.changes().isContainedIn(localWrites)) {
+                mergePage(ranges, reply, List.of());
+            } else {
+                fingerprintsOnly = false;
+                requestPage(ranges, cursor);
+            }
+        });
     }
 
-    private void mergePage(RangeSet ranges, ChangesReply reply) {
+    private void mergePage(RangeSet ranges, ChangesReply reply, List<RecordHeader> unknownChanges) {
         ChangeCursor next = reply.next();
         if (next == null) {
             context.metrics().refusedCursors().increment();
@@ -75,7 +94,7 @@ final class ChangePull {
         boolean lastPage = reply.complete()
                 || (target != null && next.epochId() == target.epochId() && next.position() >= target.position());
         context.metrics().checkedChanges().add(reply.changes().countEntries());
-        mergeChanges(reply.changes().decodeUnknownHeaders(context.feed().getLocalWrites()), () -> {
+        mergeChanges(unknownChanges, () -> {
             context.cursors().putCursor(session.getPeer(), ranges, next);
             if (lastPage) {
                 pulledRanges = pulledRanges.union(ranges);
@@ -101,20 +120,42 @@ final class ChangePull {
         }
         Completion onGroupMerged = Completions.joinAll(groups.size(), _ -> onDurable.run());
         for (List<RecordHeader> group : groups) {
-            session.runThrottled(permit -> findMissingKeys(group, keys -> {
-                permit.release(0);
-                session.fetchRecords(keys, () -> onGroupMerged.onComplete(null));
-            }));
+            findMissingChanges(group, missing -> fetchOnce(missing, () -> onGroupMerged.onComplete(null)));
         }
     }
 
-    private void findMissingKeys(List<RecordHeader> changes, Consumer<List<Key>> onKeys) {
-        Set<Key> missingKeys = new LinkedHashSet<>();
-        Completion onLookup = Completions.joinAll(changes.size(), _ -> onKeys.accept(List.copyOf(missingKeys)));
+    /** Both other replicas report a missed write. If a pull from one has requested it, this one looks again later. */
+    private void fetchOnce(List<RecordHeader> changes, Runnable onDurable) {
+        List<RecordHeader> firstRequests = new ArrayList<>();
+        List<RecordHeader> repetitions = new ArrayList<>();
+        changes.forEach(
+                change -> (context.localCopy().markRequested(change) ? firstRequests : repetitions).add(change));
+        Runnable fetchRepetitions = () -> findMissingChanges(repetitions, missing -> fetchChanges(missing, onDurable));
+        fetchChanges(
+                firstRequests,
+                repetitions.isEmpty()
+                        ? onDurable
+                        : () -> context.environment().loop().schedule(REPETITION_DELAY, fetchRepetitions));
+    }
+
+    private void fetchChanges(List<RecordHeader> changes, Runnable onDurable) {
+        session.fetchRecords(changes.stream().map(RecordHeader::key).toList(), onDurable);
+    }
+
+    private void findMissingChanges(List<RecordHeader> changes, Consumer<List<RecordHeader>> onMissing) {
+        session.runThrottled(permit -> lookUpChanges(changes, missing -> {
+            permit.release(0);
+            onMissing.accept(missing);
+        }));
+    }
+
+    private void lookUpChanges(List<RecordHeader> changes, Consumer<List<RecordHeader>> onMissing) {
+        List<RecordHeader> missing = new ArrayList<>();
+        Completion onLookup = Completions.joinAll(changes.size(), _ -> onMissing.accept(missing));
         for (RecordHeader change : changes) {
             context.store().readHeader(change.key(), session.<@Nullable RecordHeader>createCallback(local -> {
                 if (change.supersedes(local)) {
-                    missingKeys.add(change.key());
+                    missing.add(change);
                 }
                 onLookup.onComplete(null);
             }));

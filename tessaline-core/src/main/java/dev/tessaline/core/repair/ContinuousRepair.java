@@ -103,7 +103,7 @@ final class ContinuousRepair {
 
     /** Comparisons scan whole ranges, so they run one at a time and give way to transfers. */
     private boolean canStartComparison() {
-        return !transfers.isReceiving() && runningPolls.stream().noneMatch(PeerFollower::isComparing);
+        return !transfers.isTransferring() && runningPolls.stream().noneMatch(PeerFollower::isComparing);
     }
 
     private void pruneIfRangesChanged() {

@@ -2,6 +2,7 @@ package dev.tessaline.core.repair;
 
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.runtime.Completions;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.RecordStore;

@@ -1,32 +1,41 @@
 package dev.tessaline.core.repair;
 
-import static dev.tessaline.core.repair.Completions.continueWith;
+import static dev.tessaline.core.runtime.Completions.continueWith;
 
 import dev.tessaline.core.repair.protocol.CopyState;
+import dev.tessaline.core.repair.protocol.FingerprintCache;
+import dev.tessaline.core.repair.protocol.Fingerprints;
 import dev.tessaline.core.repair.protocol.Intervals;
 import dev.tessaline.core.repair.protocol.PurgeBounds;
 import dev.tessaline.core.repair.protocol.RecordBatch;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.runtime.Completions;
 import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.RecordStore;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Changes the local records together with what describes them: the cursors and the purge bounds. */
+/** Changes the local records together with what describes them: the cursors, the purge bounds and the gaps. */
 final class LocalCopy {
+    private static final int REQUEST_CACHE_BYTES = 256 << 10;
+
     private final RecordStore store;
     private final PurgeBoundsTable bounds;
     private final CursorTable cursors;
+    private final ChangeLogGaps gaps;
     private final ChangeFeed feed;
     private final RepairMetrics metrics;
     private final Set<Writer> writers = new LinkedHashSet<>();
     private final List<RangeSet> pendingErasures = new ArrayList<>();
     private RangeSet rangesWithLoadedCursors;
+    private @Nullable FingerprintCache requestedWrites;
     private long mergeCount;
 
     /** An activity whose progress is void once a part of its ranges is erased. */
@@ -36,11 +45,24 @@ final class LocalCopy {
         void abort(Exception cause);
     }
 
-    LocalCopy(RecordStore store, PurgeBoundsTable bounds, CursorTable cursors, ChangeFeed feed, RepairMetrics metrics) {
+    /** {@link RecordStore#writeAll} or {@link RecordLoader#append}. */
+    @FunctionalInterface
+    interface RecordSink {
+        void storeRecords(List<KeyedValue> records, Completion completion);
+    }
+
+    LocalCopy(
+            RecordStore store,
+            PurgeBoundsTable bounds,
+            CursorTable cursors,
+            ChangeLogGaps gaps,
+            ChangeFeed feed,
+            RepairMetrics metrics) {
         this.store = store;
         this.bounds = bounds;
         this.cursors = cursors;
         this.rangesWithLoadedCursors = cursors.getCoveredRanges();
+        this.gaps = gaps;
         this.feed = feed;
         this.metrics = metrics;
     }
@@ -57,6 +79,8 @@ final class LocalCopy {
         if (condition == DiskCondition.CORRUPT) {
             bounds.update(RangeSet.ALL, _ -> PurgeBounds.INITIAL);
             bounds.save(_ -> {});
+            gaps.removeGaps(RangeSet.ALL);
+            gaps.save(_ -> {});
         }
     }
 
@@ -71,17 +95,30 @@ final class LocalCopy {
         writers.remove(writer);
     }
 
-    /** Merges the records of {@code batch} that the floor admits. A later purge takes effect after this write. */
-    void mergeRecords(RecordBatch batch, Completion onDurable) {
+    /** Passes the records of {@code batch} that the floor admits to {@code sink}. A later purge takes effect after that. */
+    void mergeRecords(RecordBatch batch, RecordSink sink, Completion onStored) {
         metrics.receivedBytes().add(batch.getSizeBytes());
         metrics.receivedRecords().add(batch.getRecords().size());
         List<KeyedValue> records = batch.selectAdmissibleRecords(bounds);
         if (records.isEmpty()) {
-            onDurable.onComplete(null);
+            onStored.onComplete(null);
         } else {
             mergeCount++;
-            store.writeAll(records, onDurable);
+            sink.storeRecords(records, onStored);
         }
+    }
+
+    /** Notes that {@code change} is being fetched, and returns false if that was noted recently. */
+    boolean markRequested(RecordHeader change) {
+        if (requestedWrites == null) {
+            requestedWrites = new FingerprintCache(REQUEST_CACHE_BYTES);
+        }
+        long fingerprint = Fingerprints.hashHeader(change);
+        if (requestedWrites.contains(fingerprint)) {
+            return false;
+        }
+        requestedWrites.add(fingerprint);
+        return true;
     }
 
     /** Returns the ranges whose cursors may stem from an earlier process. */
@@ -96,6 +133,7 @@ final class LocalCopy {
     /** Erases the records, cursors and bounds of {@code ranges}, and aborts the writers that overlap them. */
     void eraseRanges(RangeSet ranges, Completion onDurable) {
         pendingErasures.add(ranges);
+        abortWriters(ranges);
         rangesWithLoadedCursors = rangesWithLoadedCursors.subtract(ranges);
         cursors.removeCursorsOfAllPeers((_, covered) -> covered.intersect(ranges));
         bounds.update(ranges, _ -> PurgeBounds.INITIAL);
@@ -108,6 +146,9 @@ final class LocalCopy {
         cursors.save(step);
         bounds.save(step);
         store.deleteRanges(ranges, step);
+    }
+
+    private void abortWriters(RangeSet ranges) {
         for (Writer writer : new ArrayList<>(writers)) {
             if (!writer.getRanges().intersect(ranges).isEmpty()) {
                 writer.abort(new RepairException("the local copy was erased"));

@@ -100,7 +100,7 @@ final class PeerFollower {
         }
         comparing = true;
         session.requestDescription(RangeSet.EMPTY, description -> {
-            if (description.receivingTransfer()) {
+            if (description.transferring()) {
                 finishPoll(session);
             } else {
                 new RangePull(context, session, 1, new ComparisonSlice(session, uncovered, description.head()))

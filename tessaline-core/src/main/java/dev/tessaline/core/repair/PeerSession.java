@@ -11,8 +11,10 @@ import dev.tessaline.core.repair.protocol.ThrottledRequest;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.RecordLoader;
 import dev.tessaline.core.wire.Encodable;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -37,6 +39,7 @@ final class PeerSession implements LocalCopy.Writer {
     private final boolean retry;
     private final Consumer<Exception> onFailure;
     private final Set<Throttle.Permit> permits = new LinkedHashSet<>();
+    private final Set<RecordLoader> loaders = new LinkedHashSet<>();
     private @Nullable Long peerProcessId;
     private @Nullable Long lastProgressNanos;
     private long mergedBytes;
@@ -73,6 +76,10 @@ final class PeerSession implements LocalCopy.Writer {
     @Override
     public RangeSet getRanges() {
         return ranges;
+    }
+
+    Priority getPriority() {
+        return priority;
     }
 
     long getMergedBytes() {
@@ -121,8 +128,12 @@ final class PeerSession implements LocalCopy.Writer {
 
     /** Runs {@code step} when the throttle allows. The end of the session releases the permit if the step has not. */
     void runThrottled(Consumer<Throttle.Permit> step) {
+        runThrottled(context.receiveThrottle(), step);
+    }
+
+    void runThrottled(Throttle throttle, Consumer<Throttle.Permit> step) {
         throttledStepCount++;
-        context.receiveThrottle().submit(priority, permit -> {
+        throttle.submit(priority, permit -> {
             throttledStepCount--;
             if (open) {
                 if (!retry) {
@@ -147,21 +158,37 @@ final class PeerSession implements LocalCopy.Writer {
                 this::abort);
     }
 
-    /** Merges {@code batch}, charges it to {@code permit}, and runs {@code onDurable}. */
-    void mergeRecords(RecordBatch batch, Throttle.Permit permit, Runnable onDurable) {
+    /** Passes {@code batch} to {@code sink}, charges it to {@code permit}, and runs {@code onStored}. */
+    void mergeRecords(RecordBatch batch, LocalCopy.RecordSink sink, Throttle.Permit permit, Runnable onStored) {
         if (!open) {
             return;
         }
         long sizeBytes = batch.getSizeBytes();
-        context.localCopy().mergeRecords(batch, failure -> {
+        context.localCopy().mergeRecords(batch, sink, failure -> {
             permit.release(sizeBytes);
-            if (failure != null) {
-                abort(failure);
-            } else if (open) {
+            continueIfOpen(failure, () -> {
                 mergedBytes += sizeBytes;
-                onDurable.run();
-            }
+                onStored.run();
+            });
         });
+    }
+
+    /** Returns a loader that the end of the session closes, or null if {@code range} cannot be loaded now. */
+    @Nullable
+    RecordLoader tryOpenLoader(TokenRange range) {
+        RecordLoader loader = context.loads().tryOpenLoader(range);
+        if (loader != null) {
+            loaders.add(loader);
+        }
+        return loader;
+    }
+
+    void commitLoader(RecordLoader loader, Runnable onDurable) {
+        loader.commit(failure -> continueIfOpen(failure, () -> {
+            loaders.remove(loader);
+            loader.close();
+            onDurable.run();
+        }));
     }
 
     /** Merges the peer's present records of {@code keys}, and runs {@code onDurable}. */
@@ -175,7 +202,7 @@ final class PeerSession implements LocalCopy.Writer {
                 context.settings().streaming().chunkBytes());
         runThrottled(permit -> callUntilServed(CopyProtocol.FETCH, request, reply -> {
             List<Key> remainder = keys.subList(Math.min(reply.keyCount(), keys.size()), keys.size());
-            mergeRecords(reply.batch(), permit, () -> fetchRecords(remainder, onDurable));
+            mergeRecords(reply.batch(), context.store()::writeAll, permit, () -> fetchRecords(remainder, onDurable));
         }));
     }
 
@@ -190,7 +217,17 @@ final class PeerSession implements LocalCopy.Writer {
     void close() {
         open = false;
         permits.forEach(permit -> permit.release(0));
+        loaders.forEach(RecordLoader::close);
+        loaders.clear();
         context.localCopy().removeWriter(this);
+    }
+
+    private void continueIfOpen(@Nullable Exception failure, Runnable nextStep) {
+        if (failure != null) {
+            abort(failure);
+        } else if (open) {
+            nextStep.run();
+        }
     }
 
     private <Q extends Encodable, R extends Encodable> void call(

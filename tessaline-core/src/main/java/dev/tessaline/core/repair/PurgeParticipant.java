@@ -8,6 +8,7 @@ import dev.tessaline.core.repair.protocol.PurgeProtocol.Reply;
 import dev.tessaline.core.repair.protocol.PurgeProtocol.Request;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.runtime.Completions;
 import dev.tessaline.core.store.DataPlaneBarrier;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.RecordHeader;

@@ -2,10 +2,9 @@ package dev.tessaline.core.repair;
 
 import dev.tessaline.core.repair.protocol.BlockHashes;
 import dev.tessaline.core.repair.protocol.CopyProtocol;
-import dev.tessaline.core.repair.protocol.CopyProtocol.Chunk;
-import dev.tessaline.core.repair.protocol.CopyProtocol.ChunkRequest;
 import dev.tessaline.core.repair.protocol.CopyState;
 import dev.tessaline.core.repair.protocol.Intervals;
+import dev.tessaline.core.repair.protocol.Priority;
 import dev.tessaline.core.repair.protocol.ScanPosition;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.RangeSet;
@@ -13,8 +12,10 @@ import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.Page;
 import dev.tessaline.core.store.RecordHeader;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,13 +24,15 @@ import org.jspecify.annotations.Nullable;
  * fetches only the records that differ. Work that does not fit in one request is halved until every slot is busy.
  */
 final class RangePull {
-    private static final int MAX_RANGES_PER_REQUEST = 64;
+
+    /** No range waits for a comparison of continuous repair, so each of its pages first leaves the CPU to clients. */
+    private static final Duration BACKGROUND_PAGE_DELAY = Duration.ofMillis(30);
 
     private final RepairContext context;
     private final PeerSession session;
     private final int maxRunningCount;
     private final Listener listener;
-    private final ArrayDeque<Consumer<Throttle.Permit>> waitingSteps = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> waitingSteps = new ArrayDeque<>();
     private int runningCount;
 
     interface Listener {
@@ -50,25 +53,51 @@ final class RangePull {
     /** Pulls both sets. {@code emptyRanges} are known to hold next to nothing here, so comparing them would not pay. */
     void start(RangeSet comparedRanges, RangeSet emptyRanges) {
         addComparison(comparedRanges);
-        addStream(emptyRanges, null);
+        addLoad(emptyRanges, null);
         startSteps();
     }
 
     private void addComparison(RangeSet ranges) {
         if (!ranges.isEmpty()) {
-            waitingSteps.push(permit -> hashLocalCopy(ranges, permit));
+            Runnable step = () -> session.runThrottled(permit -> hashLocalCopy(ranges, permit));
+            boolean yields = session.getPriority() == Priority.BACKGROUND
+                    && context.rate().isServingClients();
+            waitingSteps.push(yields ? () -> context.environment().loop().schedule(BACKGROUND_PAGE_DELAY, step) : step);
         }
     }
 
     private void addStream(RangeSet ranges, @Nullable Key afterKey) {
         if (!ranges.isEmpty()) {
-            waitingSteps.push(permit -> requestChunk(new ScanPosition(ranges, afterKey), permit));
+
+            var step = new StreamStep(
+                    context, session, listener, false, next -> continueStream(ranges, next, this::addStream));
+            waitingSteps.push(() -> step.requestChunk(new ScanPosition(ranges, afterKey)));
         }
+    }
+
+    private void addLoad(RangeSet ranges, @Nullable Key afterKey) {
+        if (!ranges.isEmpty()) {
+            waitingSteps.push(() -> session.runThrottled(
+                    context.loadThrottle(), permit -> startLoad(new ScanPosition(ranges, afterKey), permit)));
+        }
+    }
+
+    private void startLoad(ScanPosition position, Throttle.Permit permit) {
+        Consumer<ScanPosition> onDurable = next -> {
+            permit.release(0);
+            continueStream(position.ranges(), next, this::addLoad);
+        };
+        new StreamStep(context, session, listener, true, onDurable).requestChunk(position);
+    }
+
+    private void continueStream(RangeSet ranges, ScanPosition next, BiConsumer<RangeSet, @Nullable Key> stepAdder) {
+        splitForIdleSlot(next.ranges()).forEach(part -> stepAdder.accept(part, next.afterKey()));
+        finishStep(ranges.subtract(next.ranges()));
     }
 
     private void startSteps() {
         for (; runningCount < maxRunningCount && !waitingSteps.isEmpty(); runningCount++) {
-            session.runThrottled(waitingSteps.pop());
+            waitingSteps.pop().run();
         }
     }
 
@@ -81,7 +110,7 @@ final class RangePull {
     }
 
     private void hashLocalCopy(RangeSet ranges, Throttle.Permit permit) {
-        RangeSet scanned = limitRangeCount(ranges);
+        RangeSet scanned = Intervals.getFirstRanges(ranges, CopyProtocol.MAX_RANGES_PER_REQUEST);
         Consumer<Page<RecordHeader>> onPage = page -> {
             if (page.items().isEmpty()) {
                 permit.release(0);
@@ -130,27 +159,6 @@ final class RangePull {
         finishStep(compared.subtract(sparse));
     }
 
-    private void requestChunk(ScanPosition position, Throttle.Permit permit) {
-        RangeSet requested = limitRangeCount(position.ranges());
-        ChunkRequest request = new ChunkRequest(
-                new ScanPosition(requested, position.afterKey()),
-                context.settings().streaming().chunkBytes());
-        session.callUntilServed(CopyProtocol.READ_CHUNK, request, chunk -> {
-            listener.checkSource(chunk.states());
-            ScanPosition next = getNextPosition(position, requested, chunk);
-            session.mergeRecords(chunk.batch(), permit, () -> {
-                splitForIdleSlot(next.ranges()).forEach(ranges -> addStream(ranges, next.afterKey()));
-                finishStep(position.ranges().subtract(next.ranges()));
-            });
-        });
-    }
-
-    private static ScanPosition getNextPosition(ScanPosition position, RangeSet requested, Chunk chunk) {
-        return chunk.complete()
-                ? new ScanPosition(position.ranges().subtract(requested), null)
-                : position.advancePast(chunk.batch().getRecords().getLast().key());
-    }
-
     private List<RangeSet> splitForIdleSlot(RangeSet ranges) {
         List<TokenRange> list = ranges.getRanges();
         if (list.isEmpty() || runningCount + waitingSteps.size() >= maxRunningCount) {
@@ -160,10 +168,5 @@ final class RangePull {
         long lastToken = list.size() > 1 ? middle.last() : middle.first() + ((middle.last() - middle.first()) >>> 1);
         RangeSet firstHalf = Intervals.getPrefix(ranges, lastToken);
         return List.of(ranges.subtract(firstHalf), firstHalf);
-    }
-
-    private static RangeSet limitRangeCount(RangeSet ranges) {
-        List<TokenRange> list = ranges.getRanges();
-        return list.size() <= MAX_RANGES_PER_REQUEST ? ranges : RangeSet.of(list.subList(0, MAX_RANGES_PER_REQUEST));
     }
 }

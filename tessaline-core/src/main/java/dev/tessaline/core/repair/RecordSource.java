@@ -53,11 +53,11 @@ final class RecordSource {
         void run(Q request, Throttle.Permit permit, Consumer<R> reply);
     }
 
-    RecordSource(RepairContext context, SharedRanges sharedRanges, TransferManager transfers, Throttle sendThrottle) {
+    RecordSource(RepairContext context, SharedRanges sharedRanges, TransferManager transfers) {
         this.context = context;
         this.sharedRanges = sharedRanges;
         this.transfers = transfers;
-        this.sendThrottle = sendThrottle;
+        this.sendThrottle = context.sendThrottle();
         this.settings = context.settings().streaming();
     }
 
@@ -84,7 +84,11 @@ final class RecordSource {
                 .distinct()
                 .map(owner -> new PeerCursors(owner, context.cursors().getSegments(owner, votingRanges)))
                 .toList();
-        return new Description(states, context.store().getChangeCursor(), cursors, transfers.isReceiving());
+        return new Description(
+                states,
+                context.store().getChangeCursor(),
+                cursors,
+                transfers.isTransferring() || context.feed().isBeforeLastGap());
     }
 
     private ProbeReply answerProbe(NodeId peer, Probe probe) {

@@ -3,6 +3,7 @@ package dev.tessaline.core.repair;
 import dev.tessaline.core.messaging.Rpc;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
+import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.repair.protocol.Intervals;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.RangeSet;
@@ -23,7 +24,11 @@ record RepairContext(
         CursorTable cursors,
         ChangeFeed feed,
         LocalCopy localCopy,
-        Throttle receiveThrottle) {
+        RangeLoads loads,
+        StreamingRate rate,
+        Throttle sendThrottle,
+        Throttle receiveThrottle,
+        Throttle loadThrottle) {
     long getTimeNanos() {
         return environment.clock().getTimeNanos();
     }
@@ -32,5 +37,9 @@ record RepairContext(
     RangeSet findLocalRanges(RangeSet ranges, Predicate<ReplicaState> predicate) {
         return Intervals.findRanges(
                 Intervals.select(publishedRanges.getSnapshot(), ranges), interval -> predicate.test(interval.value()));
+    }
+
+    RangeSet findOwnedRanges(RangeSet ranges) {
+        return findLocalRanges(ranges, state -> state.role() == Role.OWNER);
     }
 }

@@ -43,14 +43,16 @@ public final class RepairService {
         RepairMetrics metrics = RepairMetrics.register(environment.metrics());
         PurgeBoundsTable bounds = new PurgeBoundsTable(storage.metadata);
         CursorTable cursors = new CursorTable(storage.metadata);
-        ChangeFeed feed = new ChangeFeed(storage.records, environment.clock(), settings);
-        LocalCopy localCopy = new LocalCopy(storage.records, bounds, cursors, feed, metrics);
+        ChangeLogGaps gaps = new ChangeLogGaps(storage.metadata);
+        ChangeFeed feed = new ChangeFeed(storage.records, gaps, environment.clock(), settings);
+        LocalCopy localCopy = new LocalCopy(storage.records, bounds, cursors, gaps, feed, metrics);
         localCopy.forgetUnreliableState(storage.condition);
         this.rate = new StreamingRate(
                 environment,
                 storage.barrier,
                 clientActivity,
                 settings.streaming().bytesPerSecond());
+        int maxChunkCount = settings.streaming().maxConcurrentChunks();
         this.context = new RepairContext(
                 settings,
                 environment,
@@ -63,8 +65,11 @@ public final class RepairService {
                 cursors,
                 feed,
                 localCopy,
-                new Throttle(
-                        environment, settings.streaming().maxConcurrentChunks(), rate, storage.records::isBacklogged));
+                new RangeLoads(storage.records, gaps, environment.clock()),
+                rate,
+                new Throttle(environment, maxChunkCount, rate, () -> false),
+                new Throttle(environment, maxChunkCount, rate, storage.records::isBacklogged),
+                new Throttle(environment, maxChunkCount, rate, () -> false));
         this.barrier = storage.barrier;
         this.sharedRanges = new SharedRanges(localProcess, publishedRanges);
         this.transfers = new TransferManager(context);
@@ -72,9 +77,8 @@ public final class RepairService {
 
     /** Starts to serve peers, to follow them, and to purge. */
     public void start() {
-        Throttle sendThrottle = new Throttle(
-                context.environment(), context.settings().streaming().maxConcurrentChunks(), rate, () -> false);
-        new RecordSource(context, sharedRanges, transfers, sendThrottle).registerHandlers();
+
+        new RecordSource(context, sharedRanges, transfers).registerHandlers();
         new PurgeParticipant(context, barrier).registerHandler();
         context.feed().detectEmptyStore();
         new ContinuousRepair(context, sharedRanges, transfers).start();

@@ -6,7 +6,7 @@ import java.time.Duration;
 /** The settings of streaming, continuous repair and tombstone purging. */
 public record RepairSettings(Streaming streaming, Polling polling, Purging purging) {
     public static final RepairSettings DEFAULT = new RepairSettings(
-            new Streaming(1 << 20, 4096, 8, 600_000_000, Duration.ofSeconds(3)),
+            new Streaming(1 << 20, 64 << 20, 4096, 8, 600_000_000, Duration.ofSeconds(3)),
             new Polling(Duration.ofMillis(200), 16 << 20),
             new Purging(Duration.ofSeconds(30), Duration.ofSeconds(60), Duration.ofSeconds(5), 2048));
 
@@ -15,6 +15,7 @@ public record RepairSettings(Streaming streaming, Polling polling, Purging purgi
         return new RepairSettings(
                 new Streaming(
                         (int) Math.min(streaming.chunkBytes, memoryBytes / 1024),
+                        streaming.loadBytes,
                         streaming.pageHeaderCount,
                         streaming.maxConcurrentChunks,
                         streaming.bytesPerSecond,
@@ -27,6 +28,7 @@ public record RepairSettings(Streaming streaming, Polling polling, Purging purgi
         return new RepairSettings(
                 new Streaming(
                         streaming.chunkBytes,
+                        streaming.loadBytes,
                         streaming.pageHeaderCount,
                         streaming.maxConcurrentChunks,
                         bytesPerSecond,
@@ -39,18 +41,21 @@ public record RepairSettings(Streaming streaming, Polling polling, Purging purgi
      * How records are copied.
      *
      * @param chunkBytes a chunk ends with the record that reaches this size
+     * @param loadBytes a new copy makes the chunks of a range durable together, up to this size
      * @param pageHeaderCount the number of keys that one request compares, or reads from the change log
      * @param maxConcurrentChunks the chunks that a node receives at a time, and the chunks that it reads for others
      * @param bytesPerSecond the rate at which a node receives chunks, and the rate at which it sends them
      */
     public record Streaming(
             int chunkBytes,
+            int loadBytes,
             int pageHeaderCount,
             int maxConcurrentChunks,
             long bytesPerSecond,
             Duration requestTimeout) {
         public Streaming {
             Arguments.checkRange("chunkBytes", chunkBytes, 1, 4 << 20);
+            Arguments.checkRange("loadBytes", loadBytes, 1, 1 << 30);
             Arguments.checkRange("pageHeaderCount", pageHeaderCount, 1, 1 << 16);
             Arguments.checkRange("maxConcurrentChunks", maxConcurrentChunks, 1, 256);
             Arguments.checkRange("bytesPerSecond", bytesPerSecond, 1L, Long.MAX_VALUE);

@@ -3,6 +3,7 @@ package dev.tessaline.core.repair;
 import dev.tessaline.core.ownership.RangeTransfer;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
+import dev.tessaline.core.repair.protocol.CopyProtocol;
 import dev.tessaline.core.repair.protocol.CopyProtocol.Description;
 import dev.tessaline.core.repair.protocol.CopyState;
 import dev.tessaline.core.repair.protocol.Intervals;
@@ -89,9 +90,13 @@ final class SnapshotAttempt implements RangePull.Listener {
 
     private void startPulls() {
         RangeSet scanned = findRangesToScan();
-        RangeSet pending = context.findLocalRanges(scanned, state -> state.role() == Role.PENDING);
+        RangeSet empty = findEmptyRanges(scanned);
+        RangeSet loaded = Intervals.getFirstRanges(empty, CopyProtocol.MAX_RANGES_PER_REQUEST);
+        // The next attempt takes the others with a new description, whose cursors the peers' logs still reach
+        // afterwards.
+        finishRanges(empty.subtract(loaded));
         new RangePull(context, session, context.settings().streaming().maxConcurrentChunks(), this)
-                .start(scanned.subtract(pending), pending);
+                .start(scanned.subtract(empty), loaded);
 
         RangeSet followed = session.getRanges().subtract(scanned);
         List<RangeCursor> segments = context.cursors().getSegments(session.getPeer(), followed);
@@ -100,6 +105,13 @@ final class SnapshotAttempt implements RangePull.Listener {
                     confirmSource(pulled);
                 })
                 .pullNextSegment();
+    }
+
+    /** Returns the part of {@code ranges} in which a new copy receives its first snapshot. */
+    private RangeSet findEmptyRanges(RangeSet ranges) {
+        return context.findLocalRanges(ranges, state -> state.role() == Role.NONE)
+                .subtract(context.cursors().getCoveredRanges())
+                .union(context.findLocalRanges(ranges, state -> state.role() == Role.PENDING));
     }
 
     /** Losing a copy changes its owner's entry, so a valid state before and after the pull covers every read between. */

@@ -6,6 +6,8 @@ import dev.tessaline.core.repair.protocol.Priority;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.runtime.Completions;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -127,16 +129,22 @@ final class SnapshotTransfer implements RangeTransfer.Transfer, RangeTransfer.Li
         if (cancelled || wholeRanges.isEmpty()) {
             return;
         }
-        context.bounds()
-                .save(failure -> context.environment().loop().execute(() -> {
-                    if (failure != null) {
-                        context.environment().loop().schedule(getRetryDelay(), this::reportMergedRanges);
-                        return;
-                    }
-                    RangeSet reported = RangeSet.of(wholeRanges).intersect(unreportedRanges);
-                    unreportedRanges = unreportedRanges.subtract(reported);
-                    reportOutcome(reported, listener::onMerged);
-                }));
+        RangeSet ranges = RangeSet.of(wholeRanges);
+        Completion onSaved = failure -> context.environment().loop().execute(() -> finishReport(ranges, failure));
+        context.loads()
+                .recordGap(
+                        ranges.subtract(context.findOwnedRanges(ranges)),
+                        Completions.continueWith(onSaved, () -> context.bounds().save(onSaved)));
+    }
+
+    private void finishReport(RangeSet ranges, @Nullable Exception saveFailure) {
+        if (saveFailure != null) {
+            context.environment().loop().schedule(getRetryDelay(), this::reportMergedRanges);
+            return;
+        }
+        RangeSet reported = ranges.intersect(unreportedRanges);
+        unreportedRanges = unreportedRanges.subtract(reported);
+        reportOutcome(reported, listener::onMerged);
     }
 
     private void reportOutcome(RangeSet ranges, Consumer<RangeSet> outcome) {

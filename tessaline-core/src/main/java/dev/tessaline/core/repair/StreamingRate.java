@@ -12,7 +12,7 @@ import java.util.function.BooleanSupplier;
  */
 final class StreamingRate {
     private static final Duration SAMPLE_DELAY = Duration.ofMillis(20);
-    private static final long TARGET_LATENCY_NANOS = Duration.ofMillis(8).toNanos();
+    private static final long TARGET_LATENCY_NANOS = Duration.ofMillis(4).toNanos();
     private static final double DECREASE_FACTOR = 0.85;
     private static final double INCREASE_STEP = 0.005;
 
@@ -25,6 +25,7 @@ final class StreamingRate {
     private final long maxBytesPerSecond;
     private double fraction = 1;
     private boolean sampling;
+    private boolean servingClients;
 
     StreamingRate(
             Environment environment, DataPlaneBarrier barrier, BooleanSupplier clientActivity, long maxBytesPerSecond) {
@@ -36,6 +37,11 @@ final class StreamingRate {
 
     double getBytesPerSecond() {
         return fraction * (double) maxBytesPerSecond;
+    }
+
+    /** Returns whether the node was serving clients at the latest sample. */
+    boolean isServingClients() {
+        return servingClients;
     }
 
     /** Returns the time that {@code byteCount} takes at the present rate. */
@@ -50,8 +56,8 @@ final class StreamingRate {
     private void takeSample() {
         long startNanos = environment.clock().getTimeNanos();
         barrier.runAfterPendingWrites(() -> {
-            boolean slow = clientActivity.getAsBoolean()
-                    && environment.clock().getTimeNanos() - startNanos > TARGET_LATENCY_NANOS;
+            servingClients = clientActivity.getAsBoolean();
+            boolean slow = servingClients && environment.clock().getTimeNanos() - startNanos > TARGET_LATENCY_NANOS;
             fraction = Math.clamp(slow ? fraction * DECREASE_FACTOR : fraction + INCREASE_STEP, MIN_FRACTION, 1);
             sampling = false;
         });

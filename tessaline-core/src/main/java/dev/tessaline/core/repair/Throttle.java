@@ -13,8 +13,8 @@ import java.util.function.Consumer;
  * in submission order.
  */
 final class Throttle {
-    /** Unused time up to this much is credited, so that the granularity of timers does not lower the rate. */
-    private static final long BURST_NANOS = Duration.ofMillis(10).toNanos();
+    /** Unused time up to this much is credited, so that the waits for timers and for the peer's throttle do not lower the rate. */
+    private static final long BURST_NANOS = Duration.ofMillis(40).toNanos();
 
     private static final long PAUSE_POLL_NANOS = Duration.ofMillis(2).toNanos();
 
@@ -23,6 +23,9 @@ final class Throttle {
 
     /** A background task starts after at most this many transfer tasks, so that a long move cannot stop repair. */
     private static final int MAX_CONSECUTIVE_TRANSFER_TASKS = 7;
+
+    /** A transfer counts as running for this long after one of its tasks started. */
+    private static final long TRANSFER_IDLE_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final Environment environment;
     private final int maxRunningCount;
@@ -34,6 +37,7 @@ final class Throttle {
     private int runningCount;
     private int pausePollCount;
     private long nextStartNanos;
+    private long transferEndNanos;
     private boolean dispatchScheduled;
 
     Throttle(Environment environment, int maxRunningCount, StreamingRate rate, BooleanSupplier pauseCondition) {
@@ -42,6 +46,7 @@ final class Throttle {
         this.rate = rate;
         this.pauseCondition = pauseCondition;
         this.nextStartNanos = environment.clock().getTimeNanos();
+        this.transferEndNanos = nextStartNanos;
     }
 
     /** The right of one task to run. */
@@ -82,6 +87,10 @@ final class Throttle {
         });
     }
 
+    boolean isServingTransfer() {
+        return environment.clock().getTimeNanos() - transferEndNanos < 0;
+    }
+
     int getWaitingCount() {
         return transferTasks.size() + backgroundTasks.size();
     }
@@ -98,6 +107,7 @@ final class Throttle {
             return backgroundTasks.remove();
         }
         consecutiveTransferCount++;
+        transferEndNanos = environment.clock().getTimeNanos() + TRANSFER_IDLE_NANOS;
         return transferTasks.remove();
     }
 

@@ -10,6 +10,7 @@ import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.runtime.Completions;
 import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.Page;

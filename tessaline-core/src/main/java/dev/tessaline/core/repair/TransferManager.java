@@ -51,9 +51,10 @@ final class TransferManager implements RangeTransfer {
         });
     }
 
-    /** Returns whether a transfer is under way whose source answers. */
-    boolean isReceiving() {
-        return transfers.stream().anyMatch(SnapshotTransfer::isSourceAnswering);
+    /** Returns whether this node sends a transfer, or receives one whose source answers. */
+    boolean isTransferring() {
+        return context.sendThrottle().isServingTransfer()
+                || transfers.stream().anyMatch(SnapshotTransfer::isSourceAnswering);
     }
 
     int getTransferCount() {

@@ -30,6 +30,9 @@ public interface RecordStore {
      */
     void writeAll(List<KeyedValue> records, Completion completion);
 
+    /** Returns a loader for {@code range}, which the caller must close. */
+    RecordLoader openLoader(TokenRange range);
+
     /** Returns whether background work is so far behind that more bulk writes would soon make all writes wait for it. */
     default boolean isBacklogged() {
         return false;
@@ -56,6 +59,9 @@ public interface RecordStore {
 
     /** Returns a cursor such that every write up to it is visible, and every completed write is at or before it. */
     ChangeCursor getChangeCursor();
+
+    /** A mutation that only raises the position of {@link #getChangeCursor}. */
+    void advanceChangeCursor(Completion completion);
 
     /**
      * Reads about {@code maxCount} of the writes to {@code ranges} that took effect after {@code cursor}, oldest first.

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -37,6 +38,7 @@ final class CommitQueue {
     private final Queue<Request> incoming = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
     private final Deque<Request> waiting = new ArrayDeque<>();
+    private final Set<Executor> suspendedLoops = ConcurrentHashMap.newKeySet();
 
     CommitQueue(long maxQueuedBytes) {
         this.maxQueuedBytes = maxQueuedBytes;
@@ -55,31 +57,49 @@ final class CommitQueue {
         return queuedBytes.get() >= maxQueuedBytes;
     }
 
-    /** Returns whether the last group left requests behind. */
+    /** Returns whether the last group left requests behind that could be taken now. */
     boolean hasBacklog() {
-        return !waiting.isEmpty();
+        for (Request request : waiting) {
+            if (!suspendedLoops.contains(request.loop())) {
+                return true;
+            }
+        }
+        return false;
     }
 
-    boolean isEmpty() {
-        return waiting.isEmpty() && incoming.isEmpty();
+    /** Returns whether {@link #takeGroup} would find nothing to do. */
+    boolean isIdle() {
+        return incoming.isEmpty() && !hasBacklog();
     }
 
-    /** Removes the oldest request, and the later ones that can share its sync without overtaking one of their loop. */
+    /** Holds back the later requests of the loops in {@code group}, which another thread commits. */
+    void suspendLoops(List<Request> group) {
+        group.forEach(request -> suspendedLoops.add(request.loop()));
+    }
+
+    /** Ends {@link #suspendLoops}. For any thread. */
+    void resumeLoops(List<Request> group) {
+        group.stream().map(Request::loop).distinct().forEach(suspendedLoops::remove);
+    }
+
+    /**
+     * Removes the oldest request that is not suspended, if any, and the later ones that can share its sync without overtaking
+     * one of their loop.
+     */
     List<Request> takeGroup() {
         for (Request request = incoming.poll(); request != null; request = incoming.poll()) {
             waiting.add(request);
         }
-        Mutation first = waiting.element().mutation();
         List<Request> group = new ArrayList<>();
         List<Request> deferred = new ArrayList<>();
-        Set<Executor> blockedLoops = new HashSet<>();
+        Set<Executor> blockedLoops = new HashSet<>(suspendedLoops);
         long groupBytes = 0;
         int bulkKeyCount = 0;
         // Visiting the whole backlog for each group would slow the commit thread most when it is behind.
         while (groupBytes < MAX_GROUP_BYTES && !waiting.isEmpty()) {
             Request request = waiting.remove();
             if ((bulkKeyCount < MAX_BULK_KEY_COUNT || request.getBulkKeyCount() == 0)
-                    && canShareSync(first, request.mutation())
+                    && (group.isEmpty() || canShareSync(group.getFirst().mutation(), request.mutation()))
                     && !blockedLoops.contains(request.loop())) {
                 group.add(request);
                 groupBytes += request.sizeBytes();

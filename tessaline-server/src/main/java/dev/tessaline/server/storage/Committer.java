@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -22,6 +23,9 @@ import org.slf4j.LoggerFactory;
 /**
  * The commit thread, which makes queued mutations durable in groups of one sync each. After an I/O error it fails
  * mutations for a short delay and then tries the disk again, so the node recovers from a full disk unaided.
+ *
+ * <p>A metadata sync grows a file, so it waits for the file system's journal and for whatever else that commits. It runs on a
+ * second thread, where it delays only the mutations of its own loop.
  */
 final class Committer implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Committer.class);
@@ -43,10 +47,11 @@ final class Committer implements AutoCloseable {
     private final CommitQueue queue;
     private final Thread thread =
             Thread.ofPlatform().daemon().name("storage-commit").unstarted(this::run);
+    private final ThreadPoolExecutor metadataThread = StorageThreads.createPool("storage-metadata", 1);
     private volatile boolean idle;
     private volatile boolean closed;
     private volatile @Nullable StorageException lastFailure;
-    private long retryTimeNanos;
+    private volatile long retryTimeNanos;
 
     Committer(Databases databases, StorageHealth health, StorageSettings settings, Metrics metrics) {
         records = databases.records();
@@ -76,8 +81,16 @@ final class Committer implements AutoCloseable {
         return recordWriter.isCheckpointBehind();
     }
 
+    Executor getCheckpointThread() {
+        return recordWriter.getCheckpointThread();
+    }
+
     void submit(CommitQueue.Request request) {
         queue.add(request);
+        wakeThread();
+    }
+
+    private void wakeThread() {
         if (idle) {
             idle = false;
             LockSupport.unpark(thread);
@@ -92,6 +105,7 @@ final class Committer implements AutoCloseable {
         LockSupport.unpark(thread);
         try {
             thread.join();
+            metadataThread.close();
             recordWriter.close();
         } catch (InterruptedException e) {
             throw new IllegalStateException("interrupted while waiting for the commit thread", e);
@@ -101,7 +115,7 @@ final class Committer implements AutoCloseable {
     private void run() {
         while (!closed) {
             idle = true;
-            if (queue.isEmpty()) {
+            if (queue.isIdle()) {
                 LockSupport.park(this);
             } else {
                 idle = false;
@@ -113,6 +127,13 @@ final class Committer implements AutoCloseable {
     private void commitNextGroup() {
         long startNanos = System.nanoTime();
         List<CommitQueue.Request> group = queue.takeGroup();
+        if (group.isEmpty()) {
+            return;
+        }
+        if (group.getFirst().mutation() instanceof Mutation.WriteMetadata) {
+            commitInBackground(group);
+            return;
+        }
         complete(group, tryCommit(group));
         long elapsedNanos = System.nanoTime() - startNanos;
         commitTimer.recordNanos(elapsedNanos);
@@ -121,28 +142,40 @@ final class Committer implements AutoCloseable {
         }
     }
 
+    private void commitInBackground(List<CommitQueue.Request> group) {
+        queue.suspendLoops(group);
+        metadataThread.execute(() -> {
+            complete(group, tryCommit(group));
+            queue.resumeLoops(group);
+            wakeThread();
+        });
+    }
+
     private @Nullable StorageException tryCommit(List<CommitQueue.Request> group) {
         StorageException permanentFailure = health.getPermanentFailure();
         if (permanentFailure != null) {
             return permanentFailure;
         }
-        if (lastFailure != null && System.nanoTime() - retryTimeNanos < 0) {
-            return lastFailure;
+        StorageException earlierFailure = lastFailure;
+        if (earlierFailure != null && System.nanoTime() - retryTimeNanos < 0) {
+            return earlierFailure;
         }
         try {
             commit(group);
-            if (lastFailure != null) {
-                LOGGER.info("Storage accepts writes again");
-            }
-            lastFailure = null;
         } catch (IOException e) {
-            if (lastFailure == null && !closed) {
+            if (earlierFailure == null && !closed) {
                 LOGGER.error("Storage refuses writes until the disk accepts them: {}", e.getMessage());
             }
-            lastFailure = health.reportFailure(e);
+            StorageException failure = health.reportFailure(e);
             retryTimeNanos = System.nanoTime() + RETRY_DELAY_NANOS;
+            lastFailure = failure;
+            return failure;
         }
-        return lastFailure;
+        if (earlierFailure != null) {
+            LOGGER.info("Storage accepts writes again");
+            lastFailure = null;
+        }
+        return null;
     }
 
     private void commit(List<CommitQueue.Request> group) throws IOException {

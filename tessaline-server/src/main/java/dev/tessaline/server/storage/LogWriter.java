@@ -38,7 +38,7 @@ final class LogWriter {
     private volatile CompletableFuture<Optional<IOException>> checkpoint =
             CompletableFuture.completedFuture(Optional.empty());
     private volatile boolean reserveHalfUsed;
-    private boolean lastAppendFailed;
+    private boolean frameRequired;
 
     LogWriter(RecordDatabase records, Executor checkpointThread) {
         this.records = records;
@@ -67,12 +67,17 @@ final class LogWriter {
             }
             // A failed frame may be on disk. It must be overwritten before any later mutation succeeds, even one that
             // changes nothing; otherwise a restart could replay a failed erasure over an acknowledged write.
-            if (payloadBytes > 0 || lastAppendFailed) {
+            if (payloadBytes > 0 || frameRequired) {
                 appendFrame(changes.subList(start, changes.size()), payloadBytes);
             }
         } finally {
             appendLock.unlock();
         }
+    }
+
+    /** Makes the next append write a frame even if it has no changes. */
+    void requireFrame() {
+        frameRequired = true;
     }
 
     /** Empties the log and returns its disk space, unless an append intervenes. For the checkpoint thread. */
@@ -111,9 +116,9 @@ final class LogWriter {
             LogEntry.write(log.getMemory(), offset, change);
             offset += LogEntry.computeSizeBytes(change);
         }
-        lastAppendFailed = true;
+        frameRequired = true;
         FrameHeader frame = log.append(payloadBytes);
-        lastAppendFailed = false;
+        frameRequired = false;
         records.hot().publishFrame(frame);
         records.hot().sweepIndex();
     }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -58,7 +59,13 @@ final class RecordWriter implements AutoCloseable {
         return logWriter.isCheckpointBehind();
     }
 
+    Executor getCheckpointThread() {
+        return checkpointThread;
+    }
+
+    /** Appends a frame even if {@code ranges} is empty. */
     void deleteRanges(RangeSet ranges) throws IOException {
+        logWriter.requireFrame();
         logWriter.append(ranges.getRanges().stream()
                 .<LogChange>map(LogChange.OfRange::new)
                 .toList());

@@ -2,11 +2,8 @@ package dev.tessaline.server.storage;
 
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
-import dev.tessaline.server.storage.records.ErasedRanges;
-import dev.tessaline.server.storage.records.LogChange;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +20,7 @@ final class SpaceReclaimer implements Runnable {
     private final LogWriter logWriter;
     private final StorageHealth health;
     private final Executor compactionThread;
+    private RangeSet uncompactedRanges = RangeSet.EMPTY;
     private long lastPosition;
     private long reclaimedRecordCount;
 
@@ -47,21 +45,15 @@ final class SpaceReclaimer implements Runnable {
         }
     }
 
-    /** Applies range erasures to the cold store ahead of their checkpoint, which will apply them again. */
+    /** The ranges of a move are spread over all files, so compacting before it has ended would rewrite those many times. */
     private void reclaimErasedRanges() throws IOException {
-        ErasedRanges erasedRanges = records.hot().getErasedRanges();
-        RangeSet ranges = erasedRanges.takeUnreclaimed();
-        RangeSet hidden = ranges.intersect(erasedRanges.getUnion());
-        if (records.cold().isEmpty(hidden)) {
-            compactInBackground(ranges.subtract(hidden));
-            return;
+        records.applyErasures();
+        RangeSet newRanges = records.hot().getErasedRanges().takeUnreclaimed();
+        uncompactedRanges = uncompactedRanges.union(newRanges);
+        if (newRanges.isEmpty()) {
+            compactInBackground(uncompactedRanges);
+            uncompactedRanges = RangeSet.EMPTY;
         }
-        List<LogChange> erasures = hidden.getRanges().stream()
-                .<LogChange>map(LogChange.OfRange::new)
-                .toList();
-        records.cold().write(erasures, records.hot().getLog().getHead());
-        records.cold().flush();
-        compactInBackground(ranges);
     }
 
     /** The log is also the cache and the change log, so it is given up only if most of its records were erased. */

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 public final class StorageEngine implements Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(StorageEngine.class);
     private static final int POINT_READ_THREAD_COUNT = 8;
-    private static final int SCAN_THREAD_COUNT = 2;
+    private static final int SCAN_THREAD_COUNT = 4;
     private static final long MAINTENANCE_INTERVAL_SECONDS = 10;
 
     private final DataDirectory directory;
@@ -46,17 +46,21 @@ public final class StorageEngine implements Closeable {
             Databases databases,
             StorageSettings settings,
             Metrics metrics,
-            Consumer<CorruptionException> onCorruption) {
+            Consumer<CorruptionException> onCorruption)
+            throws IOException {
         this.directory = directory;
         this.databases = databases;
         unacknowledgedCondition = databases.condition();
         var health = new StorageHealth(directory, onCorruption);
+        Path loadDirectory = directory.resetLoadDirectory();
+        var committer = new Committer(databases, health, settings, metrics);
         backend = new StorageSession.Backend(
                 databases,
                 health,
-                new Committer(databases, health, settings, metrics),
-                new BackgroundReader("storage-read", POINT_READ_THREAD_COUNT, health),
-                new BackgroundReader("storage-scan", SCAN_THREAD_COUNT, health));
+                committer,
+                new TableLoaders(databases.records(), loadDirectory, health, committer.getCheckpointThread()),
+                new BackgroundReader("storage-read", POINT_READ_THREAD_COUNT, Thread.NORM_PRIORITY, health),
+                new BackgroundReader("storage-scan", SCAN_THREAD_COUNT, Thread.MIN_PRIORITY, health));
         registerGauges(metrics, databases.records());
         var _ = maintenanceThread.scheduleWithFixedDelay(
                 this::refreshMarker, 0, MAINTENANCE_INTERVAL_SECONDS, TimeUnit.SECONDS);
@@ -82,8 +86,9 @@ public final class StorageEngine implements Closeable {
         try (var resources = new ResourceScope()) {
             DataDirectory directory = resources.add(DataDirectory.open(path));
             new SpaceReserve(directory.getRoot()).release();
-            var engine =
-                    new StorageEngine(directory, Databases.open(directory, settings), settings, metrics, onCorruption);
+            directory.upgradeFormat();
+            Databases databases = resources.add(Databases.open(directory, settings));
+            var engine = new StorageEngine(directory, databases, settings, metrics, onCorruption);
             resources.release();
             return engine;
         }
@@ -117,6 +122,7 @@ public final class StorageEngine implements Closeable {
         try (directory;
                 databases) {
             backend.committer().close();
+            backend.loaders().close();
             backend.pointReader().close();
             backend.scanReader().close();
             maintenanceThread.close();

@@ -13,6 +13,7 @@ import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.core.store.MetadataStore;
 import dev.tessaline.core.store.Page;
 import dev.tessaline.core.store.RecordHeader;
+import dev.tessaline.core.store.RecordLoader;
 import dev.tessaline.core.store.RecordStore;
 import dev.tessaline.core.store.StorageException;
 import dev.tessaline.core.store.VersionedValue;
@@ -35,6 +36,7 @@ final class StorageSession implements RecordStore, MetadataStore {
             Databases databases,
             StorageHealth health,
             Committer committer,
+            TableLoaders loaders,
             BackgroundReader pointReader,
             BackgroundReader scanReader) {}
 
@@ -94,6 +96,11 @@ final class StorageSession implements RecordStore, MetadataStore {
     }
 
     @Override
+    public RecordLoader openLoader(TokenRange range) {
+        return backend.loaders().openLoader(this, loop);
+    }
+
+    @Override
     public boolean isBacklogged() {
         return backend.committer().isCheckpointBehind();
     }
@@ -129,6 +136,11 @@ final class StorageSession implements RecordStore, MetadataStore {
     @Override
     public ChangeCursor getChangeCursor() {
         return new ChangeCursor(backend.databases().epochs().epochId(), records.getPosition());
+    }
+
+    @Override
+    public void advanceChangeCursor(Completion completion) {
+        deleteRanges(RangeSet.EMPTY, completion);
     }
 
     @Override

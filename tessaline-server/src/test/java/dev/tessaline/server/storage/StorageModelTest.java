@@ -9,6 +9,7 @@ import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.RecordHeader;
+import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.records.LogChange;
@@ -73,6 +74,9 @@ class StorageModelTest {
             checkReads();
             checkScans();
             checkChangeLog();
+            if (step % 10 == 0) {
+                loadDuringWrites();
+            }
         }
         assertThat(store.scanAll()).isEqualTo(model.scan(TokenRange.ALL));
     }
@@ -85,6 +89,24 @@ class StorageModelTest {
             results.add(TestStore.start(done -> StoreModel.submit(store.session, mutation, done)));
         }
         results.forEach(CompletableFuture::join);
+    }
+
+    private void loadDuringWrites() {
+        List<KeyedValue> loaded = model.createSortedRecords(100);
+        // Two values of one version merge in either order, so the writes get a write id of their own.
+        List<KeyedValue> written = loaded.stream()
+                .filter(_ -> random.nextInt(4) == 0)
+                .map(record -> new KeyedValue(
+                        record.key(),
+                        new VersionedValue(
+                                new Version(record.value().version().timestampMicros(), 2L * random.nextInt(2)),
+                                new byte[10],
+                                VersionedValue.NO_EXPIRY)))
+                .toList();
+        store.loadRecords(TokenRange.ALL, loaded, () -> store.writeAll(written));
+        model.apply(new Mutation.Merge(loaded));
+        model.apply(new Mutation.Merge(written));
+        cursor = store.session.getChangeCursor();
     }
 
     private void restart(StorageSettings newSettings) throws IOException {

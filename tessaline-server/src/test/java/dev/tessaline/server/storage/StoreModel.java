@@ -54,6 +54,13 @@ final class StoreModel {
                 : new Mutation.Merge(values);
     }
 
+    /** Returns up to {@code maxCount} records in key order. */
+    List<KeyedValue> createSortedRecords(int maxCount) {
+        NavigableMap<Key, KeyedValue> sorted = new TreeMap<>();
+        Stream.generate(this::createRecord).limit(maxCount).forEach(record -> sorted.put(record.key(), record));
+        return List.copyOf(sorted.values());
+    }
+
     /** Applies {@code mutation}, and returns the writes that took effect. */
     List<RecordHeader> apply(Mutation mutation) {
         List<RecordHeader> changes = new ArrayList<>();

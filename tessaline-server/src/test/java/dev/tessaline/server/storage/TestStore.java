@@ -18,6 +18,7 @@ import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.core.store.MetadataStore;
 import dev.tessaline.core.store.Page;
 import dev.tessaline.core.store.RecordHeader;
+import dev.tessaline.core.store.RecordLoader;
 import dev.tessaline.core.store.RecordStore;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
@@ -35,6 +36,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /** A storage engine with blocking methods. Callbacks run on the engine's threads. */
@@ -122,6 +124,23 @@ final class TestStore implements Closeable {
 
     void writeAll(List<KeyedValue> records) {
         mutate(completion -> session.writeAll(records, completion));
+    }
+
+    void loadRecords(TokenRange range, List<KeyedValue> records) {
+        loadRecords(range, records, () -> {});
+    }
+
+    void loadRecords(TokenRange range, List<KeyedValue> records, Runnable beforeCommit) {
+        RecordLoader loader = session.openLoader(range);
+        try {
+            records.stream()
+                    .gather(Gatherers.windowFixed(30))
+                    .forEach(batch -> mutate(done -> loader.append(batch, done)));
+            beforeCommit.run();
+            mutate(loader::commit);
+        } finally {
+            loader.close();
+        }
     }
 
     void writeMetadata(String key, long value) {

@@ -79,6 +79,10 @@ public final class DiskImage {
         return true;
     }
 
+    void putUnloggedIfAbsent(KeyedValue record) {
+        records.putIfAbsent(record.key(), record.value());
+    }
+
     void deleteRanges(RangeSet ranges) {
         ranges.getRanges().forEach(range -> selectRecords(range, null).clear());
         changeLog.advancePosition();

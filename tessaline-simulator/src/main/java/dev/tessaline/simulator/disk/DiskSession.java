@@ -13,6 +13,7 @@ import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.core.store.MetadataStore;
 import dev.tessaline.core.store.Page;
 import dev.tessaline.core.store.RecordHeader;
+import dev.tessaline.core.store.RecordLoader;
 import dev.tessaline.core.store.RecordStore;
 import dev.tessaline.core.store.StorageException;
 import dev.tessaline.core.store.VersionedValue;
@@ -42,6 +43,7 @@ public final class DiskSession implements RecordStore, MetadataStore {
     private final EventLoop loop;
     private final MutationQueue mutations;
     private final RandomGenerator random;
+    private RangeSet loadingRanges = RangeSet.EMPTY;
 
     DiskSession(SimulatedDisk disk, EventLoop loop, MutationQueue mutations, RandomGenerator random) {
         this.disk = disk;
@@ -77,7 +79,20 @@ public final class DiskSession implements RecordStore, MetadataStore {
     }
 
     @Override
+    public RecordLoader openLoader(TokenRange range) {
+        checkNotLoading(RangeSet.of(range));
+        loadingRanges = loadingRanges.union(RangeSet.of(range));
+        return new SimulatedLoader(disk, this, mutations, range);
+    }
+
+    @Override
+    public void advanceChangeCursor(Completion completion) {
+        mutations.submitMutation(() -> disk.getImage().getChangeLog().advancePosition(), completion);
+    }
+
+    @Override
     public void deleteRanges(RangeSet ranges, Completion completion) {
+        checkNotLoading(ranges);
         mutations.submitMutation(() -> disk.eraseRecords(image -> image.deleteRanges(ranges)), completion);
     }
 
@@ -143,6 +158,17 @@ public final class DiskSession implements RecordStore, MetadataStore {
 
     void losePower() {
         mutations.losePower();
+    }
+
+    void removeLoadingRange(TokenRange range) {
+        loadingRanges = loadingRanges.subtract(RangeSet.of(range));
+    }
+
+    private void checkNotLoading(RangeSet ranges) {
+        if (!loadingRanges.intersect(ranges).isEmpty()) {
+            throw new IllegalStateException(
+                    "ranges %s overlap those of the open loaders, %s".formatted(ranges, loadingRanges));
+        }
     }
 
     private Stream<KeyedValue> streamRecords(TokenRange range, @Nullable Key afterKey) {

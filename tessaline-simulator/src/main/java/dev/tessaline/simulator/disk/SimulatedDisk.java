@@ -143,6 +143,11 @@ public final class SimulatedDisk {
         return readRecordCount;
     }
 
+    void loadRecord(KeyedValue record) {
+        image.putUnloggedIfAbsent(record);
+        mergeRecord(record);
+    }
+
     void writeMetadata(MetadataBatch batch) {
         image.writeMetadata(batch);
         metadataListener.accept(batch);

@@ -77,6 +77,7 @@ record RunParameters(
         return new RepairSettings(
                 new RepairSettings.Streaming(
                         random.drawElement(List.of(1, 200, 1 << 16)),
+                        1000,
                         random.drawElement(List.of(2, 8, 4096)),
                         random.drawElement(List.of(1, 2, 8)),
                         random.drawElement(List.of(5_000, 400_000_000)),

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cursor must make a merge cheap, and must never make it weaker than a full one. */
 class CatchUpTest {
@@ -123,6 +125,39 @@ class CatchUpTest {
 
         assertThat(claimant.getRecords()).isEqualTo(witness.getRecords());
         assertThat(claimant.getCount("repair_compared_keys")).isZero();
+    }
+
+    @ParameterizedTest(name = "source restarts: {0}")
+    @ValueSource(booleans = {false, true})
+    void aCursorFromBeforeTheSourceLoadedItsCopyIsRefused(boolean sourceRestarts) {
+        stopVotingAndCrash(receiver);
+        source.setState(TokenRange.ALL, ReplicaState.NONE);
+        source.service.getRangeTransfer().discardCopy(RangeSet.ALL, _ -> {});
+        cluster.writeValues(IntStream.range(0, 25), witness);
+        source.mergeSnapshot(witness);
+        source.setState(TokenRange.ALL, createState(Role.OWNER, false));
+        if (sourceRestarts) {
+            source.restart();
+        }
+
+        receiver.restart();
+        receiver.mergeSnapshot(source);
+
+        assertThat(receiver.getRecords()).isEqualTo(witness.getRecords());
+        assertThat(receiver.getCount("repair_refused_cursors")).isOne();
+    }
+
+    @Test
+    void aRestartFetchesEachMissedRecordFromOneOfItsTwoWitnesses() {
+        stopVotingAndCrash(receiver);
+        cluster.writeValues(IntStream.range(0, 1000), source, witness);
+        receiver.restart();
+
+        List.of(receiver.startTransfer(source, RangeSet.ALL), receiver.startTransfer(witness, RangeSet.ALL))
+                .forEach(RepairOnlyCluster.TransferResult::waitForMergedRanges);
+
+        assertThat(receiver.getRecords()).isEqualTo(source.getRecords());
+        assertThat(receiver.getCount("streaming_received_records")).isEqualTo(1000);
     }
 
     @Test

@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
 final class RepairOnlyCluster implements ClusterView {
     static final int VALUE_BYTES = 200;
     static final RepairSettings SETTINGS = new RepairSettings(
-            new RepairSettings.Streaming(8192, 128, 4, 1_000_000, Duration.ofSeconds(5)),
+            new RepairSettings.Streaming(8192, 16_384, 128, 4, 1_000_000, Duration.ofSeconds(5)),
             new RepairSettings.Polling(Duration.ofMillis(200), 16_384),
             new RepairSettings.Purging(Duration.ofSeconds(2), Duration.ofSeconds(5), Duration.ofSeconds(1), 64));
 

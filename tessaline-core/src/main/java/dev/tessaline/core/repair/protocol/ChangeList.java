@@ -13,7 +13,7 @@ import java.util.List;
  * Entries of a change log in encoded form, so that buffering, forwarding and checking them allocates nothing per entry.
  * Immutable.
  *
- * <p>An entry is {@code fingerprint:8 length:4 header}, and a header begins with its token.
+ * <p>An entry is {@code fingerprint:8 length:4 header}, and a header begins with its token. A list for a peer may omit its headers.
  */
 public final class ChangeList implements Encodable {
     private static final int HEADER_OFFSET = Long.BYTES + Integer.BYTES;
@@ -37,13 +37,13 @@ public final class ChangeList implements Encodable {
     }
 
     /** Concatenates the entries of {@code lists} whose token is in {@code ranges}. */
-    public static ChangeList select(List<ChangeList> lists, RangeSet ranges) {
+    public static ChangeList select(List<ChangeList> lists, RangeSet ranges, boolean fingerprintsOnly) {
         double expectedBytes = lists.stream().mapToInt(ChangeList::getSizeBytes).sum() * ranges.getRingFraction();
-        WireWriter writer = new WireWriter((int) (expectedBytes * 1.1) + 256);
+        WireWriter writer = new WireWriter((int) (expectedBytes * (fingerprintsOnly ? 0.3 : 1.1)) + 256);
         for (ChangeList list : lists) {
             for (int offset = 0; offset < list.getSizeBytes(); offset = list.getNextOffset(offset)) {
                 if (ranges.contains(list.entries.getLong(offset + HEADER_OFFSET))) {
-                    writer.writeRaw(list.entries.array(), offset, list.getNextOffset(offset) - offset);
+                    list.copyEntry(offset, writer, fingerprintsOnly);
                 }
             }
         }
@@ -80,6 +80,19 @@ public final class ChangeList implements Encodable {
         return count;
     }
 
+    public boolean omitsHeaders() {
+        return getSizeBytes() > 0 && getNextOffset(0) == HEADER_OFFSET;
+    }
+
+    public boolean isContainedIn(FingerprintCache localWrites) {
+        for (int offset = 0; offset < getSizeBytes(); offset = getNextOffset(offset)) {
+            if (!localWrites.contains(entries.getLong(offset))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Decodes the entries that {@code localWrites} does not contain. */
     public List<RecordHeader> decodeUnknownHeaders(FingerprintCache localWrites) {
         List<RecordHeader> headers = new ArrayList<>();
@@ -96,6 +109,15 @@ public final class ChangeList implements Encodable {
     public void encode(WireWriter writer) {
         writer.writeVarInt(getSizeBytes());
         writer.writeRaw(entries.array(), 0, getSizeBytes());
+    }
+
+    private void copyEntry(int offset, WireWriter writer, boolean fingerprintOnly) {
+        if (fingerprintOnly) {
+            writer.writeLong(entries.getLong(offset));
+            writer.writeInt(0);
+        } else {
+            writer.writeRaw(entries.array(), offset, getNextOffset(offset) - offset);
+        }
     }
 
     private int getNextOffset(int offset) {

@@ -38,16 +38,18 @@ public final class CopyProtocol {
     public static final RpcMethod<Probe, ProbeReply> PROBE =
             new RpcMethod<>(117, Lane.DATAGRAM, Probe::decode, ProbeReply::decode);
 
+    public static final int MAX_RANGES_PER_REQUEST = 64;
+
     private CopyProtocol() {}
 
     /**
      * The source's states of the requested ranges, and the end of its change log at that moment.
      *
      * @param cursors how far the source has followed the other owners of the ranges that it votes on
-     * @param receivingTransfer whether the source is busy with a transfer, which background comparisons give way to
+     * @param transferring whether the source is busy with a transfer, which background comparisons give way to
      */
     public record Description(
-            List<Interval<CopyState>> states, ChangeCursor head, List<PeerCursors> cursors, boolean receivingTransfer)
+            List<Interval<CopyState>> states, ChangeCursor head, List<PeerCursors> cursors, boolean transferring)
             implements Encodable {
         static Description decode(WireReader reader) {
             return new Description(
@@ -62,7 +64,7 @@ public final class CopyProtocol {
             Intervals.encode(writer, states);
             head.encode(writer);
             writer.writeList(cursors);
-            writer.writeBoolean(receivingTransfer);
+            writer.writeBoolean(transferring);
         }
     }
 
@@ -112,10 +114,20 @@ public final class CopyProtocol {
         }
     }
 
-    /** With {@code lagAllowed}, the source may answer from memory and omit the writes of its latest polling interval. */
-    public record ChangesRequest(ChangeCursor cursor, RangeSet ranges, boolean lagAllowed) implements Encodable {
+    /**
+     * Asks for the source's writes after {@code cursor}.
+     *
+     * @param lagAllowed whether the source may answer from memory and omit the writes of its latest polling interval
+     * @param fingerprintsOnly whether it may then omit the headers. The first release neither sends nor reads this field.
+     */
+    public record ChangesRequest(ChangeCursor cursor, RangeSet ranges, boolean lagAllowed, boolean fingerprintsOnly)
+            implements Encodable {
         static ChangesRequest decode(WireReader reader) {
-            return new ChangesRequest(ChangeCursor.decode(reader), RangeSet.decode(reader), reader.readBoolean());
+            return new ChangesRequest(
+                    ChangeCursor.decode(reader),
+                    RangeSet.decode(reader),
+                    reader.readBoolean(),
+                    reader.getRemainingBytes() > 0 && reader.readBoolean());
         }
 
         @Override
@@ -123,6 +135,7 @@ public final class CopyProtocol {
             cursor.encode(writer);
             ranges.encode(writer);
             writer.writeBoolean(lagAllowed);
+            writer.writeBoolean(fingerprintsOnly);
         }
     }
 

@@ -3,8 +3,8 @@ package dev.tessaline.core.repair.protocol;
 import java.util.Arrays;
 
 /**
- * The fingerprints of recent durable local writes. Nearly every change that a peer reports was written
- * here at the same time, so a hit saves a storage lookup. A miss only costs that lookup.
+ * A set of the fingerprints of recent writes, which forgets the oldest. Nearly every change that a peer reports was written
+ * here at the same time, so a hit among the local writes saves a storage lookup. A miss only costs that lookup.
  */
 public final class FingerprintCache {
     /** The slots of one set are adjacent in memory, and ordered from newest to oldest. */
@@ -26,12 +26,13 @@ public final class FingerprintCache {
 
     public boolean contains(long fingerprint) {
         int index = getSetIndex(fingerprint);
-        boolean found = false;
-        // Without an early exit there is no mispredicted branch, so the cache misses of successive lookups overlap.
+        long zeroFlags = 0;
+        // Without a branch per slot there is none to mispredict, so the cache misses of successive lookups overlap.
         for (int way = 0; way < SLOTS_PER_SET; way++) {
-            found |= slots[index + way] == fingerprint;
+            long difference = slots[index + way] ^ fingerprint;
+            zeroFlags |= (difference - 1) & ~difference;
         }
-        return found;
+        return zeroFlags < 0;
     }
 
     public void clear() {

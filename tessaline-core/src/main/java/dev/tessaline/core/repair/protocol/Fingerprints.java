@@ -13,7 +13,7 @@ public final class Fingerprints {
     private Fingerprints() {}
 
     /** Identifies one write: its key, its version, and whether it is a tombstone. */
-    static long hashHeader(RecordHeader header) {
+    public static long hashHeader(RecordHeader header) {
         long keyHash = HASHER.hashBytesToLong(header.key().getBytes());
         Version version = header.version().combineWithExpiry(header.expiresAtMillis());
         return HASHER.hashLongLongLongToLong(

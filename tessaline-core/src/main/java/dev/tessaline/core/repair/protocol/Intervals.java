@@ -27,6 +27,12 @@ public final class Intervals {
         return ranges.intersect(RangeSet.of(new TokenRange(Long.MIN_VALUE, lastToken)));
     }
 
+    /** Returns up to {@code maxCount} ranges from the start of {@code ranges}. */
+    public static RangeSet getFirstRanges(RangeSet ranges, int maxCount) {
+        List<TokenRange> list = ranges.getRanges();
+        return list.size() <= maxCount ? ranges : RangeSet.of(list.subList(0, maxCount));
+    }
+
     public static <V> RangeSet getRanges(List<Interval<V>> intervals) {
         return findRanges(intervals, _ -> true);
     }

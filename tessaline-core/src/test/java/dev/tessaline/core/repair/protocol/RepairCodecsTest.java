@@ -58,7 +58,8 @@ class RepairCodecsTest {
                             STATES, new BlockHashes.Comparison(4, List.of(VALUE.getHeader()), RangeSet.ALL)),
                     CopyProtocol.CompareReply::decode),
             new Sample(
-                    new CopyProtocol.ChangesRequest(CURSOR, RangeSet.ALL, true), CopyProtocol.ChangesRequest::decode),
+                    new CopyProtocol.ChangesRequest(CURSOR, RangeSet.ALL, true, true),
+                    CopyProtocol.ChangesRequest::decode),
             new Sample(
                     new CopyProtocol.ChangesReply(CURSOR, true, ChangeList.of(List.of(VALUE.getHeader()))),
                     RepairCodecsTest::decodeChanges),
@@ -110,6 +111,14 @@ class RepairCodecsTest {
             assertThatThrownBy(() -> new WireReader(damaged).read(RecordBatch::decode))
                     .isInstanceOf(WireFormatException.class);
         }
+    }
+
+    @Test
+    void aChangesRequestOfTheFirstReleaseAsksForHeaders() {
+        byte[] bytes = new CopyProtocol.ChangesRequest(CURSOR, RangeSet.ALL, true, true).toBytes();
+
+        assertThat(CopyProtocol.ChangesRequest.decode(new WireReader(bytes, 0, bytes.length - 1)))
+                .isEqualTo(new CopyProtocol.ChangesRequest(CURSOR, RangeSet.ALL, true, false));
     }
 
     @Test

@@ -13,7 +13,11 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** The layout of a data directory, its format version, and the lock that gives one process exclusive use of it. */
 public final class DataDirectory implements Closeable {
-    private static final String FORMAT = "tessaline-data 1";
+    private static final String FORMAT = "tessaline-data 2";
+
+    /** Its files are valid in the present format. Its release would repeat range erasures over ingested tables. */
+    private static final String PREVIOUS_FORMAT = "tessaline-data 1";
+
     private static final Set<Path> LOCKED_PATHS = ConcurrentHashMap.newKeySet();
 
     private final Path root;
@@ -77,6 +81,20 @@ public final class DataDirectory implements Closeable {
         return getRecordsDirectory().resolve("ring.log");
     }
 
+    /** Marks the directory as of the present format, which must precede any write to it. */
+    public void upgradeFormat() throws IOException {
+        if (!readFormat().equals(FORMAT)) {
+            writeFormat();
+        }
+    }
+
+    /** Returns an empty directory for table files that are being written. */
+    public Path resetLoadDirectory() throws IOException {
+        Path path = getRecordsDirectory().resolve("loading");
+        Directories.deleteRecursively(path);
+        return Files.createDirectories(path);
+    }
+
     /** Records corruption that was found at run time, for the next opening. */
     public void writeDamageReport(CorruptionException cause) throws IOException {
         DurableFiles.replaceFile(
@@ -120,14 +138,23 @@ public final class DataDirectory implements Closeable {
     private void checkFormat() throws IOException {
         Path file = getFormatFile(root);
         if (!Files.exists(file)) {
-            DurableFiles.replaceFile(file, _ -> (FORMAT + "\n").getBytes(StandardCharsets.UTF_8));
+            writeFormat();
             DurableFiles.syncParentDirectory(root);
         }
-        String format = Files.readString(file, StandardCharsets.ISO_8859_1).strip();
-        if (!format.equals(FORMAT)) {
+        String format = readFormat();
+        if (!format.equals(FORMAT) && !format.equals(PREVIOUS_FORMAT)) {
             throw new IOException("%s names the format '%s', but this version reads '%s'; run the version that wrote it"
                     .formatted(file, format.replaceAll("\\P{Print}", "?"), FORMAT));
         }
+    }
+
+    private String readFormat() throws IOException {
+        return Files.readString(getFormatFile(root), StandardCharsets.ISO_8859_1)
+                .strip();
+    }
+
+    private void writeFormat() throws IOException {
+        DurableFiles.replaceFile(getFormatFile(root), _ -> (FORMAT + "\n").getBytes(StandardCharsets.UTF_8));
     }
 
     private static IOException createLockedError(Path root) {

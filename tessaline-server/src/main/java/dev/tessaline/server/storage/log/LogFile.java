@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +34,7 @@ public final class LogFile implements Closeable {
 
     private final Path path;
     private final FileChannel channel;
+    private final boolean directIo;
     private long sizeBytes;
 
     LogFile(Path path) throws IOException {
@@ -41,7 +43,9 @@ public final class LogFile implements Closeable {
             if (!Files.exists(path)) {
                 DurableFiles.syncParentDirectory(Files.createFile(path));
             }
-            channel = resources.add(openChannel(path));
+            FileChannel directChannel = tryOpenDirectChannel(path);
+            directIo = directChannel != null;
+            channel = resources.add(directChannel != null ? directChannel : FileChannel.open(path, READ, WRITE, DSYNC));
             // A killed process may have left its last write in the disk's volatile cache.
             channel.force(true);
             sizeBytes = channel.size();
@@ -55,6 +59,10 @@ public final class LogFile implements Closeable {
 
     Path getPath() {
         return path;
+    }
+
+    boolean isDirectIo() {
+        return directIo;
     }
 
     long getSizeBytes() {
@@ -132,7 +140,7 @@ public final class LogFile implements Closeable {
         return true;
     }
 
-    private static FileChannel openChannel(Path path) throws IOException {
+    private static @Nullable FileChannel tryOpenDirectChannel(Path path) throws IOException {
         try {
             if (BLOCK_BYTES % Files.getFileStore(path).getBlockSize() == 0) {
                 return FileChannel.open(path, READ, WRITE, DSYNC, getDirectOption());
@@ -141,7 +149,7 @@ public final class LogFile implements Closeable {
             LOGGER.debug("Cannot open {} for direct I/O", path, e);
         }
         LOGGER.info("The file system of {} has no direct I/O in 4 KiB blocks; using the page cache", path);
-        return FileChannel.open(path, READ, WRITE, DSYNC);
+        return null;
     }
 
     /** A plain reference to this option draws a compiler warning that cannot be suppressed. */

@@ -60,6 +60,11 @@ public final class RingLog implements Closeable {
         }
     }
 
+    /** Returns whether the file system of the log supports direct I/O. */
+    public boolean isDirectIo() {
+        return file.isDirectIo();
+    }
+
     public MemorySegment getMemory() {
         return memory;
     }

@@ -21,6 +21,7 @@ public final class Checkpoint {
     private static final long DISTANCE_MASK = (1L << DISTANCE_BIT_COUNT) - 1;
     private static final long MAX_RUN_BYTES = DISTANCE_MASK / 2;
 
+    private final RecordDatabase records;
     private final HotStore hot;
     private final ColdStore cold;
     private final RingLog log;
@@ -28,6 +29,7 @@ public final class Checkpoint {
     private long batchBytes;
 
     public Checkpoint(RecordDatabase records) {
+        this.records = records;
         hot = records.hot();
         cold = records.cold();
         log = hot.getLog();
@@ -36,6 +38,9 @@ public final class Checkpoint {
     /** Moves the head to the first frame at or after {@code target}, or else to the end. A failure leaves it unchanged. */
     public void advanceTo(long target) throws IOException {
         long end = Math.min(target, hot.getPosition());
+        hot.beginCheckpoint(end);
+        // Range erasures go first: whatever is still the latest of its key was written after them.
+        records.applyErasures();
         long position = log.getHead();
         while (position < end) {
             position = copyRun(position, Math.min(end, position + MAX_RUN_BYTES));
@@ -43,13 +48,11 @@ public final class Checkpoint {
         writeBatch(position);
         // Invariant: the cold store is durable, and no longer hidden by erasures, before the log forgets anything.
         cold.flush();
-        hot.getErasedRanges().removeBefore(position);
         log.advanceHead(position);
     }
 
     /**
-     * Copies the frames that start before {@code end}, and returns the position after them. Range erasures go first:
-     * whatever is still the latest of its key was written after them.
+     * Copies the frames that start before {@code end}, and returns the position after them.
      */
     private long copyRun(long start, long end) throws IOException {
         LongStream.Builder sortKeys = LongStream.builder();
@@ -58,9 +61,7 @@ public final class Checkpoint {
             FrameHeader frame = Objects.requireNonNull(log.readHeader(next));
             hot.prefetchIndex(frame);
             hot.visitEntries(frame, (position, entry) -> {
-                if (entry.isRangeErasure()) {
-                    batch.add(entry.decodeChange());
-                } else if (hot.isLatest(position, entry)) {
+                if (!entry.isRangeErasure() && hot.isLatest(position, entry)) {
                     sortKeys.add((entry.getToken() & ~DISTANCE_MASK) | (position - start));
                 }
             });

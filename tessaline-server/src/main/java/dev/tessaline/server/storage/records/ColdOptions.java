@@ -11,6 +11,7 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
 
 /** The RocksDB options of the cold store, and the native objects that they share. See journal/storage-engine.md. */
 final class ColdOptions implements Closeable {
@@ -74,6 +75,14 @@ final class ColdOptions implements Closeable {
                         .setBlockSize(BLOCK_BYTES)
                         .setFilterPolicy(filter)
                         .setIndexType(IndexType.kTwoLevelIndexSearch));
+    }
+
+    /** Returns the options of a table file that is written outside RocksDB. */
+    Options createFileOptions(ColdFamily family) {
+        try (DBOptions databaseOptions = createDatabaseOptions();
+                ColumnFamilyOptions familyOptions = createFamilyOptions(family)) {
+            return new Options(databaseOptions, familyOptions);
+        }
     }
 
     @Override

@@ -24,6 +24,21 @@ final class ColdSnapshot implements AutoCloseable {
     private final Snapshot snapshot;
     private final ReadOptions options;
 
+    /** A read of one snapshot. */
+    @FunctionalInterface
+    interface Read<T> {
+        T run(ColdSnapshot snapshot) throws RocksDBException;
+    }
+
+    /** An iterator with the native objects that must outlive it. */
+    record RangeIterator(RocksIterator iterator, ReadOptions options, Slice upperBound) {
+        void close() {
+            iterator.close();
+            options.close();
+            upperBound.close();
+        }
+    }
+
     ColdSnapshot(RocksDB rocks, List<ColumnFamilyHandle> families) {
         this.rocks = rocks;
         this.families = families;
@@ -34,13 +49,13 @@ final class ColdSnapshot implements AutoCloseable {
     @Nullable
     VersionedValue read(Key key) throws RocksDBException {
         byte[] row = rocks.get(options, RowCodec.encodeKey(key));
-        return row == null ? null : loadValue(key, row);
+        return row == null ? null : loadValue(key, row, row.length);
     }
 
     /** Decodes a row of this snapshot, fetching the value if it is large. */
-    VersionedValue loadValue(Key key, byte[] row) throws RocksDBException {
+    VersionedValue loadValue(Key key, byte[] row, int rowLength) throws RocksDBException {
         if (!RowCodec.hasSeparateValue(row)) {
-            return RowCodec.decodeValue(key, row);
+            return RowCodec.decodeValue(key, row, rowLength);
         }
         byte[] largeRow = rocks.get(ColdFamily.LARGE_VALUES.getHandle(families), options, RowCodec.encodeKey(key));
         if (largeRow == null) {
@@ -50,26 +65,27 @@ final class ColdSnapshot implements AutoCloseable {
         return RowCodec.decodeValue(key, largeRow);
     }
 
+    /** Returns an iterator at the first row of {@code range} that follows {@code afterKey}. */
+    RangeIterator openIterator(ColdFamily family, TokenRange range, @Nullable Key afterKey) {
+        var upperBound = new Slice(RowCodec.encodeUpperBound(range));
+        ReadOptions bounded = new ReadOptions(options).setIterateUpperBound(upperBound);
+        RocksIterator iterator = rocks.newIterator(family.getHandle(families), bounded);
+        iterator.seek(RowCodec.encodeLowerBound(range, afterKey));
+        return new RangeIterator(iterator, bounded, upperBound);
+    }
+
     /** Reads the items in {@code ranges} that follow {@code afterKey}, in order, until they weigh {@code maxWeight}. */
     <T> Page<T> scan(ScanKind<T> kind, RangeSet ranges, @Nullable Key afterKey, long maxWeight)
             throws RocksDBException {
         List<T> items = new ArrayList<>();
-        long weight = 0;
-        for (TokenRange range : ranges.getRanges()) {
-            try (var upperBound = new Slice(RowCodec.encodeUpperBound(range));
-                    ReadOptions bounded = new ReadOptions(options).setIterateUpperBound(upperBound);
-                    RocksIterator iterator = rocks.newIterator(kind.family().getHandle(families), bounded)) {
-                for (iterator.seek(RowCodec.encodeLowerBound(range, afterKey)); iterator.isValid(); iterator.next()) {
-                    if (weight >= maxWeight) {
-                        return new Page<>(items, false);
-                    }
-                    items.add(kind.rowDecoder().decode(this, RowCodec.decodeKey(iterator.key()), iterator.value()));
-                    weight += kind.weigher().applyAsInt(items.getLast());
-                }
-                iterator.status();
+        try (var cursor = new ColdCursor<>(this, kind, ranges, afterKey)) {
+            Key key = cursor.readNextKey();
+            for (long weight = 0; key != null && weight < maxWeight; key = cursor.readNextKey()) {
+                items.add(cursor.readItem(key));
+                weight += kind.weigher().applyAsInt(items.getLast());
             }
+            return new Page<>(items, key == null);
         }
-        return new Page<>(items, true);
     }
 
     @Override

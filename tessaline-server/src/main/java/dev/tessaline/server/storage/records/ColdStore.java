@@ -12,12 +12,14 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -31,6 +33,10 @@ import org.rocksdb.WriteOptions;
 public final class ColdStore implements Closeable {
     private static final byte[] CHECKPOINT_KEY = {};
     private static final List<ColdFamily> SIDE_FAMILIES = List.of(ColdFamily.PURGE_CANDIDATES, ColdFamily.LARGE_VALUES);
+    /** A crash between two families then leaves no record without its value, and no purge candidate without its record. */
+    private static final List<ColdFamily> INGESTION_ORDER =
+            List.of(ColdFamily.LARGE_VALUES, ColdFamily.RECORDS, ColdFamily.PURGE_CANDIDATES);
+
     static final double MAX_BLOB_GARBAGE_FRACTION = 0.2;
 
     private final ColdOptions coldOptions;
@@ -38,6 +44,9 @@ public final class ColdStore implements Closeable {
     private final ColdReader reader;
     private final RocksDatabase database;
     private final AtomicLong maxTimestampMicros = new AtomicLong(Long.MIN_VALUE);
+
+    /** The range erasures before this log position are durable here, and must not be applied again. */
+    private long erasurePosition;
 
     /** The instance on which blob collection is switched on, if any. A reopened instance starts with it off. */
     private @Nullable RocksDB collectingInstance;
@@ -69,8 +78,25 @@ public final class ColdStore implements Closeable {
         if (row == null) {
             return 0;
         }
-        maxTimestampMicros.set(ByteBuffer.wrap(row).getLong(Long.BYTES));
-        return ByteBuffer.wrap(row).getLong();
+        ByteBuffer fields = ByteBuffer.wrap(row);
+        long checkpoint = fields.getLong();
+        maxTimestampMicros.set(fields.getLong());
+        // The row of format 1 ends here.
+        erasurePosition = fields.hasRemaining() ? fields.getLong() : checkpoint;
+        return checkpoint;
+    }
+
+    ColdOptions getOptions() {
+        return coldOptions;
+    }
+
+    long getErasurePosition() {
+        return erasurePosition;
+    }
+
+    /** Returns false if no record was ever written to this store. */
+    boolean mayHoldRecords() {
+        return maxTimestampMicros.get() != Long.MIN_VALUE;
     }
 
     /** Returns whether {@code version} is higher than every version in this store, as that of a new write usually is. */
@@ -80,9 +106,13 @@ public final class ColdStore implements Closeable {
 
     public <T> Page<T> scan(ScanKind<T> kind, RangeSet ranges, @Nullable Key afterKey, long maxWeight)
             throws IOException {
+        return readSnapshot(snapshot -> snapshot.scan(kind, ranges, afterKey, maxWeight));
+    }
+
+    <T> T readSnapshot(ColdSnapshot.Read<T> read) throws IOException {
         return database.read((rocks, families) -> {
             try (var snapshot = new ColdSnapshot(rocks, families)) {
-                return snapshot.scan(kind, ranges, afterKey, maxWeight);
+                return read.run(snapshot);
             }
         });
     }
@@ -105,15 +135,60 @@ public final class ColdStore implements Closeable {
                         case LogChange.OfRange(TokenRange range) -> addRangeErasure(batch, families, range);
                     }
                 }
-                byte[] row = ByteBuffer.allocate(2 * Long.BYTES)
+                byte[] row = ByteBuffer.allocate(3 * Long.BYTES)
                         .putLong(checkpoint)
                         .putLong(maxTimestampMicros.get())
+                        .putLong(erasurePosition)
                         .array();
                 batch.put(ColdFamily.CHECKPOINT.getHandle(families), CHECKPOINT_KEY, row);
                 rocks.write(options, batch);
             }
         });
         cache.applyChanges(changes);
+    }
+
+    /**
+     * Durably erases {@code ranges}, which are those of all erasures before the log position {@code position}. The next write
+     * stores that position, so it is durable no later than any record that a repeated erasure would destroy.
+     *
+     * @return the ranges that held rows; the others get no tombstone, which would keep ingested files out of the last level
+     */
+    RangeSet eraseRanges(RangeSet ranges, long position, long checkpoint) throws IOException {
+        // After a failure this reopens the database, so that no tombstone that is about to be lost hides rows below.
+        write(List.of(), checkpoint);
+        List<TokenRange> occupiedRanges = new ArrayList<>();
+        for (TokenRange range : ranges.getRanges()) {
+            if (!isEmpty(RangeSet.of(range))
+                    || !scan(ScanKind.LARGE_HEADERS, RangeSet.of(range), null, 0)
+                            .complete()) {
+                occupiedRanges.add(range);
+            }
+        }
+        if (!occupiedRanges.isEmpty()) {
+            write(occupiedRanges.stream().<LogChange>map(LogChange.OfRange::new).toList(), checkpoint);
+            flush();
+        }
+        erasurePosition = position;
+        return RangeSet.of(occupiedRanges);
+    }
+
+    /** Durably adds {@code files}, none of whose keys this store may hold. */
+    void ingestFiles(TableFiles files, long checkpoint) throws IOException {
+        maxTimestampMicros.accumulateAndGet(files.getMaxTimestampMicros(), Math::max);
+        write(List.of(), checkpoint);
+        flush();
+        database.write((rocks, families) -> {
+            try (IngestExternalFileOptions options = new IngestExternalFileOptions().setMoveFiles(true)) {
+                for (ColdFamily family : INGESTION_ORDER) {
+                    if (files.hasFile(family)) {
+                        rocks.ingestExternalFile(
+                                family.getHandle(families),
+                                List.of(files.getPath(family).toString()),
+                                options);
+                    }
+                }
+            }
+        });
     }
 
     /** Makes all writes durable. If it or any of them fails, the writes since the last flush may be lost. */
@@ -189,15 +264,7 @@ public final class ColdStore implements Closeable {
             return;
         }
         maxTimestampMicros.accumulateAndGet(value.version().toUnsealed().timestampMicros(), Math::max);
-        if (RowCodec.isLarge(value.getValueLength())) {
-            batch.put(rowKey, RowCodec.encodeHeader(value));
-            batch.put(ColdFamily.LARGE_VALUES.getHandle(families), rowKey, RowCodec.encodeValue(value));
-        } else {
-            batch.put(rowKey, RowCodec.encodeValue(value));
-        }
-        if (RowCodec.isPurgeCandidate(value.isTombstone(), value.expiresAtMillis())) {
-            batch.put(ColdFamily.PURGE_CANDIDATES.getHandle(families), rowKey, RowCodec.encodeHeader(value));
-        }
+        RowCodec.encodeRows(value, (family, row) -> batch.put(family.getHandle(families), rowKey, row));
     }
 
     private static void addRangeErasure(WriteBatch batch, List<ColumnFamilyHandle> families, TokenRange range)

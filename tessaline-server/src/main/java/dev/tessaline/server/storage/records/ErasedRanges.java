@@ -7,8 +7,8 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * The range erasures that are still in the log. Whatever the cold store holds in these ranges is older than the erasure,
- * or is in the log as well, so readers ignore it. Thread-safe.
+ * The range erasures that the cold store has not applied yet. Whatever it holds in these ranges is older than the
+ * erasure, or is in the log as well, so readers ignore it. Thread-safe.
  */
 public final class ErasedRanges {
     private final NavigableMap<Long, List<TokenRange>> rangesByPosition = new TreeMap<>();
@@ -22,19 +22,22 @@ public final class ErasedRanges {
     synchronized void add(long position, List<TokenRange> ranges) {
         rangesByPosition.put(position, ranges);
         union = union.union(RangeSet.of(ranges));
-        unreclaimed = unreclaimed.union(RangeSet.of(ranges));
     }
 
-    /** Forgets the erasures before {@code position}, which a checkpoint has applied to the cold store. */
-    synchronized void removeBefore(long position) {
-        if (rangesByPosition.lowerKey(position) != null) {
-            rangesByPosition.headMap(position).clear();
-            union = RangeSet.of(
-                    rangesByPosition.values().stream().flatMap(List::stream).toList());
-        }
+    synchronized RangeSet getUnionBefore(long position) {
+        return RangeSet.of(rangesByPosition.headMap(position).values().stream()
+                .flatMap(List::stream)
+                .toList());
     }
 
-    /** Returns the ranges that were erased since the last call. */
+    /** Forgets the erasures before {@code position}, which have removed the cold rows of {@code occupiedRanges}. */
+    synchronized void markApplied(long position, RangeSet occupiedRanges) {
+        rangesByPosition.headMap(position).clear();
+        union = getUnionBefore(Long.MAX_VALUE);
+        unreclaimed = unreclaimed.union(occupiedRanges);
+    }
+
+    /** Returns the ranges whose cold rows were removed since the last call. */
     public synchronized RangeSet takeUnreclaimed() {
         RangeSet ranges = unreclaimed;
         unreclaimed = RangeSet.EMPTY;

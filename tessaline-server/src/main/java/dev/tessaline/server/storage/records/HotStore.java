@@ -5,7 +5,6 @@ import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.ChangeCursor;
 import dev.tessaline.core.store.ChangePage;
 import dev.tessaline.core.store.Key;
-import dev.tessaline.core.store.Page;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.server.storage.log.FrameHeader;
 import dev.tessaline.server.storage.log.RingLog;
@@ -16,8 +15,10 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.PrimitiveIterator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,9 @@ public final class HotStore implements Closeable {
     /** One key of a scan; {@code item} is null if the key was erased. */
     record Row<T>(Key key, @Nullable T item) {}
 
+    /** The distinct tokens that the log has in {@code range}, in ascending order. */
+    record TokenRun(TokenRange range, PrimitiveIterator.OfLong tokens) {}
+
     /** Bounds the time of one read of the change log that finds few changes in its ranges. */
     private static final long MAX_EXAMINED_BYTES = 64L << 20;
 
@@ -47,18 +51,20 @@ public final class HotStore implements Closeable {
     private final LongAdder erasedRecordCount = new LongAdder();
     private volatile long durablePosition;
     private volatile long visiblePosition;
+    private volatile long checkpointEnd;
 
     @SuppressWarnings("UnusedVariable") // Storing what a prefetch has read keeps the compiler from removing the reads.
     private long prefetchSink;
 
-    /** Takes ownership of {@code log} and indexes its frames. */
-    HotStore(RingLog log) {
+    /** Takes ownership of {@code log} and indexes its frames. The cold store has the range erasures before {@code erasurePosition}. */
+    HotStore(RingLog log, long erasurePosition) {
         this.log = log;
         durablePosition = log.getHead();
         visiblePosition = log.getHead();
         while (visiblePosition < log.getTail()) {
             publishFrame(Objects.requireNonNull(log.readHeader(visiblePosition)));
         }
+        erasedRanges.markApplied(erasurePosition, RangeSet.EMPTY);
     }
 
     public RingLog getLog() {
@@ -77,6 +83,18 @@ public final class HotStore implements Closeable {
     /** Returns a durable position beyond which no read has seen anything. */
     public long getDurablePosition() {
         return durablePosition;
+    }
+
+    /** Returns a position from which on no checkpoint, running or failed, has copied a frame that was written since the opening. */
+    long getCheckpointEnd() {
+        return checkpointEnd;
+    }
+
+    /** Announces that a checkpoint will copy the frames that start before {@code end}. For the checkpoint thread. */
+    void beginCheckpoint(long end) {
+        if (end > checkpointEnd) {
+            checkpointEnd = end;
+        }
     }
 
     /** Returns how many records were finally deleted, or erased from the log with their range, since the head at the opening. */
@@ -183,29 +201,24 @@ public final class HotStore implements Closeable {
         }
     }
 
-    /** Reads the keys in {@code range} that follow {@code afterKey}, in order, until they weigh {@code maxWeight}. */
-    <T> Page<Row<T>> scan(ScanKind<T> kind, TokenRange range, @Nullable Key afterKey, long maxWeight) {
-        List<Row<T>> rows = new ArrayList<>();
-        long weight = 0;
-        Key lastKey = afterKey;
+    /** Returns the tokens of a prefix of {@code range}: at least {@code minCount}, unless the range has fewer. */
+    TokenRun collectTokens(TokenRange range, int minCount, boolean purgeCandidatesOnly) {
+        LongStream.Builder tokens = LongStream.builder();
+        int count = 0;
         TokenRange remaining = range;
         while (true) {
-            TokenWindow window = index.collectTokens(remaining, log.getHead(), kind.isPurgeCandidatesOnly());
-            for (long token : window.getSortedTokens()) {
-                for (Row<T> row : readRows(kind, token)) {
-                    if (lastKey != null && row.key().compareTo(lastKey) <= 0) {
-                        continue;
-                    }
-                    if (weight >= maxWeight) {
-                        return new Page<>(rows, false);
-                    }
-                    rows.add(row);
-                    lastKey = row.key();
-                    weight += row.item() == null ? 1 : kind.weigher().applyAsInt(row.item());
+            TokenWindow window = index.collectTokens(remaining, log.getHead(), purgeCandidatesOnly);
+            long[] sorted = window.getSortedTokens();
+            for (int tokenIndex = 0; tokenIndex < sorted.length; tokenIndex++) {
+                if (tokenIndex == 0 || sorted[tokenIndex] != sorted[tokenIndex - 1]) {
+                    tokens.add(sorted[tokenIndex]);
+                    count++;
                 }
             }
-            if (window.getLast() == range.last()) {
-                return new Page<>(rows, true);
+            if (count >= minCount || window.getLast() == range.last()) {
+                return new TokenRun(
+                        new TokenRange(range.first(), window.getLast()),
+                        tokens.build().iterator());
             }
             remaining = new TokenRange(window.getLast() + 1, range.last());
         }
@@ -252,7 +265,7 @@ public final class HotStore implements Closeable {
     }
 
     /** Returns the rows of all keys with one token, in key order. */
-    private <T> List<Row<T>> readRows(ScanKind<T> kind, long token) {
+    <T> List<Row<T>> readRows(ScanKind<T> kind, long token) {
         List<Row<T>> rows = new ArrayList<>(1);
         while (index.find(token, log.getHead(), position -> !tryAddRow(kind, position, rows)) != HotIndex.NOT_FOUND) {
             rows.clear();

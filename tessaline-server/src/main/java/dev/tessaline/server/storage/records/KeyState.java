@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param sideRows whether the cold store may hold side rows for the key
  */
 public record KeyState(@Nullable RecordHeader header, boolean sideRows) {
-    public static final KeyState ABSENT = new KeyState(null, false);
+    /** A {@link TableLoad} may yet add side rows for the key. */
+    public static final KeyState ABSENT = new KeyState(null, true);
 
     /** Stands in for a cold record, if any, that was not read because the write is known to supersede it. */
     public static final KeyState SUPERSEDED = new KeyState(null, true);

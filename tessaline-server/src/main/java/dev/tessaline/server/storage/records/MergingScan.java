@@ -5,23 +5,27 @@ import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.Page;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
 
 /**
- * Reads one page of a scan from both the log and the cold store. It reads the log first, so a record that a checkpoint
- * moves meanwhile is found at least once.
+ * Reads one page of a scan from both the log and the cold store, in passes. A pass lists tokens of the log, then takes a
+ * snapshot of the cold store, and decodes only the records that the page takes. In this order, a record that a checkpoint
+ * moves meanwhile is in the list or in the snapshot. If a listed record may have left the log, a new pass begins.
  */
 final class MergingScan<T> {
+    /** Each pass costs a seek in every level of the cold store, and each listed token a little of the index. */
+    private static final int TOKENS_PER_PASS = 1024;
+
     private final RecordDatabase records;
     private final ScanKind<T> kind;
     private final TokenRange range;
     private final List<T> items = new ArrayList<>();
     private @Nullable Key lastKey;
+    private @Nullable Key coldKey;
     private long remainingWeight;
 
     MergingScan(RecordDatabase records, ScanKind<T> kind, TokenRange range, @Nullable Key afterKey, int maxWeight) {
@@ -34,43 +38,67 @@ final class MergingScan<T> {
 
     Page<T> readPage() throws IOException {
         boolean complete = lastKey != null && lastKey.getToken() > range.last();
+        long first = range.first();
         while (!complete && remainingWeight > 0) {
-            long first = lastKey == null ? range.first() : Math.max(range.first(), lastKey.getToken());
-            Page<HotStore.Row<T>> hotPage =
-                    records.hot().scan(kind, new TokenRange(first, range.last()), lastKey, remainingWeight);
-            long last = hotPage.complete()
-                    ? range.last()
-                    : hotPage.items().getLast().key().getToken();
-            RangeSet coldRanges = RangeSet.of(new TokenRange(first, last))
-                    .subtract(records.hot().getErasedRanges().getUnion());
-            complete = merge(hotPage, records.cold().scan(kind, coldRanges, lastKey, remainingWeight));
+            first = lastKey == null ? first : Math.max(first, lastKey.getToken());
+
+            HotStore.TokenRun run = records.hot()
+                    .collectTokens(new TokenRange(first, range.last()), TOKENS_PER_PASS, kind.isPurgeCandidatesOnly());
+            if (runPass(run)) {
+                complete = run.range().last() == range.last();
+                first = run.range().last() + 1;
+            }
         }
         return new Page<>(items, complete);
     }
 
-    /** Consumes both pages until the result is full or an incomplete page ends. Returns whether the range has ended. */
-    private boolean merge(Page<HotStore.Row<T>> hotPage, Page<T> coldPage) {
-        Queue<HotStore.Row<T>> hotRows = new ArrayDeque<>(hotPage.items());
-        Queue<T> coldItems = new ArrayDeque<>(coldPage.items());
-        while ((hotPage.complete() || !hotRows.isEmpty()) && (coldPage.complete() || !coldItems.isEmpty())) {
-            HotStore.Row<T> hotRow = hotRows.peek();
-            Key coldKey = coldItems.isEmpty() ? null : kind.keyGetter().apply(coldItems.element());
-            if (hotRow == null && coldKey == null) {
-                return true;
-            } else if (remainingWeight <= 0) {
-                return false;
-            } else if (coldKey != null && (hotRow == null || coldKey.compareTo(hotRow.key()) < 0)) {
-                T item = coldItems.remove();
-                advance(coldKey, isOutdatedCandidate(coldKey) ? null : item);
-            } else {
-                HotStore.Row<T> row = hotRows.remove();
-                if (row.key().equals(coldKey)) {
-                    coldItems.remove();
+    /** Returns whether the pass reached the end of {@code run}. */
+    private boolean runPass(HotStore.TokenRun run) throws IOException {
+        long head = records.hot().getLog().getHead();
+        RangeSet coldRanges = RangeSet.of(run.range())
+                .subtract(records.hot().getErasedRanges().getUnion());
+        return records.cold().readSnapshot(snapshot -> {
+            try (var cursor = new ColdCursor<>(snapshot, kind, coldRanges, lastKey)) {
+                coldKey = cursor.readNextKey();
+                while (run.tokens().hasNext()) {
+                    List<HotStore.Row<T>> rows =
+                            records.hot().readRows(kind, run.tokens().nextLong());
+                    if (rows.isEmpty() || records.hot().getLog().getHead() != head || !addHotRows(rows, cursor)) {
+                        return false;
+                    }
                 }
-                advance(row.key(), row.item());
+                return addColdRows(cursor, null);
             }
+        });
+    }
+
+    /** Adds {@code rows} and the cold rows before them. Returns false if the page is full first. */
+    private boolean addHotRows(List<HotStore.Row<T>> rows, ColdCursor<T> cursor) throws RocksDBException {
+        for (HotStore.Row<T> row : rows) {
+            if (lastKey != null && row.key().compareTo(lastKey) <= 0) {
+                continue;
+            }
+            if (!addColdRows(cursor, row.key()) || remainingWeight <= 0) {
+                return false;
+            }
+            if (row.key().equals(coldKey)) {
+                coldKey = cursor.readNextKey();
+            }
+            advance(row.key(), row.item());
         }
-        return false;
+        return true;
+    }
+
+    /** Adds the cold rows before {@code endKey}, or all if that is null. Returns false if the page is full first. */
+    private boolean addColdRows(ColdCursor<T> cursor, @Nullable Key endKey) throws RocksDBException {
+        while (coldKey != null && (endKey == null || coldKey.compareTo(endKey) < 0)) {
+            if (remainingWeight <= 0) {
+                return false;
+            }
+            advance(coldKey, isOutdatedCandidate(coldKey) ? null : cursor.readItem(coldKey));
+            coldKey = cursor.readNextKey();
+        }
+        return true;
     }
 
     /** A scan of purge candidates does not list the log's other keys, though they too replace cold records. */

@@ -1,5 +1,6 @@
 package dev.tessaline.server.storage.records;
 
+import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.Page;
@@ -19,7 +20,7 @@ public record RecordDatabase(HotStore hot, ColdStore cold) implements Closeable 
             ColdStore cold = resources.add(new ColdStore(directory.getTablesDirectory(), settings));
             var log = new RingLog(directory.getLogFile(), cold.loadCheckpoint(), settings.getLogBytes());
             resources.release();
-            return new RecordDatabase(new HotStore(log), cold);
+            return new RecordDatabase(new HotStore(log, cold.getErasurePosition()), cold);
         }
     }
 
@@ -73,6 +74,18 @@ public record RecordDatabase(HotStore hot, ColdStore cold) implements Closeable 
         return new MergingScan<>(this, kind, range, afterKey, maxWeight).readPage();
     }
 
+    /** Applies the visible range erasures to the cold store, which they then no longer hide. For the checkpoint thread. */
+    public void applyErasures() throws IOException {
+        long position = getPosition();
+        RangeSet ranges = hot.getErasedRanges().getUnionBefore(position);
+        if (!ranges.isEmpty()) {
+            hot.getErasedRanges()
+                    .markApplied(
+                            position,
+                            cold.eraseRanges(ranges, position, hot.getLog().getHead()));
+        }
+    }
+
     @Override
     public void close() throws IOException {
         try (cold) {
@@ -87,6 +100,6 @@ public record RecordDatabase(HotStore hot, ColdStore cold) implements Closeable 
 
     /** Must be evaluated after the log is read, and before the cold store is. */
     private boolean mayBeCold(Key key) {
-        return hot.getLog().getHead() > 0 && !hot.getErasedRanges().getUnion().contains(key.getToken());
+        return cold.mayHoldRecords() && !hot.getErasedRanges().getUnion().contains(key.getToken());
     }
 }

@@ -8,6 +8,7 @@ import dev.tessaline.core.store.VersionedValue;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
 
 /**
  * The encoding of records in RocksDB. All integers are big-endian.
@@ -23,7 +24,28 @@ public final class RowCodec {
     private static final byte LARGE_FLAG = 2;
     private static final int MIN_LARGE_VALUE_BYTES = 4096;
 
+    /** No row key is longer, and no row outside {@link ColdFamily#LARGE_VALUES}. */
+    static final int MAX_INLINE_BYTES = Math.max(Long.BYTES + Key.MAX_BYTES, HEADER_BYTES + MIN_LARGE_VALUE_BYTES);
+
     private RowCodec() {}
+
+    /** Receives the rows of one record. */
+    @FunctionalInterface
+    interface RowConsumer {
+        void acceptRow(ColdFamily family, byte[] row) throws RocksDBException;
+    }
+
+    static void encodeRows(VersionedValue value, RowConsumer consumer) throws RocksDBException {
+        if (isLarge(value.getValueLength())) {
+            consumer.acceptRow(ColdFamily.RECORDS, encodeHeader(value));
+            consumer.acceptRow(ColdFamily.LARGE_VALUES, encodeValue(value));
+        } else {
+            consumer.acceptRow(ColdFamily.RECORDS, encodeValue(value));
+        }
+        if (isPurgeCandidate(value.isTombstone(), value.expiresAtMillis())) {
+            consumer.acceptRow(ColdFamily.PURGE_CANDIDATES, encodeHeader(value));
+        }
+    }
 
     static boolean isLarge(int valueLength) {
         return valueLength >= MIN_LARGE_VALUE_BYTES;
@@ -58,10 +80,9 @@ public final class RowCodec {
                 .array();
     }
 
-    static Key decodeKey(byte[] rowKey) {
+    static Key decodeKey(byte[] rowKey, int length) {
         return new Key(
-                ByteBuffer.wrap(rowKey).getLong() ^ Long.MIN_VALUE,
-                Arrays.copyOfRange(rowKey, Long.BYTES, rowKey.length));
+                ByteBuffer.wrap(rowKey).getLong() ^ Long.MIN_VALUE, Arrays.copyOfRange(rowKey, Long.BYTES, length));
     }
 
     /** Returns the lowest row key that is in {@code range} and follows {@code afterKey}. */
@@ -109,8 +130,12 @@ public final class RowCodec {
     }
 
     static VersionedValue decodeValue(Key key, byte[] row) {
+        return decodeValue(key, row, row.length);
+    }
+
+    static VersionedValue decodeValue(Key key, byte[] row, int rowLength) {
         RecordHeader header = decodeHeader(key, row);
-        byte[] value = header.tombstone() ? null : Arrays.copyOfRange(row, HEADER_BYTES, row.length);
+        byte[] value = header.tombstone() ? null : Arrays.copyOfRange(row, HEADER_BYTES, rowLength);
         return new VersionedValue(header.version(), value, header.expiresAtMillis());
     }
 }

@@ -26,18 +26,22 @@ public record ScanKind<T>(
     /** Decodes a row of the cold store. */
     @FunctionalInterface
     interface RowDecoder<T> {
-        T decode(ColdSnapshot snapshot, Key key, byte[] row) throws RocksDBException;
+        T decode(ColdSnapshot snapshot, Key key, byte[] row, int rowLength) throws RocksDBException;
     }
 
     public static final ScanKind<KeyedValue> RECORDS = new ScanKind<KeyedValue>(
             ColdFamily.RECORDS,
             (entry, key) -> entry.isRecord() ? new KeyedValue(key, Objects.requireNonNull(entry.decodeValue())) : null,
-            (snapshot, key, row) -> new KeyedValue(key, snapshot.loadValue(key, row)),
+            (snapshot, key, row, rowLength) -> new KeyedValue(key, snapshot.loadValue(key, row, rowLength)),
             KeyedValue::key,
             KeyedValue::getSizeBytes);
     public static final ScanKind<RecordHeader> HEADERS = createHeaderKind(ColdFamily.RECORDS, LogEntry::decodeHeader);
     public static final ScanKind<RecordHeader> PURGE_CANDIDATES = createHeaderKind(
             ColdFamily.PURGE_CANDIDATES, (entry, key) -> entry.isPurgeCandidate() ? entry.decodeHeader(key) : null);
+
+    /** For the cold store only. */
+    static final ScanKind<RecordHeader> LARGE_HEADERS =
+            createHeaderKind(ColdFamily.LARGE_VALUES, LogEntry::decodeHeader);
 
     boolean isPurgeCandidatesOnly() {
         return family == ColdFamily.PURGE_CANDIDATES;
@@ -45,6 +49,6 @@ public record ScanKind<T>(
 
     private static ScanKind<RecordHeader> createHeaderKind(ColdFamily family, EntryDecoder<RecordHeader> entryDecoder) {
         return new ScanKind<RecordHeader>(
-                family, entryDecoder, (_, key, row) -> RowCodec.decodeHeader(key, row), RecordHeader::key, _ -> 1);
+                family, entryDecoder, (_, key, row, _) -> RowCodec.decodeHeader(key, row), RecordHeader::key, _ -> 1);
     }
 }

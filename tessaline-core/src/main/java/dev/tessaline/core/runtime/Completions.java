@@ -1,14 +1,13 @@
-package dev.tessaline.core.repair;
+package dev.tessaline.core.runtime;
 
-import dev.tessaline.core.runtime.Completion;
 import org.jspecify.annotations.Nullable;
 
 /** Chains asynchronous steps. */
-final class Completions {
+public final class Completions {
     private Completions() {}
 
     /** Returns a completion that runs {@code nextStep} on success, and passes a failure to {@code outcome}. */
-    static Completion continueWith(Completion outcome, Runnable nextStep) {
+    public static Completion continueWith(Completion outcome, Runnable nextStep) {
         return failure -> {
             if (failure == null) {
                 nextStep.run();
@@ -19,7 +18,7 @@ final class Completions {
     }
 
     /** Returns a completion that completes {@code outcome}, with the first failure, at its {@code count}th call. */
-    static Completion joinAll(int count, Completion outcome) {
+    public static Completion joinAll(int count, Completion outcome) {
         return new Completion() {
             private int remainingCount = count;
             private @Nullable Exception firstFailure;

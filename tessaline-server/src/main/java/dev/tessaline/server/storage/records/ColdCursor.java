@@ -1,0 +1,62 @@
+package dev.tessaline.server.storage.records;
+
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.store.Key;
+import java.util.Iterator;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+
+/** Iterates over the rows of some ranges in a {@link ColdSnapshot}. Confined to one thread. */
+final class ColdCursor<T> implements AutoCloseable {
+    private final ColdSnapshot snapshot;
+    private final ScanKind<T> kind;
+    private final Iterator<TokenRange> ranges;
+    private final @Nullable Key afterKey;
+
+    /** An array that RocksDB allocates costs several times the copy. This one holds any key, and any row of a scan. */
+    private final byte[] buffer = new byte[RowCodec.MAX_INLINE_BYTES];
+
+    private ColdSnapshot.@Nullable RangeIterator rows;
+
+    ColdCursor(ColdSnapshot snapshot, ScanKind<T> kind, RangeSet ranges, @Nullable Key afterKey) {
+        this.snapshot = snapshot;
+        this.kind = kind;
+        this.ranges = ranges.getRanges().iterator();
+        this.afterKey = afterKey;
+    }
+
+    /** Moves to the next row and returns its key, or returns null at the end. */
+    @Nullable
+    Key readNextKey() throws RocksDBException {
+        if (rows != null) {
+            rows.iterator().next();
+        }
+        while (rows == null || !rows.iterator().isValid()) {
+            if (rows != null) {
+                rows.iterator().status();
+                close();
+            }
+            if (!ranges.hasNext()) {
+                return null;
+            }
+            rows = snapshot.openIterator(kind.family(), ranges.next(), afterKey);
+        }
+        return RowCodec.decodeKey(buffer, rows.iterator().key(buffer));
+    }
+
+    /** Decodes the present row, which has {@code key}. */
+    T readItem(Key key) throws RocksDBException {
+        int rowLength = Objects.requireNonNull(rows).iterator().value(buffer);
+        return kind.rowDecoder().decode(snapshot, key, buffer, rowLength);
+    }
+
+    @Override
+    public void close() {
+        if (rows != null) {
+            rows.close();
+            rows = null;
+        }
+    }
+}

@@ -1,0 +1,158 @@
+package dev.tessaline.server.storage.records;
+
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.Page;
+import dev.tessaline.core.store.RecordHeader;
+import dev.tessaline.core.store.VersionedValue;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+
+/**
+ * Writes sorted records of one range to table files and adds those to the cold store, while the log takes other writes to
+ * the range. Every method blocks, and one thread at a time calls them.
+ *
+ * <p>RocksDB prefers an ingested row to every earlier one, and readers prefer a log entry to every row, whatever the
+ * versions. Three rules keep that equal to a merge by version:
+ *
+ * <ol>
+ *   <li>A record enters a file only if neither the log nor the cold store has its key. The caller logs the others.
+ *   <li>A key that is written afterwards stays in the log until {@link #findShadowedRecords} has returned, or else the load
+ *       fails. So an ingested row replaces no other row, and no checkpoint replaces it unnoticed.
+ *   <li>The caller logs each ingested record that such a write, of an older version, hides.
+ * </ol>
+ */
+public final class TableLoad implements Closeable {
+    private final RecordDatabase records;
+    private final TableFiles files;
+    private final long startPosition;
+
+    /** The tokens from the first record in the files to the last. */
+    private @Nullable TokenRange fileRange;
+
+    /** @param pathPrefix a unique start for the names of temporary files, on the file system of the cold store */
+    public TableLoad(RecordDatabase records, Path pathPrefix) {
+        this.records = records;
+        files = new TableFiles(
+                pathPrefix,
+                records.cold().getOptions()::createFileOptions,
+                records.hot().getLog().isDirectIo());
+        startPosition = records.getPosition();
+    }
+
+    /** Adds {@code batch} to the files, and returns the records that the caller must log instead. */
+    public List<KeyedValue> addRecords(List<KeyedValue> batch, Predicate<KeyedValue> prefersLog) throws IOException {
+        List<KeyedValue> loggedRecords = new ArrayList<>();
+        List<KeyedValue> candidates = new ArrayList<>(batch.size());
+        // The log is read first, so a key that a checkpoint moves meanwhile is found at least once.
+        for (KeyedValue record : batch) {
+            (isLogged(record.key()) || prefersLog.test(record) ? loggedRecords : candidates).add(record);
+        }
+        if (!candidates.isEmpty()) {
+            Predicate<Key> mayBeCold = readColdKeys(candidates);
+            for (KeyedValue record : candidates) {
+                if (mayBeCold.test(record.key())) {
+                    loggedRecords.add(record);
+                } else {
+                    addToFiles(record);
+                }
+            }
+        }
+        return loggedRecords;
+    }
+
+    public void finishFiles() throws IOException {
+        try {
+            files.finishFiles();
+        } catch (RocksDBException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    /** Makes the files durable and visible, unless {@code cancelled} holds. For the checkpoint thread. */
+    public void ingestFiles(BooleanSupplier cancelled) throws IOException {
+        if (fileRange != null) {
+            records.applyErasures();
+            // An erasure that must follow this load is submitted after its cancellation, so it has not been applied
+            // yet.
+            if (!cancelled.getAsBoolean()) {
+                checkLogRetained();
+                records.cold().ingestFiles(files, records.hot().getLog().getHead());
+            }
+        }
+    }
+
+    /** Returns the ingested records that the caller must log. The writes that began before the ingestion must be visible. */
+    public List<KeyedValue> findShadowedRecords() throws IOException {
+        List<KeyedValue> shadowedRecords = new ArrayList<>();
+        if (fileRange != null) {
+            HotStore.TokenRun run = records.hot().collectTokens(fileRange, Integer.MAX_VALUE, false);
+            while (run.tokens().hasNext()) {
+                for (HotStore.Row<RecordHeader> row :
+                        records.hot().readRows(ScanKind.HEADERS, run.tokens().nextLong())) {
+                    VersionedValue value = row.item() == null ? null : readNewerColdValue(row.item());
+                    if (value != null) {
+                        shadowedRecords.add(new KeyedValue(row.key(), value));
+                    }
+                }
+            }
+            checkLogRetained();
+        }
+        return shadowedRecords;
+    }
+
+    @Override
+    public void close() throws IOException {
+        files.close();
+    }
+
+    private @Nullable VersionedValue readNewerColdValue(RecordHeader logged) throws IOException {
+        ColdReader reader = records.cold().getReader();
+        RecordHeader cold = reader.readState(logged.key()).header();
+        return cold != null && cold.supersedes(logged) ? reader.read(logged.key()) : null;
+    }
+
+    private boolean isLogged(Key key) {
+        return records.hot().read(key, (_, _) -> true) != null;
+    }
+
+    /** Returns a test that holds at least for the keys of {@code candidates} that the cold store has. */
+    private Predicate<Key> readColdKeys(List<KeyedValue> candidates) throws IOException {
+        RangeSet ranges = RangeSet.of(new TokenRange(
+                        candidates.getFirst().key().getToken(),
+                        candidates.getLast().key().getToken()))
+                .subtract(records.hot().getErasedRanges().getUnion());
+        Page<RecordHeader> page = records.cold().scan(ScanKind.HEADERS, ranges, null, candidates.size());
+        Set<Key> keys = page.items().stream().map(RecordHeader::key).collect(Collectors.toSet());
+        return page.complete() ? keys::contains : _ -> true;
+    }
+
+    private void addToFiles(KeyedValue record) throws IOException {
+        long token = record.key().getToken();
+        fileRange = new TokenRange(fileRange == null ? token : fileRange.first(), token);
+        try {
+            files.addRecord(record);
+        } catch (RocksDBException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    private void checkLogRetained() throws IOException {
+        long checkpointEnd = records.hot().getCheckpointEnd();
+        if (checkpointEnd > startPosition) {
+            throw new IOException("a checkpoint reached log position %d during a load that began at position %d"
+                    .formatted(checkpointEnd, startPosition));
+        }
+    }
+}
