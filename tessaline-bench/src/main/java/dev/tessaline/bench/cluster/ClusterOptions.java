@@ -44,6 +44,14 @@ public final class ClusterOptions {
     @Option(names = "--node-java-options", paramLabel = "OPTIONS", description = "JVM options of the nodes.")
     String javaOptions = "";
 
+    // On a virtual machine with a busy host this cuts p99 severalfold. It is off because it occupies every CPU and
+    // needs a C
+    // compiler. See journal/tail-latency.md.
+    @Option(
+            names = "--keep-cpus-awake",
+            description = "Run an idle-priority loop on every CPU, so that no virtual CPU halts and resumes late.")
+    boolean keepCpusAwake;
+
     public ClusterOptions(int nodeCount, int coresPerNode, String memory) {
         this.nodeCount = nodeCount;
         this.coresPerNode = coresPerNode;
@@ -65,12 +73,16 @@ public final class ClusterOptions {
 
     /** Like {@link #prepareSettings()}, and reserves CPUs for {@code joinerCount} nodes that are added later. */
     public ClusterSettings prepareSettings(int joinerCount) throws IOException, InterruptedException {
+        List<Integer> awakeCpus = keepCpusAwake ? CpuAffinity.readAllowedCpus() : List.of();
         List<String> cpuLists =
                 coresPerNode > 0 ? CpuAffinity.reserveCpus(nodeCount + joinerCount, coresPerNode) : List.of();
         Path created =
                 directory == null ? Files.createTempDirectory("tessaline-bench-") : Files.createDirectories(directory);
         if (!PathUtils.isEmptyDirectory(created)) {
             throw new IllegalArgumentException("--directory must be empty, got " + created);
+        }
+        if (keepCpusAwake) {
+            IdleSpinners.start(awakeCpus, created.toAbsolutePath());
         }
         System.out.printf(
                 "Starting %d nodes in %s%s%n", nodeCount, created, cpuLists.isEmpty() ? "" : " on CPUs " + cpuLists);

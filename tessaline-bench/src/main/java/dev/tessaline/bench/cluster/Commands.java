@@ -1,8 +1,11 @@
 package dev.tessaline.bench.cluster;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
@@ -44,5 +47,16 @@ public final class Commands {
                     .formatted(String.join(" ", command), process.exitValue(), output.strip()));
         }
         return output;
+    }
+
+    /** Compiles the C source {@code resourceName}, which is beside {@code owner}, and returns the path of {@code output}. */
+    public static String compileResource(Class<?> owner, String resourceName, Path output, String... options)
+            throws IOException, InterruptedException {
+        List<String> command = new ArrayList<>(List.of("cc", "-O2", "-o", output.toString(), "-x", "c", "-"));
+        command.addAll(List.of(options));
+        try (InputStream source = Objects.requireNonNull(owner.getResourceAsStream(resourceName))) {
+            runWithInput(command, new String(source.readAllBytes(), StandardCharsets.UTF_8));
+        }
+        return output.toString();
     }
 }

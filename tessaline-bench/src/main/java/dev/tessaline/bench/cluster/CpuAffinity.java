@@ -49,7 +49,7 @@ public final class CpuAffinity {
                 .toList();
     }
 
-    private static List<Integer> readAllowedCpus() throws IOException {
+    static List<Integer> readAllowedCpus() throws IOException {
         return Files.readAllLines(Path.of("/proc/self/status")).stream()
                 .filter(line -> line.startsWith(STATUS_FIELD))
                 .map(line -> parseList(line.substring(STATUS_FIELD.length())))

@@ -4,15 +4,12 @@ import dev.tessaline.bench.cluster.Commands;
 import dev.tessaline.bench.cluster.NodeHosts;
 import dev.tessaline.core.ring.NodeAddress;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -36,7 +33,8 @@ public final class PreloadedFaults implements NodeHosts {
             libraries.add(FAKETIME_LIBRARY);
         }
         if (features.contains(TestbedFeature.SLOW_SYNC)) {
-            libraries.add(compileSlowSync(directory));
+            libraries.add(Commands.compileResource(
+                    PreloadedFaults.class, "slow_sync.c", directory.resolve("slow_sync.so"), "-shared", "-fPIC"));
         }
     }
 
@@ -80,15 +78,5 @@ public final class PreloadedFaults implements NodeHosts {
         if (!output.strip().equals("2001")) {
             throw new IllegalStateException("clock faults need the package libfaketime: " + output.strip());
         }
-    }
-
-    private static String compileSlowSync(Path directory) throws IOException, InterruptedException {
-        String library = directory.resolve("slow_sync.so").toString();
-        try (InputStream source = Objects.requireNonNull(PreloadedFaults.class.getResourceAsStream("slow_sync.c"))) {
-            Commands.runWithInput(
-                    List.of("cc", "-shared", "-fPIC", "-o", library, "-x", "c", "-"),
-                    new String(source.readAllBytes(), StandardCharsets.UTF_8));
-        }
-        return library;
     }
 }

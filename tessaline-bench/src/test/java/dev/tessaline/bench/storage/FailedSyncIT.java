@@ -68,9 +68,7 @@ class FailedSyncIT {
     }
 
     private NodeHosts createHosts(Path controlFile) throws Exception {
-        String library = directory.resolve("failed_sync.so").toString();
-        Path source = Path.of(FailedSyncIT.class.getResource("failed_sync.c").toURI());
-        Commands.run("cc", "-shared", "-fPIC", "-o", library, source.toString());
+        String library = Commands.compileResource(FailedSyncIT.class, "failed_sync.c", directory.resolve("failed_sync.so"), "-shared", "-fPIC");
         var hosts = new LoopbackHosts(0);
         return index -> hosts.createHost(index)
                 .appendPrefix(List.of("env", "LD_PRELOAD=" + library, "FAILED_SYNC_FILE=" + controlFile));
