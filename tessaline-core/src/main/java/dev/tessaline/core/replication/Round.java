@@ -104,6 +104,22 @@ abstract class Round {
         table.removeRound(id);
     }
 
+    /** Lets the {@link LagDetector}, if it is free, follow the contacts that have not executed the request. */
+    final void sampleLag() {
+        if (!table.getLagDetector().isSampling() && !wasRetried()) {
+            table.getLagDetector()
+                    .startSample(
+                            id,
+                            contacts.stream()
+                                    .filter(contact -> contact.replyIndex < 0
+                                            || !replies.get(contact.replyIndex)
+                                                    .body()
+                                                    .isSuccess())
+                                    .map(contact -> contact.node)
+                                    .toList());
+        }
+    }
+
     final boolean wasRetried() {
         return retryCount > 0;
     }
@@ -114,8 +130,12 @@ abstract class Round {
     }
 
     final void handleReply(NodeId node, ReplyMessage message) {
+        if (finished) {
+            table.getLagDetector().handleLateReply(node, message);
+            return;
+        }
         Contact contact = findContact(node);
-        if (finished || contact == null) {
+        if (contact == null) {
             return;
         }
         ReplyBody body = message.body().isSuccess() ? acceptBody(message.body()) : message.body();
@@ -183,8 +203,11 @@ abstract class Round {
     private void askMoreNodes(boolean forceWalk) {
         router.guessOwners(token).forEach(this::askNode);
         List.copyOf(replies).forEach(this::askNamedNodes);
+        if (!forceWalk && hasOwnerReply()) {
+            return;
+        }
         for (int rack = 0; rack < Member.RACK_COUNT; rack++) {
-            if (forceWalk ? !hasUsableVote(rack) : !hasOwnerReply() && !isAwaitingReply(rack)) {
+            if (forceWalk ? !hasUsableVote(rack) : !isAwaitingReply(rack)) {
                 askNextClockwiseNode(rack);
             }
         }

@@ -23,6 +23,7 @@ final class RoundTable {
     private final Clock clock;
     private final Router router;
     private final PeerLatencies latencies;
+    private final LagDetector lagDetector;
     private final Metrics.Counter retries;
     private final SequenceTable<Round> rounds;
     private boolean timerScheduled;
@@ -37,6 +38,7 @@ final class RoundTable {
         this.clock = environment.clock();
         this.router = router;
         this.latencies = latencies;
+        this.lagDetector = new LagDetector(loop, latencies);
         this.rounds = new SequenceTable<>(environment.random().nextLong());
         this.retries = environment
                 .metrics()
@@ -55,6 +57,10 @@ final class RoundTable {
 
     PeerLatencies getLatencies() {
         return latencies;
+    }
+
+    LagDetector getLagDetector() {
+        return lagDetector;
     }
 
     long getTimeNanos() {
@@ -76,6 +82,8 @@ final class RoundTable {
         Round round = rounds.get(message.roundId());
         if (round != null) {
             round.handleReply(sender.getNodeId(), message);
+        } else {
+            lagDetector.handleLateReply(sender.getNodeId(), message);
         }
     }
 

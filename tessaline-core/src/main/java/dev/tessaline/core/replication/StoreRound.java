@@ -62,6 +62,7 @@ final class StoreRound extends Round {
                 && (kind == Kind.WRITE_BACK
                         || QuorumRule.hasNodeMajority(replies, operation.rounds.getRouter()::isDeparted))) {
             finish();
+            sampleLag();
             operation.handleStored(value);
         } else if (kind.isRepeatable() && isRefusedByPurgeFence(replies)) {
             finish();
