@@ -13,7 +13,7 @@ import java.util.concurrent.locks.LockSupport;
 final class TurnPacer {
     private static final long MIN_TURN_NANOS = 250_000;
     private static final long SAMPLE_NANOS = Duration.ofMillis(5).toNanos();
-    private static final int MIN_MESSAGES_PER_SAMPLE = 150;
+    private static final int MIN_MESSAGES_PER_SAMPLE = 75;
 
     private long sampleStartNanos = System.nanoTime();
     private long turnStartNanos = sampleStartNanos;
