@@ -2,7 +2,8 @@
 # Derives a node's JVM options from its memory setting. Sourced by bin/tessaline.
 # The heap gets 1/4 of the setting and network buffers 1/8; the node gives storage the other 5/8.
 
-readonly DEFAULT_MEMORY_MIB=2048
+readonly MIN_DEFAULT_MEMORY_MIB=2048
+readonly MAX_DEFAULT_MEMORY_MIB=8192
 readonly SMALL_NODE_MAX_MIB=512
 readonly C1_ONLY_MAX_MIB=128
 # Both limits must allow several copies of values of the maximum size. A small node uses this
@@ -28,11 +29,11 @@ get_memory_setting() {
   echo "${memory//[[:space:]\"\']/}"
 }
 
-# Prints the size $1 in MiB. An invalid size gives the default, and the node then reports it.
+# Prints the size $1 in MiB. An invalid size gives the lowest default, and the node then reports it.
 convert_to_mib() {
   shopt -s nocasematch
   if [[ ! $1 =~ ^([0-9]{1,15})([kmgt]?)(i?b)?$ ]]; then
-    echo "$DEFAULT_MEMORY_MIB"
+    echo "$MIN_DEFAULT_MEMORY_MIB"
     return
   fi
   local count=$((10#${BASH_REMATCH[1]}))
@@ -45,10 +46,25 @@ convert_to_mib() {
   esac
 }
 
+# Prints a quarter of the machine's or the container's memory, which is the JVM's own default
+# for its heap, within the bounds above.
+get_default_memory() {
+  [[ $("$JAVA_HOME/bin/java" -XX:+PrintCommandLineFlags -version 2>&1) =~ MaxHeapSize=([0-9]+) ]]
+  local quarter_mib=$((BASH_REMATCH[1] >> 20))
+  quarter_mib=$((quarter_mib > MIN_DEFAULT_MEMORY_MIB ? quarter_mib : MIN_DEFAULT_MEMORY_MIB))
+  echo "$((quarter_mib < MAX_DEFAULT_MEMORY_MIB ? quarter_mib : MAX_DEFAULT_MEMORY_MIB))m"
+}
+
 # Appends to the array jvm_options. $@: the arguments of `start`.
 add_node_jvm_options() {
-  local memory_mib heap_mib direct_mib
-  memory_mib=$(convert_to_mib "$(get_memory_setting "$@")")
+  local memory memory_mib heap_mib direct_mib
+  memory=$(get_memory_setting "$@")
+  if [[ -z $memory ]]; then
+    select_java_home java
+    memory=$(get_default_memory)
+    jvm_options+=("-Dtessaline.defaultMemory=$memory")
+  fi
+  memory_mib=$(convert_to_mib "$memory")
   heap_mib=$((memory_mib / 4 > MIN_HEAP_MIB ? memory_mib / 4 : MIN_HEAP_MIB))
   direct_mib=$((memory_mib / 8 > MIN_DIRECT_MIB ? memory_mib / 8 : MIN_DIRECT_MIB))
   jvm_options+=("-Xmx${heap_mib}m" "-XX:MaxDirectMemorySize=${direct_mib}m" -XX:+ExitOnOutOfMemoryError)
@@ -66,12 +82,13 @@ add_node_jvm_options() {
     jvm_options+=("-XX:MaxNewSize=$((memory_mib > 160 ? memory_mib / 8 : 20))m")
     export MALLOC_ARENA_MAX=${MALLOC_ARENA_MAX:-2}
   else
-    # A young pause copies only the requests in progress, so a large young generation makes pauses
-    # rarer and no longer. Huge pages, for the heap and for storage's malloc, avoid most TLB misses.
-    jvm_options+=(-XX:+UseG1GC "-Xms${heap_mib}m" "-XX:NewSize=$((heap_mib * 2 / 5))m" -XX:MaxGCPauseMillis=5
-      -XX:+UseTransparentHugePages)
+    # ZGC's pauses are under a millisecond, where G1's take up to hundreds on a young heap.
+    # Frequent collections keep reusing the same pages, since the first use of a page is slow.
+    jvm_options+=(-XX:+UseZGC -XX:-ZUncommit -XX:ZCollectionIntervalMinor=1 -Xms192m -XX:+AlwaysPreTouch)
+    # Without speculation, a branch that runs for the first time, as many do when a peer fails,
+    # does not send the whole request path back to the interpreter. This costs about 5% of CPU.
+    jvm_options+=(-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 -XX:-UseTypeSpeculation)
+    # Huge pages for storage's malloc avoid most TLB misses.
     export GLIBC_TUNABLES=${GLIBC_TUNABLES:-glibc.malloc.hugetlb=1}
-    # G1 allocates an array of half a region or more outside the young generation, at a high cost.
-    jvm_options+=("-XX:G1HeapRegionSize=$((heap_mib >= 768 ? 8 : 2))m")
   fi
 }

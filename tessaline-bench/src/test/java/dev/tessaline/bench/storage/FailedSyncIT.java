@@ -68,7 +68,8 @@ class FailedSyncIT {
     }
 
     private NodeHosts createHosts(Path controlFile) throws Exception {
-        String library = Commands.compileResource(FailedSyncIT.class, "failed_sync.c", directory.resolve("failed_sync.so"), "-shared", "-fPIC");
+        String library = Commands.compileResource(
+                FailedSyncIT.class, "failed_sync.c", directory.resolve("failed_sync.so"), "-shared", "-fPIC");
         var hosts = new LoopbackHosts(0);
         return index -> hosts.createHost(index)
                 .appendPrefix(List.of("env", "LD_PRELOAD=" + library, "FAILED_SYNC_FILE=" + controlFile));

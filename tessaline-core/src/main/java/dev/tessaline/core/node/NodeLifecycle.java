@@ -119,7 +119,7 @@ final class NodeLifecycle {
         } else if (existing.isPresent()) {
             continueMember(roster, existing.get(), Progress.NONE);
         } else {
-            joinAsNewMember(roster, sameName.size());
+            listener.scheduleJoin(() -> joinAsNewMember(roster, sameName.size()));
         }
     }
 
@@ -238,7 +238,7 @@ final class NodeLifecycle {
             context.getLoop()
                     .scheduleRepeatedly(PROGRESS_PERSIST_INTERVAL, () -> peerProgress.persistChanges(membership));
             started = true;
-            listener.onStart();
+            listener.onStart(mode == StartMode.FOUNDER);
             stopIfDeparted();
         });
     }

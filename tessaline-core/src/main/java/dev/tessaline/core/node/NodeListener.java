@@ -3,8 +3,13 @@ package dev.tessaline.core.node;
 /** Follows the lifecycle of a node. Each method runs on the control loop, at most once. */
 @FunctionalInterface
 public interface NodeListener {
-    /** The process has started as a member, and can coordinate requests. */
-    default void onStart() {}
+    /** Runs {@code join} on the control loop once the process is fit to be part of write quorums, as a joiner is at once. */
+    default void scheduleJoin(Runnable join) {
+        join.run();
+    }
+
+    /** The process has started as a member, and can coordinate requests. A {@code founder} has just created its cluster. */
+    default void onStart(boolean founder) {}
 
     /** The process must stop. */
     void onStop(StopReason reason, String message);

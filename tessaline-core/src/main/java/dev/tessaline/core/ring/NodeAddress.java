@@ -7,7 +7,7 @@ import dev.tessaline.core.wire.WireWriter;
 /** The host and client port of a node. Its other ports follow from the client port. */
 public record NodeAddress(String host, int port) implements Encodable {
     private static final int PEER_PORT_OFFSET = 1000;
-    private static final int HTTP_PORT_OFFSET = 2000;
+    public static final int HTTP_PORT_OFFSET = 2000;
     private static final int MAX_HOST_LENGTH = 253;
     public static final int MAX_PORT = 65535 - HTTP_PORT_OFFSET;
 

@@ -8,16 +8,19 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /** The content of each HTTP path. No path takes input or returns a key or a value. Thread-safe. */
 public final class HttpRoutes implements HttpServer.ContentSource {
     private final NodeAdmin admin;
+    private final BooleanSupplier warmingUp;
     private final Executor controlLoop;
     private final PrometheusMetrics metrics;
     private volatile boolean draining;
 
-    public HttpRoutes(NodeAdmin admin, Executor controlLoop, PrometheusMetrics metrics) {
+    public HttpRoutes(NodeAdmin admin, BooleanSupplier warmingUp, Executor controlLoop, PrometheusMetrics metrics) {
         this.admin = admin;
+        this.warmingUp = warmingUp;
         this.controlLoop = controlLoop;
         this.metrics = metrics;
         metrics.registerGauge("ready", "1 if /ready answers 200", () -> isReady() ? 1 : 0);
@@ -41,14 +44,20 @@ public final class HttpRoutes implements HttpServer.ContentSource {
     }
 
     private boolean isReady() {
-        return !draining && admin.isReady();
+        return !draining && !warmingUp.getAsBoolean() && admin.isReady();
     }
 
     private HttpContent getReadiness() {
         return isReady()
                 ? HttpContent.ofText(HttpResponseStatus.OK, "ready")
-                : HttpContent.ofText(
-                        HttpResponseStatus.SERVICE_UNAVAILABLE, draining ? "stopping" : "not ready; see /status");
+                : HttpContent.ofText(HttpResponseStatus.SERVICE_UNAVAILABLE, describeUnreadiness());
+    }
+
+    private String describeUnreadiness() {
+        if (draining) {
+            return "stopping";
+        }
+        return warmingUp.getAsBoolean() ? "warming up" : "not ready; see /status";
     }
 
     private CompletionStage<ClusterStatus> collectStatus() {

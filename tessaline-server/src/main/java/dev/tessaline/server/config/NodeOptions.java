@@ -6,6 +6,7 @@ import dev.tessaline.core.ring.TokenChoices;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,6 +22,11 @@ public final class NodeOptions {
     private static final long MIN_MEMORY_BYTES = 64L << 20;
     private static final long MEMORY_BYTES_PER_DATA_LOOP = 256L << 20;
     private static final int MAX_DATA_LOOP_COUNT = 64;
+    private static final int DEFAULT_WARM_UP_MILLIS = 30_000;
+    private static final int MAX_WARM_UP_MILLIS = 600_000;
+
+    /** SMALL_NODE_MAX_MIB of bin/lib/node-jvm.sh. */
+    private static final long SMALL_NODE_MAX_BYTES = 512L << 20;
 
     @Option(names = "--name", paramLabel = "NAME", description = "Name of this node, unique in the cluster. Required.")
     private @Nullable String name;
@@ -62,10 +68,10 @@ public final class NodeOptions {
     @Option(
             names = "--memory",
             paramLabel = "SIZE",
-            defaultValue = "2g",
+            defaultValue = "${sys:tessaline.defaultMemory:-2g}",
             converter = ByteSizeConverter.class,
             description =
-                    "Memory for the heap, network buffers and storage caches; at least 64m. Default: ${DEFAULT-VALUE}.")
+                    "Memory for the heap, network buffers and storage caches; at least 64m. Default: a quarter of the machine's, from 2g to 8g.")
     private long memoryBytes;
 
     @Option(
@@ -73,6 +79,14 @@ public final class NodeOptions {
             paramLabel = "COUNT",
             description = "Threads that serve requests. Default: one per core, at most one per 256m of --memory.")
     private @Nullable Integer dataLoopCount;
+
+    @Option(
+            names = "--max-warm-up-ms",
+            paramLabel = "MILLIS",
+            description =
+                    "Longest run of synthetic load, which gets the code compiled, before a join or before /ready after a restart. Default: "
+                            + DEFAULT_WARM_UP_MILLIS + ", or 0 with --memory up to 512m.")
+    private @Nullable Integer warmUpMillis;
 
     @Option(
             names = "--tokens",
@@ -104,6 +118,7 @@ public final class NodeOptions {
         checkRange("--port", port, 1, NodeAddress.MAX_PORT);
         checkRange("--tokens", tokenCount, 1, TokenChoices.MAX_TOKEN_COUNT);
         checkRange("--data-loops", getDataLoopCount(), 1, MAX_DATA_LOOP_COUNT);
+        checkRange("--max-warm-up-ms", getMaxWarmUpDuration().toMillis(), 0, MAX_WARM_UP_MILLIS);
         tuningOptions.validateSettings();
         if (memoryBytes < MIN_MEMORY_BYTES) {
             throw new ConfigurationException("--memory must be at least 64m, got %d bytes".formatted(memoryBytes));
@@ -215,6 +230,11 @@ public final class NodeOptions {
     public int getDataLoopCount() {
         int maximum = Math.min(Runtime.getRuntime().availableProcessors(), MAX_DATA_LOOP_COUNT);
         return dataLoopCount != null ? dataLoopCount : Math.clamp(memoryBytes / MEMORY_BYTES_PER_DATA_LOOP, 1, maximum);
+    }
+
+    public Duration getMaxWarmUpDuration() {
+        return Duration.ofMillis(Objects.requireNonNullElse(
+                warmUpMillis, memoryBytes > SMALL_NODE_MAX_BYTES ? DEFAULT_WARM_UP_MILLIS : 0));
     }
 
     public int getTokenCount() {

@@ -57,6 +57,7 @@ final class NodeRuntime {
     private final Node node;
     private final RespServer respServer;
     private final HttpRoutes httpRoutes;
+    private final WarmUp warmUp;
 
     /** Opens the data directory and builds the node. Everything that must be closed is added to {@code resources}. */
     NodeRuntime(
@@ -79,6 +80,8 @@ final class NodeRuntime {
                 new StorageSettings(options.getStorageMemoryBytes()),
                 metrics,
                 corruption -> stopListener.accept(new StopCause.Corruption(String.valueOf(corruption.getMessage())))));
+        warmUp = resources.add(
+                new WarmUp(options.getDataDirectory().resolve("warm-up"), options.getMaxWarmUpDuration(), log));
         loops = new EventLoops(options.getDataLoopCount(), fatalErrorHandler);
         resources.add(loops::close);
         localProcess = new LocalProcess(seedSource.nextLong(), storage::getDurablePosition);
@@ -91,7 +94,7 @@ final class NodeRuntime {
                 metrics,
                 new AdminService(node.getAdmin(), loops.getControlLoop()),
                 clientTls);
-        httpRoutes = new HttpRoutes(node.getAdmin(), loops.getControlLoop(), metrics);
+        httpRoutes = new HttpRoutes(node.getAdmin(), warmUp::isRunning, loops.getControlLoop(), metrics);
         SoftHeapLimit.enforceLimit(heapBytes, loops.getControlLoop());
         ProcessMetrics.monitorLoopDelay(metrics, loops);
         ProcessMetrics.registerGauges(metrics, options.getDataDirectory());
@@ -113,6 +116,14 @@ final class NodeRuntime {
                         options.getRack(),
                         options.getDataDirectory()));
         loops.getControlLoop().execute(node::start);
+    }
+
+    Node getNode() {
+        return node;
+    }
+
+    EventLoops getLoops() {
+        return loops;
     }
 
     /** Announces the stop, and lets the requests of clients and peers finish. */
@@ -169,7 +180,16 @@ final class NodeRuntime {
     /** Runs on the control loop. */
     private final class LifecycleListener implements NodeListener {
         @Override
-        public void onStart() {
+        public void scheduleJoin(Runnable join) {
+            var _ = warmUp.start().thenRun(() -> loops.getControlLoop().execute(join));
+        }
+
+        @Override
+        public void onStart(boolean founder) {
+            // A new cluster has no clients yet.
+            if (!founder) {
+                var _ = warmUp.start();
+            }
             respServer.startServing(
                     node.getClusterView(),
                     network::getDisconnectedPeers,

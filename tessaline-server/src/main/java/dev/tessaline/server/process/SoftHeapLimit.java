@@ -20,7 +20,8 @@ final class SoftHeapLimit {
     }
 
     static void enforceLimit(long limitBytes, EventLoop loop) {
-        if (limitBytes < Math.min(Runtime.getRuntime().maxMemory(), MIN_HARD_LIMIT_BYTES)) {
+        long hardLimitBytes = Runtime.getRuntime().maxMemory();
+        if (limitBytes < hardLimitBytes && hardLimitBytes <= MIN_HARD_LIMIT_BYTES) {
             loop.scheduleRepeatedly(CHECK_INTERVAL, new SoftHeapLimit(limitBytes)::collectIfExceeded);
         }
     }

@@ -1,0 +1,126 @@
+package dev.tessaline.server.process;
+
+import dev.tessaline.core.node.status.InitProgress;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeAddress;
+import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.runtime.EventLog;
+import dev.tessaline.server.config.NodeOptions;
+import dev.tessaline.server.storage.directory.ResourceScope;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
+import picocli.CommandLine;
+
+/**
+ * A throwaway cluster within this process, for the {@link WarmUp}. Its nodes listen on loopback under random secrets, so
+ * neither clients nor real nodes can talk to them. Confined to the warm-up thread.
+ */
+final class ScratchCluster implements Closeable {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final int MAX_POLL_COUNT = 200;
+    private static final Duration PAUSE_DURATION = Duration.ofMillis(40);
+
+    private final Path directory;
+    private final String clusterSecret = UUID.randomUUID().toString();
+    private final String password = UUID.randomUUID().toString();
+    private final List<NodeAddress> addresses = new ArrayList<>();
+    private final List<NodeRuntime> founders = new ArrayList<>();
+    private final ResourceScope resources = new ResourceScope();
+    private final ResourceScope joinerResources = resources.add(new ResourceScope());
+
+    ScratchCluster(Path directory) {
+        this.directory = directory;
+    }
+
+    /** Starts one node per rack, and waits until they serve requests. */
+    void start() throws IOException, InterruptedException {
+        for (int rack = 0; rack < Member.RACK_COUNT; rack++) {
+            addresses.add(chooseAddress());
+            founders.add(startNode(rack, addresses.getLast(), resources));
+        }
+        for (int pollCount = 0;
+                !founders.stream().allMatch(runtime -> runtime.getNode().isMember());
+                pollCount++) {
+            if (pollCount == MAX_POLL_COUNT) {
+                throw new IOException("the scratch cluster did not form within %d s"
+                        .formatted(POLL_INTERVAL.multipliedBy(MAX_POLL_COUNT).toSeconds()));
+            }
+            advanceCreation(founders.getLast());
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
+    /** Returns the client addresses of the founders. */
+    List<NodeAddress> getAddresses() {
+        return List.copyOf(addresses);
+    }
+
+    String getPassword() {
+        return password;
+    }
+
+    void addJoiner() throws IOException {
+        startNode(0, chooseAddress(), joinerResources);
+    }
+
+    void stopJoiner() throws IOException {
+        joinerResources.close();
+    }
+
+    /** Briefly blocks the data loops of the founder with {@code index} modulo their count. */
+    void pauseNode(int index) {
+        founders.get(index % founders.size())
+                .getLoops()
+                .getDataLoops()
+                .forEach(loop -> loop.execute(() -> LockSupport.parkNanos(PAUSE_DURATION.toNanos())));
+    }
+
+    @Override
+    public void close() throws IOException {
+        resources.close();
+    }
+
+    private static void advanceCreation(NodeRuntime runtime) {
+        Callback<InitProgress> ignoreResult = Callback.of(_ -> {}, _ -> {});
+        runtime.getLoops()
+                .getControlLoop()
+                .execute(() -> runtime.getNode().getAdmin().initialize(Member.RACK_COUNT, ignoreResult));
+    }
+
+    private NodeRuntime startNode(int rack, NodeAddress address, ResourceScope scope) throws IOException {
+        String name = "scratch-" + address.port();
+        NodeOptions options = CommandLine.populateCommand(
+                new NodeOptions(),
+                "--name=" + name,
+                "--rack=rack-" + rack,
+                "--data-dir=" + directory.resolve(name),
+                "--port=" + address.port(),
+                "--seeds=" + addresses.getFirst(),
+                "--memory=128m",
+                "--data-loops=1",
+                "--tokens=16",
+                "--max-warm-up-ms=0",
+                "--cluster-secret=" + clusterSecret,
+                "--password=" + password);
+        options.validateSettings(Map.of());
+        NodeRuntime runtime = new NodeRuntime(options, EventLog.SILENT, scope, _ -> {}, _ -> {});
+        runtime.start();
+        return runtime;
+    }
+
+    /** Returns an address whose ports are at and below one that the kernel reports as free. */
+    private static NodeAddress chooseAddress() throws IOException {
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.ofLiteral(NodeOptions.LOOPBACK_HOST))) {
+            return new NodeAddress(NodeOptions.LOOPBACK_HOST, socket.getLocalPort() - NodeAddress.HTTP_PORT_OFFSET);
+        }
+    }
+}

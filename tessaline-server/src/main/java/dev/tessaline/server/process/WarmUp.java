@@ -1,0 +1,111 @@
+package dev.tessaline.server.process;
+
+import dev.tessaline.core.runtime.EventLog;
+import dev.tessaline.server.storage.directory.Directories;
+import dev.tessaline.server.storage.directory.ResourceScope;
+import java.io.Closeable;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has the JVM compile the request path before clients depend on it. Interpreted code is so slow that a new process
+ * which takes its share of a busy cluster's load delays requests by hundreds of milliseconds. Thread-safe.
+ *
+ * <p>Synthetic requests must not touch real data, so they go to a {@link ScratchCluster}, which runs the same classes over
+ * real sockets and files. It also goes through a join, pauses and a stop. See journal/tail-latency.md.
+ */
+final class WarmUp implements Closeable {
+    private static final Duration STEP_DURATION = Duration.ofMillis(500);
+    private static final int LAST_JOINER_STEP = 6;
+
+    /** The warm-up ends after this many consecutive steps in which the compilers were mostly idle. */
+    private static final int REQUIRED_IDLE_STEP_COUNT = 3;
+
+    private static final long MAX_IDLE_COMPILATION_MILLIS = STEP_DURATION.toMillis() / 4;
+
+    private final Path directory;
+    private final Duration maxDuration;
+    private final EventLog log;
+    private @Nullable CompletableFuture<?> completion;
+    private volatile boolean cancelled;
+
+    /** Deletes {@code directory}, which holds the files of a warm-up that was killed. */
+    WarmUp(Path directory, Duration maxDuration, EventLog log) throws IOException {
+        this.directory = directory;
+        this.maxDuration = maxDuration;
+        this.log = log;
+        Directories.deleteRecursively(directory);
+    }
+
+    /** Starts the warm-up in the background, once. The result completes when it has succeeded or failed. */
+    synchronized CompletionStage<?> start() {
+        if (completion == null) {
+            CompletableFuture<Boolean> finished = new CompletableFuture<>();
+            completion = finished;
+            Thread.ofPlatform().daemon().name("warm-up").start(() -> {
+                run();
+                finished.complete(true);
+            });
+        }
+        return completion;
+    }
+
+    synchronized boolean isRunning() {
+        return completion != null && !completion.isDone();
+    }
+
+    @Override
+    public void close() {
+        cancelled = true;
+        start().toCompletableFuture().join();
+    }
+
+    private void run() {
+        if (maxDuration.isZero() || cancelled) {
+            return;
+        }
+        long startNanos = System.nanoTime();
+        log.info("warming up for at most %d ms".formatted(maxDuration.toMillis()));
+        try (ResourceScope resources = new ResourceScope()) {
+            resources.add(() -> Directories.deleteRecursively(directory));
+            ScratchCluster cluster = resources.add(new ScratchCluster(directory));
+            cluster.start();
+            WarmUpClient client = new WarmUpClient(cluster.getAddresses(), cluster.getPassword(), resources);
+            runSteps(cluster, client, startNanos + maxDuration.toNanos());
+            log.info("warm-up ended after %d ms"
+                    .formatted(Duration.ofNanos(System.nanoTime() - startNanos).toMillis()));
+        } catch (IOException | InterruptedException failure) {
+            log.warn("warm-up failed, so the first requests will be slow: " + failure.getMessage());
+        }
+    }
+
+    private void runSteps(ScratchCluster cluster, WarmUpClient client, long deadlineNanos) throws IOException {
+        cluster.addJoiner();
+        int idleStepCount = 0;
+        for (int step = 1; idleStepCount < REQUIRED_IDLE_STEP_COUNT && isBefore(deadlineNanos); step++) {
+            long initialCompilationMillis = getCompilationMillis();
+            cluster.pauseNode(step);
+            for (long endNanos = System.nanoTime() + STEP_DURATION.toNanos(); isBefore(endNanos); ) {
+                client.runPipelines();
+            }
+            if (step == LAST_JOINER_STEP) {
+                cluster.stopJoiner();
+            }
+            boolean idle = getCompilationMillis() - initialCompilationMillis <= MAX_IDLE_COMPILATION_MILLIS;
+            idleStepCount = idle ? idleStepCount + 1 : 0;
+        }
+    }
+
+    private boolean isBefore(long deadlineNanos) {
+        return !cancelled && System.nanoTime() - deadlineNanos < 0;
+    }
+
+    private static long getCompilationMillis() {
+        return ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
+    }
+}
