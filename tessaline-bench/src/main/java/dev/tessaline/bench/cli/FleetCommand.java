@@ -1,8 +1,6 @@
 package dev.tessaline.bench.cli;
 
 import dev.tessaline.bench.cluster.ClusterOptions;
-import dev.tessaline.bench.cluster.ClusterSettings;
-import dev.tessaline.bench.cluster.LocalCluster;
 import dev.tessaline.bench.load.LoadReport;
 import dev.tessaline.bench.load.Workload;
 import dev.tessaline.bench.load.WorkloadOptions;
@@ -41,18 +39,14 @@ final class FleetCommand implements Callable<Integer> {
         Workload chosenWorkload = workload.toWorkload();
         RespSettings respSettings = resp.toSettings();
         RunOptions.Script script = measurement.createScript();
-        ClusterSettings settings = cluster.prepareSettings();
-        try (LocalCluster nodes = LocalCluster.start(settings, cluster.createLoopbackHosts(), cluster.getNodeCount());
-                RespDriver driver = RespDriver.connect(nodes.getAddresses(), respSettings)) {
-            LoadReport report = run.runScript(driver, chosenWorkload, generator -> {
-                generator.measureServerCpu(nodes::getCpuNanos);
-                script.run(generator);
-            });
-            if (report.violationCount() > 0) {
-                return 1;
+        return cluster.runOnCluster(0, nodes -> {
+            try (RespDriver driver = RespDriver.connect(nodes.getAddresses(), respSettings)) {
+                LoadReport report = run.runScript(driver, chosenWorkload, generator -> {
+                    generator.measureServerCpu(nodes::getCpuNanos);
+                    script.run(generator);
+                });
+                return report.violationCount();
             }
-        }
-        ClusterOptions.deleteDataDirectories(settings);
-        return 0;
+        });
     }
 }

@@ -1,7 +1,6 @@
 package dev.tessaline.bench.repair;
 
 import dev.tessaline.bench.cluster.ClusterOptions;
-import dev.tessaline.bench.cluster.ClusterSettings;
 import dev.tessaline.bench.cluster.LocalCluster;
 import dev.tessaline.bench.cluster.NodeHttp;
 import dev.tessaline.bench.cluster.NodeProcess;
@@ -31,23 +30,19 @@ final class ClusterRun {
     /** Returns the exit code: 0 unless an answer was wrong. */
     static int runScript(ClusterOptions cluster, RunOptions run, Workload workload, int joinerCount, Script script)
             throws IOException, InterruptedException {
-        ClusterSettings settings = cluster.prepareSettings(joinerCount);
-        try (LocalCluster nodes = LocalCluster.start(settings, cluster.createLoopbackHosts(), cluster.getNodeCount());
-                RespDriver driver = RespDriver.connect(
-                        nodes.getAddressesExcept(List.of(getNodeWithoutClients(nodes))),
-                        RespSettings.DEFAULT.withRouting(RespSettings.Routing.LISTED_SLOTS))) {
-            LoadReport report = run.runScript(driver, workload, generator -> {
-                generator.measureServerCpu(nodes::getCpuNanos);
-                generator.preloadKeys();
-                script.run(nodes, generator);
-                generator.readBackKeys();
-            });
-            if (report.violationCount() > 0) {
-                return 1;
+        return cluster.runOnCluster(joinerCount, nodes -> {
+            try (RespDriver driver = RespDriver.connect(
+                    nodes.getAddressesExcept(List.of(getNodeWithoutClients(nodes))),
+                    RespSettings.DEFAULT.withRouting(RespSettings.Routing.LISTED_SLOTS))) {
+                LoadReport report = run.runScript(driver, workload, generator -> {
+                    generator.measureServerCpu(nodes::getCpuNanos);
+                    generator.preloadKeys();
+                    script.run(nodes, generator);
+                    generator.readBackKeys();
+                });
+                return report.violationCount();
             }
-        }
-        ClusterOptions.deleteDataDirectories(settings);
-        return 0;
+        });
     }
 
     static NodeProcess getNodeWithoutClients(LocalCluster nodes) {
