@@ -58,6 +58,9 @@ final class ChangeFeed {
     /** Writes before this position may have been erased since, so they stay out of {@link #localWrites}. */
     private long lastErasurePosition;
 
+    /** The erased ranges whose writes {@link #localWrites} may still hold. */
+    private RangeSet erasedRanges = RangeSet.EMPTY;
+
     private record Batch(ChangeList changes, ChangeCursor end, long readNanos) {
         int getSizeBytes() {
             return changes.getSizeBytes() + BATCH_OVERHEAD_BYTES;
@@ -84,7 +87,13 @@ final class ChangeFeed {
         store.scanHeaders(TokenRange.ALL, null, 1, Callback.of(onPage, _ -> emptyStoreCursor = null));
     }
 
-    FingerprintCache getLocalWrites() {
+    /** Returns the fingerprints of recent writes. Those in {@code ranges} have not been erased with their range. */
+    FingerprintCache getLocalWrites(RangeSet ranges) {
+        if (!erasedRanges.intersect(ranges).isEmpty()) {
+            erasedRanges = RangeSet.EMPTY;
+            localWrites.clear();
+            lastErasurePosition = store.getChangeCursor().position();
+        }
         return localWrites;
     }
 
@@ -93,9 +102,9 @@ final class ChangeFeed {
         return (double) totalBytes / capacityBytes;
     }
 
-    void forgetLocalWrites() {
-        localWrites.clear();
-        lastErasurePosition = store.getChangeCursor().position();
+    /** The cache is cleared only if it is used for {@code ranges} again, so a node that hands ranges off keeps it. */
+    void forgetLocalWrites(RangeSet ranges) {
+        erasedRanges = erasedRanges.union(ranges);
     }
 
     /** Buffers the writes up to now. One call runs at a time; after a failure, the next call resumes. */

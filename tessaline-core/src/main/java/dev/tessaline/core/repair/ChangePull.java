@@ -71,7 +71,7 @@ final class ChangePull {
     private void requestPage(RangeSet ranges, ChangeCursor cursor) {
         ChangesRequest request = new ChangesRequest(cursor, ranges, target == null, fingerprintsOnly);
         session.call(CopyProtocol.READ_CHANGES, request, reply -> {
-            FingerprintCache localWrites = context.feed().getLocalWrites();
+            FingerprintCache localWrites = context.feed().getLocalWrites(ranges);
             if (!reply.changes().omitsHeaders()) {
                 mergePage(ranges, reply, reply.changes().decodeUnknownHeaders(localWrites));
             } else if (reply.changes().isContainedIn(localWrites)) {

@@ -139,7 +139,7 @@ final class LocalCopy {
         bounds.update(ranges, _ -> PurgeBounds.INITIAL);
         Completion step = Completions.joinAll(3, failure -> {
             pendingErasures.remove(ranges);
-            feed.forgetLocalWrites();
+            feed.forgetLocalWrites(ranges);
             onDurable.onComplete(failure);
         });
         // Storage applies these in order, so a crash cannot leave a cursor that describes erased records.

@@ -75,7 +75,8 @@ final class PeerFollower {
 
     private void handleProbeReply(PeerSession session, ProbeReply reply) {
         if (reply.next() == null
-                || !reply.fingerprints().stream().allMatch(context.feed().getLocalWrites()::contains)) {
+                || !reply.fingerprints().stream()
+                        .allMatch(context.feed().getLocalWrites(session.getRanges())::contains)) {
             pullChanges(session);
             return;
         }

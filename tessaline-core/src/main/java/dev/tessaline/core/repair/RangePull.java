@@ -17,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,10 +76,16 @@ final class RangePull {
         }
     }
 
+    /** A step of a load can last a whole range, so the ranges are spread over the idle slots at once. */
     private void addLoad(RangeSet ranges, @Nullable Key afterKey) {
-        if (!ranges.isEmpty()) {
-            waitingSteps.push(() -> session.runThrottled(
-                    context.loadThrottle(), permit -> startLoad(new ScanPosition(ranges, afterKey), permit)));
+        List<TokenRange> list = ranges.getRanges();
+        int idleSlotCount = Math.max(1, maxRunningCount - runningCount - waitingSteps.size());
+        for (List<TokenRange> part : list.stream()
+                .gather(Gatherers.windowFixed(Math.max(1, Math.ceilDiv(list.size(), idleSlotCount))))
+                .toList()) {
+            var position = new ScanPosition(RangeSet.of(part), afterKey);
+            waitingSteps.push(
+                    () -> session.runThrottled(context.loadThrottle(), permit -> startLoad(position, permit)));
         }
     }
 

@@ -19,9 +19,9 @@ final class BackgroundReader implements AutoCloseable {
     private final StorageHealth health;
     private final ThreadPoolExecutor executor;
 
-    BackgroundReader(String threadName, int threadCount, int priority, StorageHealth health) {
+    BackgroundReader(String threadName, int threadCount, StorageHealth health) {
         this.health = health;
-        executor = StorageThreads.createPool(threadName, threadCount, priority);
+        executor = StorageThreads.createPool(threadName, threadCount);
     }
 
     /** Runs {@code read} in the background, and then {@code callback} on {@code loop}. */

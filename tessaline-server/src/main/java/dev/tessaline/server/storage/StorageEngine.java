@@ -59,8 +59,8 @@ public final class StorageEngine implements Closeable {
                 health,
                 committer,
                 new TableLoaders(databases.records(), loadDirectory, health, committer.getCheckpointThread()),
-                new BackgroundReader("storage-read", POINT_READ_THREAD_COUNT, Thread.NORM_PRIORITY, health),
-                new BackgroundReader("storage-scan", SCAN_THREAD_COUNT, Thread.MIN_PRIORITY, health));
+                new BackgroundReader("storage-read", POINT_READ_THREAD_COUNT, health),
+                new BackgroundReader("storage-scan", SCAN_THREAD_COUNT, health));
         registerGauges(metrics, databases.records());
         var _ = maintenanceThread.scheduleWithFixedDelay(
                 this::refreshMarker, 0, MAINTENANCE_INTERVAL_SECONDS, TimeUnit.SECONDS);

@@ -15,22 +15,15 @@ final class StorageThreads {
 
     /** Returns a pool with a bounded queue, whose idle threads exit. */
     static ThreadPoolExecutor createPool(String name, int threadCount) {
-        return createPool(name, threadCount, Thread.NORM_PRIORITY);
-    }
 
-    @SuppressWarnings("ThreadPriorityCheck") // The launcher maps the lowest priority to a nice value.
-    static ThreadPoolExecutor createPool(String name, int threadCount, int priority) {
         var pool = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,
                 IDLE_TIMEOUT_SECONDS,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(MAX_QUEUED_TASK_COUNT),
-                Thread.ofPlatform()
-                        .daemon()
-                        .priority(priority)
-                        .name(name + "-", 0)
-                        .factory());
+                Thread.ofPlatform().daemon().name(name + "-", 0).factory());
+
         pool.allowCoreThreadTimeOut(true);
         return pool;
     }

@@ -32,8 +32,7 @@ final class TableLoaders implements Closeable {
     private final StorageHealth health;
     private final Executor checkpointThread;
     private final RecentRecordBudget recentRecords;
-    private final ThreadPoolExecutor loadThreads =
-            StorageThreads.createPool("storage-load", THREAD_COUNT, Thread.MIN_PRIORITY);
+    private final ThreadPoolExecutor loadThreads = StorageThreads.createPool("storage-load", THREAD_COUNT);
     private final Set<TableLoad> openLoads = ConcurrentHashMap.newKeySet();
     private final AtomicLong loadCount = new AtomicLong();
 

@@ -49,15 +49,15 @@ final class ColdSnapshot implements AutoCloseable {
     @Nullable
     VersionedValue read(Key key) throws RocksDBException {
         byte[] row = rocks.get(options, RowCodec.encodeKey(key));
-        return row == null ? null : loadValue(key, row, row.length);
+        if (row == null || !RowCodec.hasSeparateValue(row)) {
+            return row == null ? null : RowCodec.decodeValue(key, row);
+        }
+        return decodeLargeValue(
+                key, rocks.get(ColdFamily.LARGE_VALUES.getHandle(families), options, RowCodec.encodeKey(key)));
     }
 
-    /** Decodes a row of this snapshot, fetching the value if it is large. */
-    VersionedValue loadValue(Key key, byte[] row, int rowLength) throws RocksDBException {
-        if (!RowCodec.hasSeparateValue(row)) {
-            return RowCodec.decodeValue(key, row, rowLength);
-        }
-        byte[] largeRow = rocks.get(ColdFamily.LARGE_VALUES.getHandle(families), options, RowCodec.encodeKey(key));
+    /** Decodes the side row of a record whose value is large. */
+    static VersionedValue decodeLargeValue(Key key, byte @Nullable [] largeRow) throws RocksDBException {
         if (largeRow == null) {
             String message = "the large value of token %d is missing".formatted(key.getToken());
             throw new RocksDBException(message, new Status(Status.Code.Corruption, Status.SubCode.None, message));

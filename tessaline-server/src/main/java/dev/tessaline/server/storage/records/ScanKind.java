@@ -26,13 +26,17 @@ public record ScanKind<T>(
     /** Decodes a row of the cold store. */
     @FunctionalInterface
     interface RowDecoder<T> {
-        T decode(ColdSnapshot snapshot, Key key, byte[] row, int rowLength) throws RocksDBException;
+        T decode(ColdCursor<T> cursor, Key key, byte[] row, int rowLength) throws RocksDBException;
     }
 
     public static final ScanKind<KeyedValue> RECORDS = new ScanKind<KeyedValue>(
             ColdFamily.RECORDS,
             (entry, key) -> entry.isRecord() ? new KeyedValue(key, Objects.requireNonNull(entry.decodeValue())) : null,
-            (snapshot, key, row, rowLength) -> new KeyedValue(key, snapshot.loadValue(key, row, rowLength)),
+            (cursor, key, row, rowLength) -> new KeyedValue(
+                    key,
+                    RowCodec.hasSeparateValue(row)
+                            ? cursor.readLargeValue(key)
+                            : RowCodec.decodeValue(key, row, rowLength)),
             KeyedValue::key,
             KeyedValue::getSizeBytes);
     public static final ScanKind<RecordHeader> HEADERS = createHeaderKind(ColdFamily.RECORDS, LogEntry::decodeHeader);
