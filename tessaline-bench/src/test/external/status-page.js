@@ -51,6 +51,7 @@ function createLargeStatus() {
 test("shows a healthy cluster and its request rate", async () => {
   const page = await openPage();
   assert.equal(await page.textContent("#verdict"), "All keys are available");
+  assert.ok(liveStatus.nodes.every((node) => node.disk_refuses_writes === false));
   assert.equal(await page.locator("#racks .panel").count(), 3);
   assert.equal(await page.locator("#node-table tbody tr").count(), liveStatus.nodes.length);
   await page.getByText(/Reads per second \(peak [1-9]/).waitFor();
@@ -69,6 +70,15 @@ test("puts the problems of 1,000 nodes first, and shows markup as text", async (
   await saveScreenshot(page, "1000-nodes");
   await page.getByRole("button", { name: /^node-777:/ }).click();
   assert.deepEqual(await page.locator("#node-table td:first-child").allTextContents(), ["node-777"]);
+});
+
+test("lists a node whose disk refuses writes first, and warns of it", async () => {
+  const failingNode = { ...liveStatus.nodes.at(-1), disk_refuses_writes: true };
+  const page = await openPage({ status: { ...liveStatus, nodes: [...liveStatus.nodes.slice(0, -1), failingNode] } });
+  assert.equal(await page.textContent("#verdict"), "1 node cannot write to its disk");
+  const rows = await page.locator("#node-table tbody tr").allTextContents();
+  assert.match(rows[0], new RegExp(`^${failingNode.name}.*disk refuses writes`));
+  assert.equal(rows.filter((row) => row.includes("disk refuses writes")).length, 1);
 });
 
 test("fits a narrow screen", async () => {

@@ -53,12 +53,16 @@ function showVerdict(tone, title, detail) {
 }
 
 function renderVerdict(status) {
+  const failingDiskCount = nodes.filter((node) => node.disk_refuses_writes).length;
   if (!status.initialized) {
     showVerdict("warning", "Not in a cluster yet",
       `Blank nodes found: ${status.blank_nodes.length}. To create a cluster, run “tessaline init --expect NODE_COUNT”.`);
   } else if (status.unavailable_ranges > 0) {
     showVerdict("critical", `${formatPercentage(status.unavailable_fraction)} of keys are unavailable`,
       "Their ranges have fewer than two voting replicas. Restart the nodes that are down, and check the blocked moves.");
+  } else if (failingDiskCount > 0) {
+    showVerdict("warning", failingDiskCount === 1 ? "1 node cannot write to its disk" : `${failingDiskCount} nodes cannot write to their disks`,
+      "A write needs two other replicas. Free some space, or replace the disk.");
   } else if (status.under_replicated_ranges > 0) {
     showVerdict("warning", "Available with reduced redundancy",
       `${formatPercentage(status.under_replicated_fraction)} of keys have two voting replicas of three.`);
