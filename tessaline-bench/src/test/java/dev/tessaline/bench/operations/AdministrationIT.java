@@ -123,7 +123,9 @@ class AdministrationIT {
         assertThat(runTessaline("import", exportFile, host).errors()).contains("Imported 6,004 keys");
 
         runTessaline("del", "report", host).assertSuccess();
-        assertThat(runTessaline("import", exportFile, host).errors()).contains("Imported 6,004 keys");
+        assertThat(runTessaline("import", exportFile, "--host=127.0.0.1:" + findFreePort(), host)
+                        .errors())
+                .contains("Imported 6,004 keys");
         runTessaline("export", exportFile, host).assertSuccess();
         assertThat(new TreeSet<>(Files.readAllLines(exportFile))).isEqualTo(new TreeSet<>(expectedLines));
 

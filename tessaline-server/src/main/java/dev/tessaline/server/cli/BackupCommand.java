@@ -3,6 +3,7 @@ package dev.tessaline.server.cli;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.server.backup.BackupProgress;
 import dev.tessaline.server.backup.BackupSettings;
+import dev.tessaline.server.client.ClientException;
 import dev.tessaline.server.client.NodeClient;
 import dev.tessaline.server.config.AddressConverter;
 import dev.tessaline.server.config.NodeOptions;
@@ -56,10 +57,7 @@ abstract class BackupCommand implements Callable<Integer> {
     public final Integer call() throws InterruptedException {
         NodeOptions.checkRange("--connections", connectionCount, 1, MAX_CONNECTION_COUNT);
         BackupSettings settings = new BackupSettings(addresses, connectionOptions.createSettings(), connectionCount);
-        // The transfer retries for a minute, which is too long to wait for the report of a mistyped address.
-        try (NodeClient client = new NodeClient(addresses.getFirst(), settings.clientSettings())) {
-            client.executeCommand("PING");
-        }
+        checkAnyHostServes(settings);
         BackupProgress progress = new BackupProgress();
         Runnable report = () -> System.err.println(progressPrefix + " " + progress.formatSummary());
         try (ScheduledExecutorService reporter = Executors.newSingleThreadScheduledExecutor()) {
@@ -69,5 +67,19 @@ abstract class BackupCommand implements Callable<Integer> {
         }
         report.run();
         return CommandLine.ExitCode.OK;
+    }
+
+    /** The transfer retries for a minute, which is too long to wait for the report of a mistyped address. */
+    private void checkAnyHostServes(BackupSettings settings) {
+        for (int index = 0; index < addresses.size(); index++) {
+            try (NodeClient client = new NodeClient(addresses.get(index), settings.clientSettings())) {
+                client.executeCommand("CLUSTER", "MYID");
+                return;
+            } catch (ClientException failure) {
+                if (failure.getKind() == ClientException.Kind.PERMANENT || index == addresses.size() - 1) {
+                    throw failure;
+                }
+            }
+        }
     }
 }

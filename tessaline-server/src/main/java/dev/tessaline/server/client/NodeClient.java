@@ -28,7 +28,7 @@ import redis.clients.jedis.exceptions.JedisException;
 public final class NodeClient implements AutoCloseable {
     private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
     private static final int REPLY_TIMEOUT_MILLIS = 30_000;
-    private static final Set<String> TEMPORARY_ERROR_CODES = Set.of("TRYAGAIN", "NOQUORUM", "UNCERTAIN", "LOADING");
+    private static final Set<String> TEMPORARY_ERROR_CODES = Set.of("TRYAGAIN", "NOQUORUM", "UNCERTAIN", "CLUSTERDOWN");
     private static final Set<String> AUTHENTICATION_ERROR_CODES = Set.of("NOAUTH", "NOPERM", "WRONGPASS");
 
     private final NodeAddress address;
