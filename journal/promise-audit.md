@@ -83,7 +83,7 @@ These were checked in the first pass only, with scripts that are not kept:
 | 3 | A command above a quarter of the heap got `TRYAGAIN` forever. | Its limit ignored the budget. | `ERR` (afe9bf2) |
 | 4 | By reading: a late store could be logged over a newer record. | A checkpoint between two lookups of a key; see [bugs-storage.md](bugs-storage.md). | Proved by `StateLoaderTest`, and fixed |
 | 5 | `status` looked healthy with a full disk. | Such a node still votes. | `disk_refuses_writes` (ad5d9d7) |
-| 6 | Without a quorum, the last of 64 pipelined reads on a new connection failed after 9.6 s. | The read window began at eight and grew only on success, and a deadline starts with its command. | Failures widen it: 2.4 s for 64 reads, 3.6 s for 1,000. That is **still above the timeout**, and now documented. |
+| 6 | Without a quorum, the last of 64 pipelined reads on a new connection failed after 9.6 s. | The read window began at eight and grew only on success, and a deadline starts with its command. | Failures widen it: 2.4 s for 64 reads, 3.6 s for 1,000. That was still above the timeout, and was fixed later; see [client-protocol.md](client-protocol.md). |
 | 7 | Repeating `SETNEWER ... PX` brought back 20 of 40 expired keys, although it was called idempotent. | The version hashes the absolute expiry. | Fixed later; see [setnewer-and-expiry.md](setnewer-and-expiry.md) |
 | 8 | `import` counted, but did not restore, reports that had been deleted since the export. | It uses `SETNEWER`. | Fixed later, with `RESTOREREPORT` |
 | 9 | A node with a missing or damaged blob file starts as intact, and rebuilds only at the first read of it. | There is no scrub. | Docs corrected; behavior unchanged |

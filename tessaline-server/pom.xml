@@ -122,5 +122,23 @@
         </plugins>
       </build>
     </profile>
+    <profile>
+      <!-- The launcher's build compiles no tests, so this jar does not exist there. -->
+      <id>test-fixtures</id>
+      <activation>
+        <property>
+          <name>!maven.test.skip</name>
+        </property>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>dev.tessaline</groupId>
+          <artifactId>tessaline-core</artifactId>
+          <version>${project.version}</version>
+          <type>test-jar</type>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
   </profiles>
 </project>

@@ -3,6 +3,7 @@ package dev.tessaline.bench.operations;
 import static dev.tessaline.bench.operations.ProgramResult.TIMEOUT;
 import static dev.tessaline.bench.operations.ProgramResult.runProgram;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.tessaline.bench.cluster.ClusterSettings;
 import dev.tessaline.bench.cluster.LocalCluster;
@@ -10,6 +11,7 @@ import dev.tessaline.bench.cluster.NodeHttp;
 import dev.tessaline.bench.cluster.NodeProcess;
 import dev.tessaline.bench.cluster.Polling;
 import dev.tessaline.bench.operations.StockClient.Mode;
+import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.NodeAddress;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import redis.clients.jedis.Jedis;
 
 /** Unmodified client libraries, plain and in cluster mode, through a join and a node's death. */
 @Tag("external")
@@ -55,9 +58,13 @@ class StockClientsIT {
                     .isEmpty();
             waitUntilClusterClientsUse(joiner);
             checkRedisTools(address, "joined");
+            checkShardsAndInfo(address, 4);
 
             Map<ClientSession, String> errors = ClientSession.collectErrorsDuring(sessions, () -> {
                 cluster.getNode(1).kill();
+                assertThat(runProgram("redis-cli", "-p", address.port(), "CLUSTER", "NODES")
+                                .assertSuccess())
+                        .doesNotContain(cluster.getNode(1).getAddress() + "@");
                 cluster.waitUntilDown(cluster.getNode(0), cluster.getNode(1), TIMEOUT);
             });
             // A cluster client has connections to the dead node, and fails on them until it reloads its slot map.
@@ -67,6 +74,7 @@ class StockClientsIT {
                 session.checkAcknowledgedKeys();
             }
             checkRedisTools(address, "degraded");
+            checkShardsAndInfo(address, 3);
         }
     }
 
@@ -108,6 +116,22 @@ class StockClientsIT {
                 .lines()
                 .filter(line -> line.startsWith("tessaline_client_request_seconds_count{command=\"set\"}"))
                 .toList();
+    }
+
+    private static void checkShardsAndInfo(NodeAddress address, int nodeCount) {
+        try (Jedis jedis = new Jedis(address.host(), address.port())) {
+            List<Long> slotCounts = jedis.clusterShards().stream()
+                    .map(shard -> shard.getSlots().stream()
+                            .mapToLong(run -> run.getLast() - run.getFirst() + 1)
+                            .sum())
+                    .toList();
+            assertThat(slotCounts)
+                    .hasSize(nodeCount)
+                    .allSatisfy(count ->
+                            assertThat(count).isCloseTo(KeyTokens.SLOT_COUNT / nodeCount, withinPercentage(5)));
+            assertThat(slotCounts.stream().mapToLong(Long::longValue).sum()).isEqualTo(KeyTokens.SLOT_COUNT);
+            assertThat(jedis.clusterInfo()).contains("cluster_state:ok", "cluster_size:" + nodeCount);
+        }
     }
 
     private static void checkRedisTools(NodeAddress address, String value) throws Exception {

@@ -10,6 +10,8 @@ import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,13 +22,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Coordinator implements KeyValueService {
     private static final int MAX_CONCURRENT_SCANS = 64;
+    private static final int READ_CREDIT_DIVISOR = 4;
 
     private final ReplicationSettings settings;
     private final Clock clock;
     private final Versions versions;
     private final RoundTable rounds;
     private final KeyQueue queue;
-    private int scanCount;
+    private final AtomicInteger scanCount;
+    private final long elapsedNanos;
 
     public Coordinator(
             ReplicationSettings settings,
@@ -39,6 +43,8 @@ public final class Coordinator implements KeyValueService {
             Replica localReplica) {
         this.settings = settings;
         this.clock = environment.clock();
+        this.scanCount = new AtomicInteger();
+        this.elapsedNanos = 0;
         this.versions = new Versions(environment);
         PeerLatencies latencies = new PeerLatencies(settings, clock);
         Router router = new Router(transport, localProcess, cluster, ranges, localReplica, latencies);
@@ -46,53 +52,82 @@ public final class Coordinator implements KeyValueService {
         this.queue = new KeyQueue(settings, environment, new FlowControl(settings, latencies), this::startOperation);
     }
 
+    private Coordinator(Coordinator shared, long elapsedNanos) {
+        this.settings = shared.settings;
+        this.clock = shared.clock;
+        this.versions = shared.versions;
+        this.rounds = shared.rounds;
+        this.queue = shared.queue;
+        this.scanCount = shared.scanCount;
+        this.elapsedNanos = elapsedNanos;
+    }
+
+    @Override
+    public KeyValueService withElapsedTime(long newElapsedNanos) {
+        return new Coordinator(this, newElapsedNanos);
+    }
+
     @Override
     public void get(Key key, Callback<@Nullable VersionedValue> callback) {
-        queue.submitRequest(key, new ClientRequest.Get(clock.getTimeNanos(), callback));
+        // A read seldom stores, so after a wait its query may use most of the time that is reserved for a store.
+        long creditNanos = Math.min(elapsedNanos, settings.requestTimeout().toNanos() / READ_CREDIT_DIVISOR);
+        submitRequest(key, new ClientRequest.Get(getStartNanos() + creditNanos, callback));
     }
 
     @Override
     public void set(Key key, byte[] value, long expiresAtMillis, Callback<WriteResult> callback) {
         checkValueLength(value);
-        queue.submitRequest(key, new ClientRequest.Write(clock.getTimeNanos(), value, expiresAtMillis, callback));
+        submitRequest(key, new ClientRequest.Write(getStartNanos(), value, expiresAtMillis, callback));
     }
 
     @Override
     public void delete(Key key, Callback<WriteResult> callback) {
-        queue.submitRequest(
-                key, new ClientRequest.Write(clock.getTimeNanos(), null, VersionedValue.NO_EXPIRY, callback));
+        submitRequest(key, new ClientRequest.Write(getStartNanos(), null, VersionedValue.NO_EXPIRY, callback));
     }
 
     @Override
     public void setNewer(Key key, Report report, Callback<WriteResult> callback) {
         checkValueLength(report.value());
-        queue.submitRequest(key, new ClientRequest.SetNewer(clock.getTimeNanos(), report.toRecord(), callback));
+        submitRequest(key, new ClientRequest.SetNewer(getStartNanos(), report.toRecord(), callback));
     }
 
     @Override
     public void restoreReport(Key key, Report report, Callback<Boolean> callback) {
         checkValueLength(report.value());
-        queue.submitRequest(key, new ClientRequest.Restore(clock.getTimeNanos(), report.toRecord(), callback));
+        submitRequest(key, new ClientRequest.Restore(getStartNanos(), report.toRecord(), callback));
     }
 
     @Override
     public void scan(long firstToken, int recordCount, Callback<ScanPage> callback) {
-        if (scanCount >= MAX_CONCURRENT_SCANS) {
+        if (scanCount.get() >= MAX_CONCURRENT_SCANS) {
             callback.onFailure(new RequestException(RequestException.Kind.TRYAGAIN));
             return;
         }
-        scanCount++;
+        scanCount.incrementAndGet();
         Callback<ScanPage> countingCallback = Callback.of(
                 page -> {
-                    scanCount--;
+                    scanCount.decrementAndGet();
                     callback.onSuccess(page);
                 },
                 failure -> {
-                    scanCount--;
+                    scanCount.decrementAndGet();
                     callback.onFailure(failure);
                 });
-        new ScanOperation(rounds, versions, this, settings.requestTimeout(), countingCallback)
-                .start(firstToken, recordCount);
+        Duration timeout =
+                Duration.ofNanos(Math.max(0, settings.requestTimeout().toNanos() - elapsedNanos));
+        new ScanOperation(rounds, versions, this, timeout, countingCallback).start(firstToken, recordCount);
+    }
+
+    private void submitRequest(Key key, ClientRequest request) {
+        if (elapsedNanos == 0) {
+            queue.submitRequest(key, request);
+        } else {
+            queue.submitDelayedRequest(key, request);
+        }
+    }
+
+    private long getStartNanos() {
+        return clock.getTimeNanos() - elapsedNanos;
     }
 
     private void startOperation(KeyQueue.Batch batch) {

@@ -48,6 +48,15 @@ final class KeyQueue {
         this.queryTimeoutNanos = timeoutNanos / 3 * 2;
     }
 
+    /** Like {@link #submitRequest}, for a request whose time for a query may be up already. */
+    void submitDelayedRequest(Key key, ClientRequest request) {
+        if (clock.getTimeNanos() - request.startNanos() >= queryTimeoutNanos) {
+            request.callback().onFailure(noQuorum);
+        } else {
+            submitRequest(key, request);
+        }
+    }
+
     void submitRequest(Key key, ClientRequest request) {
         if (!flowControl.tryAdmitRequest(key.getBytes().length + request.getValueLength())) {
             request.callback().onFailure(overloaded);

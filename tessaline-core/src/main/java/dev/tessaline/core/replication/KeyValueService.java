@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * RequestException}. An expiry is a Unix time in milliseconds or {@link VersionedValue#NO_EXPIRY}.
  */
 public interface KeyValueService {
+    /** Returns a view for requests that have already waited for {@code elapsedNanos} of their timeout. */
+    KeyValueService withElapsedTime(long elapsedNanos);
+
     /** Reads a key. The result is null if the key is absent, deleted or expired, so it is never a tombstone. */
     void get(Key key, Callback<@Nullable VersionedValue> callback);
 

@@ -192,7 +192,7 @@ final class NodeRuntime {
             }
             respServer.startServing(
                     node.getClusterView(),
-                    network::getDisconnectedPeers,
+                    network,
                     localProcess.getNodeId(),
                     IntStream.range(0, loops.getDataLoops().size())
                             .mapToObj(node::getCoordinator)

@@ -17,6 +17,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
@@ -40,6 +41,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     private static final long MAX_UNANSWERED_BYTES = 8 << 20;
     private static final long MAX_UNAUTHENTICATED_BYTES = 16 << 10;
+    private static final Duration MEMORY_POLL_INTERVAL = Duration.ofMillis(10);
+    private static final int MAX_MEMORY_POLLS = 500;
 
     private final ServerState server;
     private final CommandTable commands;
@@ -50,7 +53,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private final RequestParser parser;
     private final ReplyWriter writer;
     private final ReadWindow readWindow = new ReadWindow();
-    private final Queue<ByteBuf> inputs = new ArrayDeque<>(2);
+    private final TimeoutTracker timeouts = new TimeoutTracker();
+    private final InputQueue inputs;
     private final Queue<Request> requests = new ArrayDeque<>();
     private final Runnable progressTask = this::makeProgress;
     private @Nullable Runnable deferredCommand;
@@ -68,6 +72,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         this.loopIndex = loopIndex;
         this.session = server.createSession();
         this.account = server.getBudget().openAccount();
+        this.inputs = new InputQueue(server.getBudget());
         this.parser = new RequestParser(account);
         this.writer = new ReplyWriter(channel, account);
     }
@@ -86,6 +91,14 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     EventLoop getLoop() {
         return server.getDataLoop(loopIndex);
+    }
+
+    ServerState getServer() {
+        return server;
+    }
+
+    TimeoutTracker getTimeouts() {
+        return timeouts;
     }
 
     /** Returns the coordinator of this connection's loop. */
@@ -115,7 +128,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     /** Discards the input that has not been dispatched, answers the rest and then closes. */
     void closeAfterReplies() {
-        inputs.forEach(ByteBuf::release);
         inputs.clear();
         closing = true;
         scheduleProgress();
@@ -150,7 +162,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             return;
         }
         receivedInput = true;
-        inputs.add(input);
+        inputs.add(input, server.getClock().getTimeNanos());
         dispatchRequests();
     }
 
@@ -215,34 +227,53 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void dispatchRequests() {
-        long nowNanos = server.getClock().getTimeNanos();
-        while (!inputs.isEmpty() && canDispatch()) {
+        while (!inputs.isEmpty() && !parser.isAwaitingMemory() && canDispatch()) {
+            long arrivalNanos = inputs.getFirstArrivalNanos();
             try {
                 List<byte[]> arguments = readRequest();
                 if (arguments != null) {
-                    commands.execute(addRequest(arguments, nowNanos));
+                    commands.execute(addRequest(arguments, arrivalNanos));
+                } else if (parser.isAwaitingMemory()) {
+                    scheduleMemoryPoll(MAX_MEMORY_POLLS);
                 }
             } catch (CommandException e) {
-                addRequest(List.of(), nowNanos).refuse(e);
+                addRequest(List.of(), arrivalNanos).refuse(e);
             } catch (ProtocolException e) {
                 closeWithError(e.toReply());
             }
         }
-        channel.config().setAutoRead(inputs.isEmpty());
+        channel.config()
+                .setAutoRead(inputs.isEmpty()
+                        || (session.access != ClientSession.Access.NONE
+                                && !parser.isAwaitingMemory()
+                                && inputs.canReadAhead()));
+    }
+
+    private void scheduleMemoryPoll(int remainingPollCount) {
+        getLoop().schedule(MEMORY_POLL_INTERVAL, () -> {
+            try {
+                parser.resume(remainingPollCount == 0 || !channel.isActive());
+            } catch (CommandException e) {
+                addRequest(List.of(), 0).refuse(e);
+            }
+            if (parser.isAwaitingMemory()) {
+                scheduleMemoryPoll(remainingPollCount - 1);
+            } else {
+                scheduleProgress();
+            }
+        });
     }
 
     private @Nullable List<byte[]> readRequest() throws ProtocolException {
         try {
-            return parser.readRequest(inputs.element(), session.access != ClientSession.Access.NONE);
+            return parser.readRequest(inputs.getFirstBytes(), session.access != ClientSession.Access.NONE);
         } finally {
-            if (!inputs.element().isReadable()) {
-                inputs.remove().release();
-            }
+            inputs.removeFirstIfConsumed();
         }
     }
 
-    private Request addRequest(List<byte[]> arguments, long nowNanos) {
-        Request request = new Request(this, arguments, nowNanos);
+    private Request addRequest(List<byte[]> arguments, long arrivalNanos) {
+        Request request = new Request(this, arguments, arrivalNanos);
         requests.add(request);
         return request;
     }

@@ -36,10 +36,11 @@ final class ClusterCommands {
         return new Command(name, 2, request -> {
             SlotHints hints = server.getBackend().slotHints();
             EventLoop dataLoop = request.getConnection().getLoop();
-            server.getControlLoop().execute(() -> {
-                Reply reply = query.apply(hints.getTopology());
-                dataLoop.execute(() -> request.completeIfFits(reply));
-            });
+            server.getControlLoop()
+                    .execute(() -> hints.loadTopology(topology -> {
+                        Reply reply = query.apply(topology);
+                        dataLoop.execute(() -> request.completeIfFits(reply));
+                    }));
         });
     }
 }

@@ -4,6 +4,7 @@ import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.server.resp.ClientSession.Access;
 import dev.tessaline.server.resp.Command.Category;
 import dev.tessaline.server.resp.protocol.CommandException;
+import dev.tessaline.server.resp.protocol.RequestParser;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,10 +53,21 @@ final class CommandTable {
             }
             checkRequest(registration.command, request);
             request.setTimer(registration.timer);
-            registration.command.handler().accept(request);
+            request.runWhenAdmitted(estimateValueBytes(registration.command, request), registration.command.handler());
         } catch (CommandException e) {
             request.refuse(e);
         }
+    }
+
+    private static long estimateValueBytes(Command command, Request request) {
+        return switch (command.category()) {
+            case WRITE -> RequestParser.getSizeBytes(request.getArguments());
+            case READ ->
+                command.keys().equals(Command.KeyLayout.NONE)
+                        ? 0
+                        : request.getConnection().getReadWindow().predictValueBytes();
+            default -> 0;
+        };
     }
 
     private static void checkRequest(Command command, Request request) {

@@ -35,6 +35,11 @@ final class KeyAccess {
         return Objects.requireNonNull(FAILURE_REPLIES.get(((RequestException) cause).getKind()));
     }
 
+    static boolean isTimeout(Reply.Failure failure) {
+        return failure.code().equals(RequestException.Kind.NOQUORUM.name())
+                || failure.code().equals(RequestException.Kind.UNCERTAIN.name());
+    }
+
     /** Returns the key that clients route the command by, or refuses the command with MOVED. */
     Key getFirstKey(Request request) {
         Key key = request.getKey(1);
@@ -66,7 +71,7 @@ final class KeyAccess {
             Consumer<Reply> destination) {
         ReadWindow window = request.getConnection().getReadWindow();
         window.startRead();
-        request.getConnection().getService().get(key, new Callback<@Nullable VersionedValue>() {
+        request.getService().get(key, new Callback<@Nullable VersionedValue>() {
             @Override
             public void onSuccess(@Nullable VersionedValue value) {
                 window.finishRead(value == null ? 0 : value.getValueLength());

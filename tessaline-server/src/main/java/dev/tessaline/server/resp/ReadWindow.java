@@ -10,6 +10,13 @@ final class ReadWindow {
 
     private long expectedValueBytes = INITIAL_VALUE_BYTES;
     private int pendingReadCount;
+    private int lastValueBytes;
+    private int previousValueBytes;
+
+    /** Returns the likely size of the next value. One large value among small ones does not raise it. */
+    int predictValueBytes() {
+        return Math.min(lastValueBytes, previousValueBytes);
+    }
 
     boolean isFull() {
         return pendingReadCount * expectedValueBytes >= WINDOW_BYTES;
@@ -19,13 +26,16 @@ final class ReadWindow {
         pendingReadCount++;
     }
 
-    /** A failure widens the window too. Otherwise a pipeline without a quorum would time out a few reads at a time. */
+    /** A failure widens the window too. Otherwise a pipeline without a quorum would try only a few reads before its deadline. */
     void cancelRead() {
-        finishRead(0);
+        pendingReadCount--;
+        expectedValueBytes -= expectedValueBytes / 4;
     }
 
     void finishRead(int valueBytes) {
         pendingReadCount--;
+        previousValueBytes = lastValueBytes;
+        lastValueBytes = valueBytes;
         expectedValueBytes = Math.max(valueBytes, expectedValueBytes - expectedValueBytes / 4);
     }
 }

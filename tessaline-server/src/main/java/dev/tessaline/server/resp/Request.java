@@ -1,5 +1,6 @@
 package dev.tessaline.server.resp;
 
+import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.server.resp.protocol.CommandException;
@@ -10,6 +11,8 @@ import dev.tessaline.server.resp.protocol.RequestParser;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One command of a connection, from its arrival until its reply is written. Confined to that connection's loop. */
@@ -23,17 +26,23 @@ final class Request {
 
     private final ClientConnection connection;
     private final List<byte[]> arguments;
-    private final long startNanos;
+    private final long arrivalNanos;
+
+    /** The part of the timeout that had passed when the command was started. */
+    private long elapsedNanos;
+
+    private long admittedBytes;
     private long reservedBytes;
     private int keyCount = 1;
     private boolean resp3;
     private @Nullable Reply reply;
     private Metrics.@Nullable Timer timer;
 
-    Request(ClientConnection connection, List<byte[]> arguments, long startNanos) {
+    Request(ClientConnection connection, List<byte[]> arguments, long arrivalNanos) {
         this.connection = connection;
         this.arguments = arguments;
-        this.startNanos = startNanos;
+        this.arrivalNanos = arrivalNanos;
+        this.elapsedNanos = connection.getTimeouts().getElapsedNanos(arrivalNanos);
         this.reservedBytes = RequestParser.getSizeBytes(arguments);
         this.resp3 = connection.getSession().resp3;
         connection.getAccount().reserve(reservedBytes);
@@ -42,6 +51,43 @@ final class Request {
 
     ClientConnection getConnection() {
         return connection;
+    }
+
+    /** Returns the coordinator, with what remains of this command's timeout. */
+    KeyValueService getService() {
+        return elapsedNanos == 0
+                ? connection.getService()
+                : connection.getService().withElapsedTime(elapsedNanos);
+    }
+
+    /** Runs {@code handler}, and later commands of the connection, once the node admits {@code valueBytes} of values. */
+    void runWhenAdmitted(long valueBytes, Consumer<Request> handler) {
+        if (valueBytes < LargeValueAdmission.MIN_BYTES) {
+            run(handler);
+            return;
+        }
+        admittedBytes = valueBytes;
+        LongConsumer onAdmitted = elapsedInQueueNanos -> {
+            elapsedNanos = Math.max(elapsedNanos, elapsedInQueueNanos);
+            connection.setDispatchSuspended(false);
+            run(handler);
+        };
+        if (connection
+                .getServer()
+                .getLargeValueAdmission()
+                .acquire(valueBytes, arrivalNanos, connection.getLoop(), onAdmitted)) {
+            run(handler);
+        } else {
+            connection.setDispatchSuspended(true);
+        }
+    }
+
+    private void run(Consumer<Request> handler) {
+        try {
+            handler.accept(this);
+        } catch (CommandException e) {
+            refuse(e);
+        }
     }
 
     ClientSession getSession() {
@@ -135,7 +181,21 @@ final class Request {
 
     void complete(Reply result) {
         reply = result;
+        if (result instanceof Reply.Failure failure && KeyAccess.isTimeout(failure)) {
+            recordTimeout();
+        }
+        if (admittedBytes > 0) {
+            connection.getServer().getLargeValueAdmission().release(admittedBytes);
+        }
         connection.scheduleProgress();
+    }
+
+    private void recordTimeout() {
+        long nowNanos = connection.getServer().getClock().getTimeNanos();
+        connection.getTimeouts().recordTimeout(nowNanos);
+        if (admittedBytes > 0) {
+            connection.getServer().getLargeValueAdmission().recordTimeout(nowNanos);
+        }
     }
 
     @Nullable
@@ -148,7 +208,7 @@ final class Request {
         connection.getAccount().release(reservedBytes);
         connection.addUnansweredKeys(-keyCount);
         if (timer != null) {
-            timer.recordNanos(nowNanos - startNanos);
+            timer.recordNanos(nowNanos - arrivalNanos);
         }
     }
 }

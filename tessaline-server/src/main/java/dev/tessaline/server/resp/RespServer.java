@@ -2,7 +2,6 @@ package dev.tessaline.server.resp;
 
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.ring.ClusterView;
-import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.runtime.Clock;
@@ -11,6 +10,7 @@ import dev.tessaline.server.resp.protocol.Reply;
 import dev.tessaline.server.resp.slots.SlotHints;
 import dev.tessaline.server.transport.EventLoops;
 import dev.tessaline.server.transport.NettyEventLoop;
+import dev.tessaline.server.transport.PeerReachability;
 import dev.tessaline.server.transport.Sockets;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -24,8 +24,6 @@ import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,10 +80,10 @@ public final class RespServer implements AutoCloseable {
      */
     public void startServing(
             ClusterView cluster,
-            Supplier<Set<NodeAddress>> disconnectedPeers,
+            PeerReachability reachability,
             NodeId localId,
             List<? extends KeyValueService> services) {
-        SlotHints slotHints = new SlotHints(loops.getControlLoop(), cluster, disconnectedPeers, localId);
+        SlotHints slotHints = new SlotHints(loops.getControlLoop(), cluster, reachability, localId);
         slotHints.start();
         state.setBackend(new ServerState.Backend(List.copyOf(services), slotHints));
     }

@@ -37,7 +37,7 @@ final class ScanCommand {
             parseOption(index);
         }
         // A scan reads every key, so it runs after the connection's earlier commands and before its later ones.
-        KeyValueService service = request.getConnection().getService();
+        KeyValueService service = request.getService();
         request.getConnection().setDispatchSuspended(true);
         request.getConnection()
                 .runAfterEarlierRequests(() -> service.scan(

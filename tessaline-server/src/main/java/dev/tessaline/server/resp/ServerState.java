@@ -19,10 +19,14 @@ final class ServerState {
     /** The version of Redis whose replies this server follows. Clients choose features by it. */
     static final String REDIS_VERSION = "7.0.0";
 
+    /** A value is sent to up to three peers, and the transport's budget for large frames is a quarter of the clients'. */
+    private static final int LARGE_VALUE_DIVISOR = 12;
+
     private final EventLoops loops;
     private final Clock clock;
     private final Authenticator authenticator;
     private final BufferBudget budget;
+    private final LargeValueAdmission largeValueAdmission;
     private final ClientMetrics metrics;
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final AtomicLong lastSessionId = new AtomicLong();
@@ -33,6 +37,8 @@ final class ServerState {
         this.clock = clock;
         this.authenticator = new Authenticator(settings);
         this.budget = new BufferBudget(settings.maxBufferedBytes());
+        this.largeValueAdmission =
+                new LargeValueAdmission(Math.ceilDiv(settings.maxBufferedBytes(), LARGE_VALUE_DIVISOR));
         this.metrics = new ClientMetrics(metrics, connectionCount);
     }
 
@@ -79,6 +85,10 @@ final class ServerState {
 
     BufferBudget getBudget() {
         return budget;
+    }
+
+    LargeValueAdmission getLargeValueAdmission() {
+        return largeValueAdmission;
     }
 
     ClientMetrics getMetrics() {

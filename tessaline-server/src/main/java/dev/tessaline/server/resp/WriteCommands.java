@@ -59,8 +59,7 @@ final class WriteCommands {
     }
 
     private void storeValue(Request request, byte[] value, Expiry expiry) {
-        request.getConnection()
-                .getService()
+        request.getService()
                 .set(
                         keyAccess.getFirstKey(request),
                         value,
@@ -70,15 +69,12 @@ final class WriteCommands {
 
     private void runSetNewer(Request request) {
         Report report = parseReport(request);
-        request.getConnection()
-                .getService()
-                .setNewer(keyAccess.getFirstKey(request), report, createOkCallback(request::complete));
+        request.getService().setNewer(keyAccess.getFirstKey(request), report, createOkCallback(request::complete));
     }
 
     private void runRestoreReport(Request request) {
         Report report = parseReport(request);
-        request.getConnection()
-                .getService()
+        request.getService()
                 .restoreReport(
                         keyAccess.getFirstKey(request),
                         report,
@@ -103,7 +99,7 @@ final class WriteCommands {
             throw CommandException.createArityError("mset");
         }
         List<Key> keys = keyAccess.getKeys(request, 2);
-        KeyValueService service = request.getConnection().getService();
+        KeyValueService service = request.getService();
         MultiKeyRequest.KeyOperation write = (keyIndex, destination) -> service.set(
                 keys.get(keyIndex),
                 request.getBytes(2 * keyIndex + 2),
@@ -114,7 +110,7 @@ final class WriteCommands {
 
     private void runDelete(Request request) {
         List<Key> keys = keyAccess.getKeys(request, 1);
-        KeyValueService service = request.getConnection().getService();
+        KeyValueService service = request.getService();
         MultiKeyRequest.KeyOperation delete = (keyIndex, destination) -> service.delete(
                 keys.get(keyIndex),
                 KeyAccess.createWriteCallback(result -> Reply.ofInteger(result.keyExisted() ? 1 : 0), destination));

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Set;
 
 /** The peer sockets of a node. They close with the {@link EventLoops}. */
-public final class PeerNetwork {
+public final class PeerNetwork implements PeerReachability {
     private final NetworkContext network;
     private final ConnectionPool controlPool;
     private final List<ConnectionPool> dataPools = new ArrayList<>();
@@ -52,9 +52,14 @@ public final class PeerNetwork {
         return new Endpoint(pool::send, pool.getDispatcher());
     }
 
-    /** Returns the peers whose data connection has just failed. Any thread may call this method. */
+    @Override
     public Set<NodeAddress> getDisconnectedPeers() {
         return network.disconnectedPeers().getAddresses();
+    }
+
+    @Override
+    public void probePeers(List<NodeAddress> peers, Runnable onDone) {
+        new PeerProbe(network, controlPool.getLoop(), onDone).start(peers);
     }
 
     /** Starts listening on the peer port. Blocks, so it must not be called from an event loop. */

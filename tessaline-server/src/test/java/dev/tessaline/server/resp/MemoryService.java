@@ -24,6 +24,7 @@ import java.util.function.Supplier;
  */
 final class MemoryService implements KeyValueService {
     final AtomicInteger requestCount = new AtomicInteger();
+    final AtomicInteger delayedRequestCount = new AtomicInteger();
     final CountDownLatch blockedRequestArrived = new CountDownLatch(1);
     private final EventLoop loop;
     private final NavigableMap<Key, VersionedValue> values = new TreeMap<>();
@@ -36,6 +37,12 @@ final class MemoryService implements KeyValueService {
 
     void releaseBlocked() {
         loop.execute(() -> runInReverse(blockedResults));
+    }
+
+    @Override
+    public KeyValueService withElapsedTime(long elapsedNanos) {
+        delayedRequestCount.incrementAndGet();
+        return this;
     }
 
     @Override

@@ -6,14 +6,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeState;
+import dev.tessaline.core.ring.TestClusterView;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.resp.TestServer.Client;
 import java.io.IOException;
 import java.net.BindException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -24,7 +29,7 @@ class RespServerTest {
 
     private Client startAndConnect(RespSettings settings) throws IOException {
         server = new TestServer(settings);
-        server.startServing(new TestCluster(3));
+        server.startServing(new TestClusterView(3));
         return server.connect();
     }
 
@@ -212,10 +217,10 @@ class RespServerTest {
 
     @Test
     void slotHintsOmitNodesThatAreDownJoiningOrLeaving() throws IOException {
-        TestCluster cluster = new TestCluster(4);
-        cluster.downNodes.add(cluster.members.get(3).id());
-        cluster.addNode(NodeState.JOINING);
-        cluster.addNode(NodeState.LEAVING);
+        TestClusterView cluster = new TestClusterView(4);
+        cluster.markDown(3);
+        cluster.addMember(NodeState.JOINING);
+        cluster.addMember(NodeState.LEAVING);
         server = new TestServer(RespSettings.DEFAULT);
         server.startServing(cluster);
         List<String> lines = server.connect().runInline("CLUSTER NODES").lines().toList();
@@ -226,9 +231,58 @@ class RespServerTest {
     }
 
     @Test
+    void slotHintsOmitAPeerThatHasJustRestarted() throws IOException {
+        TestClusterView cluster = new TestClusterView(3);
+        server = new TestServer(RespSettings.DEFAULT);
+        server.startServing(cluster);
+        server.runOnControlLoop(() -> cluster.restartMember(1));
+        assertThat(server.connect().runInline("CLUSTER NODES"))
+                .contains(":7002@")
+                .doesNotContain(":7001@");
+    }
+
+    @Test
+    void slotHintsOmitAnUpNodeThatRefusesAProbe() throws IOException {
+        Client client = startAndConnect(RespSettings.DEFAULT);
+        server.refusingPeers = Set.of(new NodeAddress("127.0.0.1", 7001));
+        assertThat(client.runInline("CLUSTER NODES")).contains(":7002@").doesNotContain(":7001@");
+    }
+
+    @Test
+    void onlyCommandsThatWaitedBehindATimeoutHaveAShorterOne() throws IOException {
+        Client client = startAndConnect(RespSettings.DEFAULT);
+        assertThat(client.runInline("GET NOQUORUM\r\nGET a")).startsWith("-NOQUORUM ");
+        assertThat(client.readReply()).isEqualTo("$-1");
+        assertThat(client.runInline("GET a")).isEqualTo("$-1");
+        assertThat(server.service.delayedRequestCount).hasValue(1);
+    }
+
+    @Test
+    void largeWritesWaitForMemoryAndAdmissionWhileSmallCommandsPass() throws Exception {
+        Client blocker = startAndConnect(new RespSettings(null, null, 20, 2 << 20));
+        String value = "x".repeat(512 << 10);
+        blocker.send(encodeCommand("SET", "blocked", value));
+        server.service.blockedRequestArrived.await();
+        List<Future<String>> replies = new ArrayList<>();
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int index = 0; index < 10; index++) {
+                Client client = server.connect();
+                String pipeline = encodeCommand("SET", "key" + index, value) + "STRLEN key" + index;
+                replies.add(executor.submit(() -> client.runInline(pipeline) + client.readReply()));
+            }
+            Client smallClient = server.connect();
+            for (int index = 0; index < 200; index++) {
+                assertThat(smallClient.runInline("EXISTS key" + index % 10)).isEqualTo(":0");
+            }
+            server.service.releaseBlocked();
+        }
+        assertThat(replies).map(Future::get).containsOnly("+OK:" + value.length());
+    }
+
+    @Test
     void slotHintsOmitAnUpNodeWhileItIsDisconnected() throws IOException {
         server = new TestServer(RespSettings.DEFAULT);
-        server.startServing(new TestCluster(3));
+        server.startServing(new TestClusterView(3));
         TestServer.Client client = server.connect();
 
         server.disconnectedPeers = Set.of(new NodeAddress("127.0.0.1", 7001));

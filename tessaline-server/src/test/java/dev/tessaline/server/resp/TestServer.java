@@ -3,10 +3,12 @@ package dev.tessaline.server.resp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.ring.NodeAddress;
+import dev.tessaline.core.ring.TestClusterView;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.server.resp.protocol.Reply;
 import dev.tessaline.server.transport.EventLoops;
+import dev.tessaline.server.transport.PeerReachability;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,7 +25,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A {@link RespServer} with one data loop on a free loopback port, over a {@link MemoryService}. */
-public final class TestServer implements AutoCloseable, Clock {
+public final class TestServer implements AutoCloseable, Clock, PeerReachability {
     static final long NOW_MILLIS = 1_700_000_000_000L;
 
     private final AtomicReference<Throwable> fatalError = new AtomicReference<>();
@@ -33,6 +35,7 @@ public final class TestServer implements AutoCloseable, Clock {
     final RespServer server;
     final InetSocketAddress address;
     volatile Set<NodeAddress> disconnectedPeers = Set.of();
+    volatile Set<NodeAddress> refusingPeers = Set.of();
 
     TestServer(RespSettings settings) throws IOException {
         AdminHandler echoSubcommand =
@@ -41,20 +44,31 @@ public final class TestServer implements AutoCloseable, Clock {
         address = server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     }
 
-    void startServing(TestCluster cluster) {
-        CompletableFuture.runAsync(
-                        () -> server.startServing(
-                                cluster,
-                                () -> disconnectedPeers,
-                                cluster.members.getFirst().id(),
-                                List.of(service)),
-                        loops.getControlLoop())
-                .join();
+    void startServing(TestClusterView cluster) {
+        runOnControlLoop(() -> server.startServing(
+                cluster, this, cluster.getMembers().getFirst().id(), List.of(service)));
+    }
+
+    void runOnControlLoop(Runnable task) {
+        CompletableFuture.runAsync(task, loops.getControlLoop()).join();
     }
 
     Client connect() throws IOException {
         clients.add(new Client(new Socket(address.getAddress(), address.getPort())));
         return clients.getLast();
+    }
+
+    @Override
+    public Set<NodeAddress> getDisconnectedPeers() {
+        return disconnectedPeers;
+    }
+
+    @Override
+    public void probePeers(List<NodeAddress> peers, Runnable onDone) {
+        if (peers.stream().anyMatch(refusingPeers::contains)) {
+            disconnectedPeers = refusingPeers;
+        }
+        onDone.run();
     }
 
     @Override

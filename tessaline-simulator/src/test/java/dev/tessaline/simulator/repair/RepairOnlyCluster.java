@@ -11,15 +11,11 @@ import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.repair.RepairService;
 import dev.tessaline.core.repair.RepairSettings;
-import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.IntervalMap;
-import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.RangeSet;
-import dev.tessaline.core.ring.TokenAllocator;
-import dev.tessaline.core.ring.TokenChoices;
-import dev.tessaline.core.ring.TokenMap;
+import dev.tessaline.core.ring.TestClusterView;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.store.Key;
@@ -32,17 +28,14 @@ import dev.tessaline.simulator.environment.SimulatedProcess;
 import dev.tessaline.simulator.environment.Simulation;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Hosts that run nothing but a {@link RepairService}. The test plays the ownership protocol and the clients. */
-final class RepairOnlyCluster implements ClusterView {
+final class RepairOnlyCluster {
     static final int VALUE_BYTES = 200;
     static final RepairSettings SETTINGS = new RepairSettings(
             new RepairSettings.Streaming(8192, 16_384, 128, 4, 1_000_000, Duration.ofSeconds(5)),
@@ -51,7 +44,7 @@ final class RepairOnlyCluster implements ClusterView {
 
     final Simulation simulation;
     private final RepairSettings settings;
-    private final Map<NodeId, Member> members = new TreeMap<>();
+    private final TestClusterView view = new TestClusterView(0);
     private long writeCount;
 
     RepairOnlyCluster(long seed, RepairSettings settings) {
@@ -61,7 +54,7 @@ final class RepairOnlyCluster implements ClusterView {
 
     /** One host, with range states that survive its restarts. */
     final class Replica {
-        final NodeId id = new NodeId(members.size() + 1L);
+        final NodeId id = new NodeId(view.getMembers().size() + 1L);
         final SimulatedHost host = simulation.addHost("replica" + id.value());
         private final IntervalMap<ReplicaState> states = new IntervalMap<>(ReplicaState.NONE);
         private PublishedRanges publishedRanges = new PublishedRanges();
@@ -109,7 +102,7 @@ final class RepairOnlyCluster implements ClusterView {
                     loop.environment(),
                     process.getLocalProcess(),
                     new Rpc(loop.environment(), loop.transport(), loop.dispatcher()),
-                    RepairOnlyCluster.this,
+                    view,
                     publishedRanges,
                     new RepairService.Storage(
                             loop.store(),
@@ -159,19 +152,7 @@ final class RepairOnlyCluster implements ClusterView {
 
     Replica addReplica() {
         Replica replica = new Replica();
-        TokenChoices tokens = TokenAllocator.chooseTokens(TokenMap.EMPTY, replica.id, 0, 1);
-        members.put(
-                replica.id,
-                new Member(
-                        replica.id,
-                        replica.host.getName(),
-                        0,
-                        replica.host.getAddress(),
-                        NodeState.NORMAL,
-                        tokens,
-                        1,
-                        1,
-                        1));
+        view.addMember(replica.host.getName(), replica.host.getAddress(), NodeState.NORMAL, 1);
         return replica;
     }
 
@@ -213,27 +194,4 @@ final class RepairOnlyCluster implements ClusterView {
     Duration waitUntil(String description, BooleanSupplier condition) {
         return simulation.runUntil(description, Duration.ofMinutes(10), condition);
     }
-
-    @Override
-    public TokenMap getTokenMap() {
-        return TokenMap.EMPTY;
-    }
-
-    @Override
-    public @Nullable Member getMember(NodeId id) {
-        return members.get(id);
-    }
-
-    @Override
-    public List<Member> getMembers() {
-        return List.copyOf(members.values());
-    }
-
-    @Override
-    public boolean isUp(NodeId id) {
-        return true;
-    }
-
-    @Override
-    public void addListener(Runnable listener) {}
 }

@@ -8,12 +8,14 @@ import dev.tessaline.core.ownership.descriptor.ProcessRef;
 import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
+import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.ReplicationSettings;
 import dev.tessaline.core.replication.RequestException.Kind;
 import dev.tessaline.core.replication.ScanPage;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.environment.Packet;
 import dev.tessaline.simulator.environment.SimulatedHost;
@@ -120,6 +122,22 @@ class CoordinatorTest {
         earlyReads.forEach(read -> assertThat(cluster.awaitFailure(read)).isEqualTo(Kind.NOQUORUM));
         partition.remove();
         assertThat(cluster.awaitResult(lateRead)).isNull();
+    }
+
+    @Test
+    void requestThatHasWaitedFailsWithinTheRestOfItsTimeout() {
+        network.partition(List.of(first.host));
+        Duration timeout = ReplicationSettings.DEFAULT.requestTimeout();
+        for (Duration elapsed = Duration.ZERO; elapsed.compareTo(timeout) < 0; elapsed = elapsed.plusMillis(250)) {
+            KeyValueService service = first.coordinator.withElapsedTime(elapsed.toNanos());
+            CompletableFuture<VersionedValue> read = StaticCluster.startRequest(callback -> service.get(KEY, callback));
+            CompletableFuture<WriteResult> write =
+                    StaticCluster.startRequest(callback -> service.delete(Key.of("other"), callback));
+            assertThat(cluster.awaitCompletion(CompletableFuture.allOf(read, write)))
+                    .isLessThan(timeout.minus(elapsed));
+            assertThat(List.of(cluster.awaitFailure(read), cluster.awaitFailure(write)))
+                    .containsOnly(Kind.NOQUORUM);
+        }
     }
 
     @Test

@@ -14,14 +14,10 @@ import dev.tessaline.core.replication.ReplicationSettings;
 import dev.tessaline.core.replication.Report;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.WriteResult;
-import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.IntervalMap;
 import dev.tessaline.core.ring.Member;
-import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.NodeState;
-import dev.tessaline.core.ring.TokenAllocator;
-import dev.tessaline.core.ring.TokenChoices;
-import dev.tessaline.core.ring.TokenMap;
+import dev.tessaline.core.ring.TestClusterView;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.Key;
@@ -41,22 +37,20 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Coordinators and replicas on the simulated network. The test itself sets membership, range states and purge fences. */
-final class StaticCluster implements ClusterView {
+final class StaticCluster {
     private static final Duration POLL_INTERVAL = Duration.ofNanos(100_000);
 
     final Simulation simulation = new Simulation(1);
     final List<TestNode> nodes = new ArrayList<>();
-    private TokenMap tokenMap = TokenMap.EMPTY;
+
+    /** No node is ever reported DOWN, so the coordinator has to cope by itself. */
+    private final TestClusterView view = new TestClusterView(0);
 
     /** Creates {@code nodeCount} nodes in alternating racks. The first three own the whole ring. */
     StaticCluster(int nodeCount) {
         for (int index = 0; index < nodeCount; index++) {
             SimulatedHost host = simulation.addHost("n" + index);
-            NodeId id = new NodeId(index + 1L);
-            int rack = index % Member.RACK_COUNT;
-            TokenChoices tokens = TokenAllocator.chooseTokens(tokenMap, id, rack, 4);
-            Member member = new Member(id, host.getName(), rack, host.getAddress(), NodeState.NORMAL, tokens, 1, 1, 1);
-            tokenMap = tokenMap.withMember(member);
+            Member member = view.addMember(host.getName(), host.getAddress(), NodeState.NORMAL, 4);
             nodes.add(new TestNode(host, member));
         }
         nodes.subList(0, Member.RACK_COUNT)
@@ -71,33 +65,6 @@ final class StaticCluster implements ClusterView {
                         .toList(),
                 List.of());
     }
-
-    @Override
-    public Member getMember(NodeId id) {
-        return getMembers().stream()
-                .filter(member -> member.id().equals(id))
-                .findFirst()
-                .orElse(null);
-    }
-
-    @Override
-    public List<Member> getMembers() {
-        return nodes.stream().map(node -> node.member).toList();
-    }
-
-    @Override
-    public TokenMap getTokenMap() {
-        return tokenMap;
-    }
-
-    /** No node is ever reported DOWN, so the coordinator has to cope by itself. */
-    @Override
-    public boolean isUp(NodeId id) {
-        return true;
-    }
-
-    @Override
-    public void addListener(Runnable listener) {}
 
     static <T> CompletableFuture<T> startRequest(Consumer<Callback<T>> request) {
         CompletableFuture<T> result = new CompletableFuture<>();
@@ -140,15 +107,14 @@ final class StaticCluster implements ClusterView {
             SimulatedProcess process = host.startProcess(1);
             process.getLocalProcess().setIdentity(1, member.id(), 1);
             SimulatedLoop loop = process.getDataLoops().getFirst();
-            Replica replica =
-                    new Replica(loop.environment(), loop.dispatcher(), loop.store(), StaticCluster.this, ranges, this);
+            Replica replica = new Replica(loop.environment(), loop.dispatcher(), loop.store(), view, ranges, this);
             coordinator = new Coordinator(
                     ReplicationSettings.DEFAULT,
                     loop.environment(),
                     loop.transport(),
                     loop.dispatcher(),
                     process.getLocalProcess(),
-                    StaticCluster.this,
+                    view,
                     ranges,
                     replica);
         }

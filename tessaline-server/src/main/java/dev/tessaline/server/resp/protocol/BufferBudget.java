@@ -18,6 +18,10 @@ public final class BufferBudget {
         return usedUnitCount.get() > maxUnitCount / 2;
     }
 
+    public boolean isOverQuarterFull() {
+        return usedUnitCount.get() > maxUnitCount / 4;
+    }
+
     public Account openAccount() {
         return new Account();
     }
@@ -34,6 +38,11 @@ public final class BufferBudget {
         /** Returns the most that this account can reserve, which needs all others to be empty. */
         long getMaxBytes() {
             return maxUnitCount * UNIT_BYTES;
+        }
+
+        /** Returns whether {@code byteCount} should wait, so that half of the budget stays available for replies. */
+        boolean shouldDefer(long byteCount) {
+            return byteCount >= UNIT_BYTES && isOverHalfFull();
         }
 
         public boolean canReserve(long byteCount) {

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,9 @@ public final class RequestParser {
     private static final int SHORT_LINE_BYTES = 32;
     private static final int TERMINATOR_BYTES = 2;
 
+    /** A request that holds more memory than this does not wait for more, because such requests could deadlock. */
+    private static final int MAX_WAITING_REQUEST_BYTES = 16 << 10;
+
     private final BufferBudget.Account account;
     private byte[] line = new byte[SHORT_LINE_BYTES];
     private int lineLength;
@@ -37,6 +41,7 @@ public final class RequestParser {
     private int remainingArgumentBytes;
 
     private long reservedBytes;
+    private boolean awaitingMemory;
 
     public RequestParser(BufferBudget.Account account) {
         this.account = account;
@@ -55,13 +60,27 @@ public final class RequestParser {
         return remainingArgumentCount > 0 || lineLength > 0;
     }
 
+    /** Returns whether parsing is paused before a large argument, until {@link #resume} finds memory for it. */
+    public boolean isAwaitingMemory() {
+        return awaitingMemory;
+    }
+
+    /**
+     * Allocates the awaited argument if memory has become available or {@code timedOut} is true.
+     *
+     * @throws CommandException if the argument does not fit; parsing may continue
+     */
+    public void resume(boolean timedOut) {
+        allocateArgument(!timedOut);
+    }
+
     /**
      * Consumes {@code input} up to the end of the next request and returns its arguments, or null if the input ends first.
      *
      * @throws CommandException if the request is too large; parsing may continue
      */
     public @Nullable List<byte[]> readRequest(ByteBuf input, boolean authenticated) throws ProtocolException {
-        while (input.isReadable()) {
+        while (input.isReadable() && !awaitingMemory) {
             if (remainingArgumentBytes > 0) {
                 readArgumentBytes(input);
             } else if (readLine(input)) {
@@ -155,11 +174,21 @@ public final class RequestParser {
         if (reservedBytes + sizeBytes > maxRequestBytes) {
             throw refuseRequest("ERR command must be at most %d bytes; split it".formatted(maxRequestBytes));
         }
+        allocateArgument(reservedBytes <= MAX_WAITING_REQUEST_BYTES);
+    }
+
+    private void allocateArgument(boolean mayWait) {
+        int length = remainingArgumentBytes - TERMINATOR_BYTES;
+        long sizeBytes = (long) length + ARGUMENT_OVERHEAD_BYTES;
+        awaitingMemory = mayWait && account.shouldDefer(sizeBytes);
+        if (awaitingMemory) {
+            return;
+        }
         if (!account.tryReserve(sizeBytes)) {
             throw refuseRequest("TRYAGAIN the node's client buffers are full; the command was not applied");
         }
         reservedBytes += sizeBytes;
-        arguments.add(new byte[(int) length]);
+        Objects.requireNonNull(arguments).add(new byte[length]);
     }
 
     private void readArgumentBytes(ByteBuf input) throws ProtocolException {

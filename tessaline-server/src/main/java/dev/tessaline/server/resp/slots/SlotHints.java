@@ -7,12 +7,16 @@ import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.runtime.EventLoop;
+import dev.tessaline.server.transport.PeerReachability;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -23,26 +27,34 @@ import org.jspecify.annotations.Nullable;
  * only then, so a redirected client gets the new map from whichever node it asks.
  *
  * <p>A client that loses a node reloads its map at once, before that node is DOWN. So the map also omits the peers to
- * which this node has just lost its own connection.
+ * which this node has just lost its own connection, or that refuse a new one. It omits a restarted peer until that has had
+ * time to catch up.
  */
 public final class SlotHints {
     private static final Duration SETTLING_TIME = Duration.ofSeconds(5);
+    private static final Duration RESTART_DELAY = Duration.ofSeconds(10);
+
+    /** Limits a node to 200 probes per second, however often clients load the map. */
+    private static final Duration PROBE_DELAY_PER_PEER = Duration.ofMillis(5);
 
     private final EventLoop controlLoop;
     private final ClusterView cluster;
-    private final Supplier<Set<NodeAddress>> disconnectedPeers;
+    private final PeerReachability reachability;
     private final NodeId localId;
+    private final Map<NodeId, Long> generations = new HashMap<>();
+    private final Set<NodeId> restartingPeers = new HashSet<>();
+    private final List<Runnable> probeWaiters = new ArrayList<>();
+    private boolean probeAllowed = true;
     private Set<NodeAddress> excludedAddresses = Set.of();
     private volatile HintHistory history = HintHistory.EMPTY;
     private @Nullable Inputs inputs;
     private @Nullable ClusterTopology topology;
     private Cancellable settlingTimer = () -> {};
 
-    public SlotHints(
-            EventLoop controlLoop, ClusterView cluster, Supplier<Set<NodeAddress>> disconnectedPeers, NodeId localId) {
+    public SlotHints(EventLoop controlLoop, ClusterView cluster, PeerReachability reachability, NodeId localId) {
         this.controlLoop = controlLoop;
         this.cluster = cluster;
-        this.disconnectedPeers = disconnectedPeers;
+        this.reachability = reachability;
         this.localId = localId;
     }
 
@@ -61,8 +73,33 @@ public final class SlotHints {
         return history;
     }
 
-    public ClusterTopology getTopology() {
-        if (!disconnectedPeers.get().equals(excludedAddresses)) {
+    /** Passes the present topology to {@code action}, after a probe of its nodes unless one has just ended. */
+    public void loadTopology(Consumer<ClusterTopology> action) {
+        if (!probeAllowed) {
+            action.accept(getTopology());
+            return;
+        }
+        probeWaiters.add(() -> action.accept(getTopology()));
+        if (probeWaiters.size() == 1) {
+            probeCoordinators();
+        }
+    }
+
+    private void probeCoordinators() {
+        List<NodeAddress> peers = selectCoordinators().stream()
+                .filter(member -> !member.id().equals(localId))
+                .map(Member::address)
+                .toList();
+        reachability.probePeers(peers, () -> {
+            probeAllowed = false;
+            controlLoop.schedule(PROBE_DELAY_PER_PEER.multipliedBy(peers.size()), () -> probeAllowed = true);
+            probeWaiters.forEach(Runnable::run);
+            probeWaiters.clear();
+        });
+    }
+
+    private ClusterTopology getTopology() {
+        if (!reachability.getDisconnectedPeers().equals(excludedAddresses)) {
             handleClusterChange();
         }
         if (topology == null) {
@@ -75,7 +112,8 @@ public final class SlotHints {
     }
 
     private void handleClusterChange() {
-        excludedAddresses = disconnectedPeers.get();
+        excludedAddresses = reachability.getDisconnectedPeers();
+        cluster.getMembers().forEach(this::detectRestart);
         Inputs current = new Inputs(
                 cluster.getTokenMap().getDigest(),
                 selectCoordinators().stream().collect(Collectors.toMap(Member::id, Member::address)));
@@ -85,6 +123,23 @@ public final class SlotHints {
             history = history.withRedirectMap(null);
             scheduleRedirects();
         }
+    }
+
+    private void detectRestart(Member member) {
+        Long previousGeneration = generations.put(member.id(), member.generation());
+        if (previousGeneration != null
+                && previousGeneration < member.generation()
+                && !member.id().equals(localId)
+                && restartingPeers.add(member.id())) {
+            controlLoop.schedule(RESTART_DELAY, () -> {
+                restartingPeers.remove(member.id());
+                handleClusterChange();
+            });
+        }
+    }
+
+    private boolean isExcluded(Member member) {
+        return excludedAddresses.contains(member.address()) || restartingPeers.contains(member.id());
     }
 
     private void scheduleRedirects() {
@@ -103,14 +158,13 @@ public final class SlotHints {
     }
 
     private boolean isExcludingUpMember() {
-        return cluster.getMembers().stream()
-                .anyMatch(member -> excludedAddresses.contains(member.address()) && cluster.isUp(member.id()));
+        return cluster.getMembers().stream().anyMatch(member -> isExcluded(member) && cluster.isUp(member.id()));
     }
 
     private List<Member> selectCoordinators() {
         List<Member> members = cluster.getMembers().stream()
                 .filter(member -> member.state() == NodeState.NORMAL && cluster.isUp(member.id()))
-                .filter(member -> !excludedAddresses.contains(member.address()))
+                .filter(member -> !isExcluded(member))
                 .toList();
         return members.isEmpty() ? List.of(getLocalMember()) : members;
     }

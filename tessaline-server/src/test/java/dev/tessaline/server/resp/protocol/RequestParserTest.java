@@ -126,6 +126,9 @@ class RequestParserTest {
                     ? piece
                     : bytes.readSlice(Math.min(bytes.readableBytes(), 1 << random.nextInt(8)));
             try {
+                if (parser.isAwaitingMemory()) {
+                    parser.resume(true);
+                }
                 List<byte[]> request = parser.readRequest(piece, true);
                 if (request != null) {
                     requests.add(request.stream()

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.NodeId;
-import dev.tessaline.server.resp.TestCluster;
+import dev.tessaline.core.ring.TestClusterView;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -12,10 +12,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RedirectPolicyTest {
-    private static final TestCluster CLUSTER = new TestCluster(3);
-    private static final NodeId LOCAL = CLUSTER.members.getFirst().id();
-    private static final SlotMap OLD_MAP = CLUSTER.computeSlotMap();
-    private static final SlotMap NEW_MAP = new TestCluster(4).computeSlotMap();
+    private static final TestClusterView CLUSTER = new TestClusterView(3);
+    private static final NodeId LOCAL = CLUSTER.getMembers().getFirst().id();
+    private static final SlotMap OLD_MAP = SlotMapTest.computeSlotMap(CLUSTER);
+    private static final SlotMap NEW_MAP = SlotMapTest.computeSlotMap(new TestClusterView(4));
     private static final HintHistory BEFORE_JOIN =
             HintHistory.EMPTY.withMap(OLD_MAP, LOCAL).withRedirectMap(OLD_MAP);
     private static final HintHistory UNSETTLED = BEFORE_JOIN.withMap(NEW_MAP, LOCAL);

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.NodeId;
-import dev.tessaline.server.resp.TestCluster;
+import dev.tessaline.core.ring.TestClusterView;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,11 +13,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SlotMapTest {
+    static SlotMap computeSlotMap(TestClusterView cluster) {
+        return SlotMap.compute(cluster.getTokenMap(), cluster.getMembers());
+    }
+
     @ParameterizedTest
     @CsvSource({"3, 0.999", "4, 0.999", "7, 0.999", "30, 0.99", "99, 0.9", "399, 0.7", "999, 0.3"})
     void spreadsSlotsEvenlyOverTheirReplicas(int nodeCount, double minReplicaShare) {
-        TestCluster cluster = new TestCluster(nodeCount);
-        SlotMap slotMap = cluster.computeSlotMap();
+        TestClusterView cluster = new TestClusterView(nodeCount);
+        SlotMap slotMap = computeSlotMap(cluster);
         Map<NodeId, Integer> slotCounts = new HashMap<>();
         double replicaShare = 0;
         for (int slot = 0; slot < KeyTokens.SLOT_COUNT; slot++) {
@@ -35,7 +39,7 @@ class SlotMapTest {
     @Test
     void runsCoverEverySlotExactlyOnce() {
         int nextSlot = 0;
-        for (SlotMap.Run run : new TestCluster(5).computeSlotMap().getRuns()) {
+        for (SlotMap.Run run : computeSlotMap(new TestClusterView(5)).getRuns()) {
             assertThat(run.firstSlot()).isEqualTo(nextSlot).isLessThanOrEqualTo(run.lastSlot());
             nextSlot = run.lastSlot() + 1;
         }

@@ -1,0 +1,77 @@
+package dev.tessaline.core.ring;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** A cluster view that a test changes directly. Members get the ids 1, 2 and so on, in alternating racks. */
+public final class TestClusterView implements ClusterView {
+    private final List<Member> members = new ArrayList<>();
+    private final Set<NodeId> downNodes = new HashSet<>();
+    private final List<Runnable> listeners = new ArrayList<>();
+    private TokenMap tokenMap = TokenMap.EMPTY;
+
+    /** Creates a view of {@code nodeCount} NORMAL members. */
+    public TestClusterView(int nodeCount) {
+        IntStream.range(0, nodeCount).forEach(_ -> addMember(NodeState.NORMAL));
+    }
+
+    /** Adds a member with the full number of tokens, whose port is 7000 plus its index. */
+    public Member addMember(NodeState state) {
+        return addMember(
+                "n" + members.size(),
+                new NodeAddress("127.0.0.1", 7000 + members.size()),
+                state,
+                TokenChoices.MAX_TOKEN_COUNT);
+    }
+
+    public Member addMember(String name, NodeAddress address, NodeState state, int tokenCount) {
+        NodeId id = new NodeId(members.size() + 1L);
+        int rack = members.size() % Member.RACK_COUNT;
+        TokenChoices tokens = TokenAllocator.chooseTokens(tokenMap, id, rack, tokenCount);
+        members.add(new Member(id, name, rack, address, state, tokens, 1, 1, 1));
+        tokenMap = tokenMap.withMember(members.getLast());
+        return members.getLast();
+    }
+
+    public void markDown(int memberIndex) {
+        downNodes.add(members.get(memberIndex).id());
+    }
+
+    /** Raises the generation of a member and runs the listeners. */
+    public void restartMember(int memberIndex) {
+        Member member = members.get(memberIndex);
+        members.set(memberIndex, member.withProcess(member.address(), member.generation() + 1, member.processId() + 1));
+        listeners.forEach(Runnable::run);
+    }
+
+    @Override
+    public Member getMember(NodeId id) {
+        return members.stream()
+                .filter(member -> member.id().equals(id))
+                .findFirst()
+                .orElse(null);
+    }
+
+    @Override
+    public List<Member> getMembers() {
+        return List.copyOf(members);
+    }
+
+    @Override
+    public TokenMap getTokenMap() {
+        return tokenMap;
+    }
+
+    @Override
+    public boolean isUp(NodeId id) {
+        return !downNodes.contains(id);
+    }
+
+    @Override
+    public void addListener(Runnable listener) {
+        listeners.add(listener);
+    }
+}

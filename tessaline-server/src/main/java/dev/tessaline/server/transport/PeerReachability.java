@@ -1,0 +1,14 @@
+package dev.tessaline.server.transport;
+
+import dev.tessaline.core.ring.NodeAddress;
+import java.util.List;
+import java.util.Set;
+
+/** What this node itself has observed of its peers' ports, seconds before the failure detector's verdict. */
+public interface PeerReachability {
+    /** Returns the peers to which a connection has just failed. Any thread may call this method. */
+    Set<NodeAddress> getDisconnectedPeers();
+
+    /** Adds those of {@code peers} that refuse a connection now, and then runs {@code onDone}. Call it on the control loop. */
+    void probePeers(List<NodeAddress> peers, Runnable onDone);
+}
