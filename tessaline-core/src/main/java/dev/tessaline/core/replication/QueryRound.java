@@ -74,6 +74,11 @@ final class QueryRound extends Round {
     }
 
     @Override
+    int getValueBytes() {
+        return includeValue ? operation.batch.getMaxReadBytes() : 0;
+    }
+
+    @Override
     boolean isLatencySample() {
         return true;
     }

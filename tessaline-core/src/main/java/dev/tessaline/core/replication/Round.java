@@ -22,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 abstract class Round {
     private static final long MAX_RETRY_DELAY_NANOS = Duration.ofMillis(64).toNanos();
     private static final long MIN_RESEND_DELAY_NANOS = Duration.ofMillis(150).toNanos();
+
+    /** A large value is probably still on its way, and sending it again would delay it further. */
+    private static final long RESEND_DELAY_NANOS_PER_BYTE = 64;
+
     private static final int CLOCKWISE_NODES_PER_ATTEMPT = 4;
 
     private final RoundTable table;
@@ -69,6 +73,11 @@ abstract class Round {
     abstract void evaluateReplies(List<ReplicaReply> replies);
 
     abstract void handleTimeout();
+
+    /** Returns the size of the value that each request or reply is expected to carry. */
+    int getValueBytes() {
+        return 0;
+    }
 
     /** Returns whether every replica is asked at once, instead of two owners first. */
     boolean isSentToAllReplicas() {
@@ -171,7 +180,9 @@ abstract class Round {
         long hedgeDelayNanos = table.getLatencies().getHedgeDelayNanos();
         long backoffNanos = Math.max(hedgeDelayNanos, Math.min(nowNanos - startNanos, MAX_RETRY_DELAY_NANOS));
         retryNanos = nowNanos + Math.min(backoffNanos, deadlineNanos - nowNanos);
-        boolean resendToAll = nowNanos - lastResendNanos >= Math.max(MIN_RESEND_DELAY_NANOS, 2 * hedgeDelayNanos);
+        boolean resendToAll = nowNanos - lastResendNanos
+                >= Math.max(MIN_RESEND_DELAY_NANOS, 2 * hedgeDelayNanos)
+                        + RESEND_DELAY_NANOS_PER_BYTE * getValueBytes();
         if (resendToAll) {
             lastResendNanos = nowNanos;
         }

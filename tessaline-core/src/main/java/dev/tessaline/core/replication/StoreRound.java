@@ -91,6 +91,11 @@ final class StoreRound extends Round {
     }
 
     @Override
+    int getValueBytes() {
+        return value.getValueLength();
+    }
+
+    @Override
     boolean isSentToAllReplicas() {
         return true;
     }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -112,6 +113,13 @@ public final class NodeOptions {
     private final TuningOptions tuningOptions = new TuningOptions();
 
     private Credentials credentials = Credentials.NONE;
+
+    /** Returns the validated settings of {@code arguments}, whatever the environment holds. */
+    public static NodeOptions parseArguments(String... arguments) {
+        NodeOptions options = CommandLine.populateCommand(new NodeOptions(), arguments);
+        options.validateSettings(Map.of());
+        return options;
+    }
 
     /** Checks the settings and loads the secrets, which may be in {@code environment}. */
     public void validateSettings(Map<String, String> environment) {

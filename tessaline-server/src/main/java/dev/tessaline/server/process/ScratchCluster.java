@@ -15,10 +15,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
-import picocli.CommandLine;
 
 /**
  * A throwaway cluster within this process, for the {@link WarmUp}. Its nodes listen on loopback under random secrets, so
@@ -98,8 +96,7 @@ final class ScratchCluster implements Closeable {
 
     private NodeRuntime startNode(int rack, NodeAddress address, ResourceScope scope) throws IOException {
         String name = "scratch-" + address.port();
-        NodeOptions options = CommandLine.populateCommand(
-                new NodeOptions(),
+        NodeOptions options = NodeOptions.parseArguments(
                 "--name=" + name,
                 "--rack=rack-" + rack,
                 "--data-dir=" + directory.resolve(name),
@@ -111,7 +108,7 @@ final class ScratchCluster implements Closeable {
                 "--max-warm-up-ms=0",
                 "--cluster-secret=" + clusterSecret,
                 "--password=" + password);
-        options.validateSettings(Map.of());
+
         NodeRuntime runtime = new NodeRuntime(options, EventLog.SILENT, scope, _ -> {}, _ -> {});
         runtime.start();
         return runtime;

@@ -84,14 +84,15 @@ final class WarmUp implements Closeable {
         }
     }
 
-    private void runSteps(ScratchCluster cluster, WarmUpClient client, long deadlineNanos) throws IOException {
+    private void runSteps(ScratchCluster cluster, WarmUpClient client, long deadlineNanos)
+            throws IOException, InterruptedException {
         cluster.addJoiner();
         int idleStepCount = 0;
         for (int step = 1; idleStepCount < REQUIRED_IDLE_STEP_COUNT && isBefore(deadlineNanos); step++) {
             long initialCompilationMillis = getCompilationMillis();
             cluster.pauseNode(step);
             for (long endNanos = System.nanoTime() + STEP_DURATION.toNanos(); isBefore(endNanos); ) {
-                client.runPipelines();
+                runPacedPipelines(client);
             }
             if (step == LAST_JOINER_STEP) {
                 cluster.stopJoiner();
@@ -99,6 +100,13 @@ final class WarmUp implements Closeable {
             boolean idle = getCompilationMillis() - initialCompilationMillis <= MAX_IDLE_COMPILATION_MILLIS;
             idleStepCount = idle ? idleStepCount + 1 : 0;
         }
+    }
+
+    /** Idles for as long as the pipelines took, which leaves the compilers and real requests time to run. */
+    private static void runPacedPipelines(WarmUpClient client) throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        client.runPipelines();
+        Thread.sleep(Duration.ofNanos(System.nanoTime() - startNanos));
     }
 
     private boolean isBefore(long deadlineNanos) {

@@ -34,6 +34,12 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private static final int MAX_IDLE_CHECKS = 240;
     private static final int MAX_READ_BYTES = 256 << 10;
 
+    /**
+     * A loop sends about one frame per turn, so this many mean that the peer has stopped reading. Queueing more would touch
+     * new memory on the loop, and later bury the peer in requests that have long been answered by others.
+     */
+    private static final int MAX_QUEUED_DATA_FRAMES = 256;
+
     private final ConnectionPool pool;
     private final NetworkContext network;
     private final Lane lane;
@@ -51,6 +57,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private int unansweredChecks;
     private int idleChecks;
     private long queuedBytes;
+    private int queuedFrameCount;
 
     PeerConnection(ConnectionPool pool, NetworkContext network, Lane lane, Consumer<PeerConnection> onClosed) {
         super(ByteBuf.class);
@@ -97,7 +104,8 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         }
         WireWriter frame = openFrame;
         if (frame == null) {
-            if (!pool.hasQueueCapacity(queuedBytes)) {
+            if (!pool.hasQueueCapacity(queuedBytes)
+                    || (lane == Lane.DATA && queuedFrameCount >= MAX_QUEUED_DATA_FRAMES)) {
                 network.monitor().recordDrop();
                 return;
             }
@@ -154,6 +162,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private void addQueuedBytes(long delta) {
         queuedBytes += delta;
+        queuedFrameCount += Long.signum(delta);
         pool.addQueuedBytes(delta);
     }
 
