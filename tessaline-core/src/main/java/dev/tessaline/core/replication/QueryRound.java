@@ -73,6 +73,12 @@ final class QueryRound extends Round {
         operation.handleQueryTimeout();
     }
 
+    /** Without the local version, a second replica would read the value from its disk as well. */
+    @Override
+    boolean isLocalReplyAwaited() {
+        return includeValue;
+    }
+
     @Override
     int getValueBytes() {
         return includeValue ? operation.batch.getMaxReadBytes() : 0;

@@ -36,6 +36,7 @@ abstract class Round {
     /** The latest reply of each contact that has answered. */
     private final List<ReplicaReply> replies = new ArrayList<>(Member.RACK_COUNT);
 
+    private List<NodeId> deferredNodes = List.of();
     private long id;
     private long startNanos;
     private long retryNanos;
@@ -89,6 +90,11 @@ abstract class Round {
         return false;
     }
 
+    /** Returns whether the other nodes are asked only after the local replica's reply, or else after the hedge delay. */
+    boolean isLocalReplyAwaited() {
+        return false;
+    }
+
     final void start(List<NodeId> initialNodes) {
         startNanos = table.getTimeNanos();
         lastResendNanos = startNanos;
@@ -104,7 +110,13 @@ abstract class Round {
         initialNodes.forEach(this::addContact);
         int contactCount = contacts.size();
         for (int index = 0; index < contactCount; index++) {
-            sendRequest(contacts.get(index), startNanos);
+            Contact contact = contacts.get(index);
+            sendRequest(contact, startNanos);
+            if (index == 0 && contact.awaitingReply && isLocalReplyAwaited() && router.isLocal(contact.node)) {
+                contacts.subList(1, contactCount).clear();
+                deferredNodes = initialNodes;
+                return;
+            }
         }
     }
 
@@ -161,6 +173,7 @@ abstract class Round {
         if (finished) {
             return;
         }
+        askDeferredNodes();
         if (!reply.body().isSuccess() || !isAwaitingReply()) {
             askMoreNodes(false);
         } else if (isSentToAllReplicas()) {
@@ -188,11 +201,13 @@ abstract class Round {
         }
         List.copyOf(contacts).forEach(contact -> retryContact(contact, resendToAll, nowNanos));
         retryCount++;
+        askDeferredNodes();
         askMoreNodes(resendToAll || !hasOwnerReply());
     }
 
     private void retryContact(Contact contact, boolean resendToAll, long nowNanos) {
-        if (contact.awaitingReply && !wasRetried() && isLatencySample()) {
+        // One slow read from the local disk is no reason to avoid the local replica, which answers most from memory.
+        if (contact.awaitingReply && !wasRetried() && isLatencySample() && !router.isLocal(contact.node)) {
             table.getLatencies().recordTimeout(contact.node, nowNanos);
         }
         if (resendToAll || (!contact.awaitingReply && !isUsable(replies.get(contact.replyIndex)))) {
@@ -222,6 +237,12 @@ abstract class Round {
                 askNextClockwiseNode(rack);
             }
         }
+    }
+
+    private void askDeferredNodes() {
+        List<NodeId> nodes = deferredNodes;
+        deferredNodes = List.of();
+        nodes.forEach(this::askNode);
     }
 
     private void askNamedNodes(ReplicaReply reply) {
