@@ -103,10 +103,12 @@ final class LogWriter {
     private void appendFrame(List<LogChange> changes, int payloadBytes) throws IOException {
         while (!log.hasSpace(payloadBytes)) {
             startCheckpoint();
+            records.cold().getPacer().setUnlimited(true);
             var _ = checkpoint.join();
         }
         long usedBytes = log.getUsedBytes(log.getTail());
         reserveHalfUsed = usedBytes > (maxUsedBytes + log.getUsableBytes()) / 2;
+        records.cold().getPacer().setUnlimited(reserveHalfUsed);
         if (usedBytes > maxUsedBytes) {
             startCheckpoint();
         }

@@ -30,7 +30,8 @@ public final class LogFile implements Closeable {
     /** A sync that grows the file also commits the file system's journal, so the file grows in steps of many writes. */
     private static final long GROWTH_BYTES = 256L << 10;
 
-    private static final long READ_CHUNK_BYTES = 16L << 20;
+    /** A longer read would hold up the syncs of other processes on the same disk. */
+    private static final long READ_CHUNK_BYTES = NativeMemory.HUGE_PAGE_BYTES;
 
     private final Path path;
     private final FileChannel channel;
@@ -119,6 +120,7 @@ public final class LogFile implements Closeable {
     }
 
     private void read(MemorySegment memory, long start, long end) {
+        NativeMemory.populatePage(memory, start);
         ByteBuffer buffer =
                 memory.asSlice(start, alignUp(end, BLOCK_BYTES) - start).asByteBuffer();
         try {

@@ -11,6 +11,7 @@ import java.lang.invoke.MethodHandle;
 /** Allocates large zeroed buffers whose pages become resident only when used; an {@link Arena} would touch them all. */
 @SuppressWarnings("restricted") // The C library has no other binding.
 public final class NativeMemory {
+    public static final int CACHE_LINE_BYTES = 64;
     public static final long HUGE_PAGE_BYTES = 2L << 20;
     private static final int MADV_HUGEPAGE = 14;
     private static final int MADV_POPULATE_WRITE = 23;

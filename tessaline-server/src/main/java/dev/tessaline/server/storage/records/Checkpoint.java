@@ -59,6 +59,7 @@ public final class Checkpoint {
         long next = start;
         while (next < end) {
             FrameHeader frame = Objects.requireNonNull(log.readHeader(next));
+            hot.prefetchFrame(frame);
             hot.prefetchIndex(frame);
             hot.visitEntries(frame, (position, entry) -> {
                 if (!entry.isRangeErasure() && hot.isLatest(position, entry)) {

@@ -17,14 +17,15 @@ import org.rocksdb.Options;
 final class ColdOptions implements Closeable {
     private static final int FILTER_BITS_PER_KEY = 14;
     private static final int BACKGROUND_JOB_COUNT = 3;
-    private static final int BLOCK_BYTES = 4096;
+    private static final int BLOCK_BYTES = 8192;
     private static final double MEMTABLE_FILTER_FRACTION = 0.01;
     private static final double INDEX_CACHE_FRACTION = 0.8;
     private static final int AUTOMATIC_SHARD_BITS = -1;
 
     /** Every level-0 file spans all tokens, so a compaction rewrites the whole next level however few files it takes. */
-    private static final int LEVEL_0_COMPACTION_FILE_COUNT = 32;
+    static final int LEVEL_0_COMPACTION_FILE_COUNT = 32;
 
+    private static final int SMALL_FAMILY_COMPACTION_FILE_COUNT = 4;
     private static final int BASE_LEVEL_MEMTABLE_COUNT = 3 * LEVEL_0_COMPACTION_FILE_COUNT;
     private static final int LEVEL_0_SLOWDOWN_FILE_COUNT = 128;
     private static final int LEVEL_0_STOP_FILE_COUNT = 192;
@@ -33,12 +34,17 @@ final class ColdOptions implements Closeable {
     private static final long BYTES_PER_SYNC = 1L << 20;
 
     private final StorageSettings settings;
+    private final TableWritePacer pacer = new TableWritePacer();
     private final LRUCache blockCache;
     private final BloomFilter filter = new BloomFilter(FILTER_BITS_PER_KEY);
 
     ColdOptions(StorageSettings settings) {
         this.settings = settings;
         blockCache = new LRUCache(settings.getBlockCacheBytes(), AUTOMATIC_SHARD_BITS, false, INDEX_CACHE_FRACTION);
+    }
+
+    TableWritePacer getPacer() {
+        return pacer;
     }
 
     DBOptions createDatabaseOptions() {
@@ -64,7 +70,10 @@ final class ColdOptions implements Closeable {
                 .setMemtableWholeKeyFiltering(true)
                 .setMemtablePrefixBloomSizeRatio(MEMTABLE_FILTER_FRACTION)
                 .setCompressionType(CompressionType.NO_COMPRESSION)
-                .setLevel0FileNumCompactionTrigger(LEVEL_0_COMPACTION_FILE_COUNT)
+                .setLevel0FileNumCompactionTrigger(
+                        family == ColdFamily.RECORDS
+                                ? LEVEL_0_COMPACTION_FILE_COUNT
+                                : SMALL_FAMILY_COMPACTION_FILE_COUNT)
                 .setMaxBytesForLevelBase(BASE_LEVEL_MEMTABLE_COUNT * settings.getMemtableBytes())
                 .setLevel0SlowdownWritesTrigger(LEVEL_0_SLOWDOWN_FILE_COUNT)
                 .setLevel0StopWritesTrigger(LEVEL_0_STOP_FILE_COUNT)
@@ -87,6 +96,7 @@ final class ColdOptions implements Closeable {
 
     @Override
     public void close() {
+        pacer.close();
         filter.close();
         blockCache.close();
     }

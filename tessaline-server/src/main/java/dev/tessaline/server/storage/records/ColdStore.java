@@ -45,6 +45,8 @@ public final class ColdStore implements Closeable {
     private final RocksDatabase database;
     private final AtomicLong maxTimestampMicros = new AtomicLong(Long.MIN_VALUE);
 
+    private long unflushedBytes;
+
     /** The range erasures before this log position are durable here, and must not be applied again. */
     private long erasurePosition;
 
@@ -55,8 +57,12 @@ public final class ColdStore implements Closeable {
         try (var resources = new ResourceScope()) {
             coldOptions = resources.add(new ColdOptions(settings));
             cache = resources.add(new RecordCache(settings));
-            database =
-                    new RocksDatabase(directory, coldOptions.createDatabaseOptions(), coldOptions.describeFamilies());
+            database = new RocksDatabase(
+                    directory,
+                    coldOptions
+                            .createDatabaseOptions()
+                            .setRateLimiter(getPacer().getLimiter()),
+                    coldOptions.describeFamilies());
             reader = new ColdReader(database, cache);
             resources.release();
         }
@@ -65,6 +71,10 @@ public final class ColdStore implements Closeable {
     /** Returns the native memory of the caches, which becomes resident when it is first written. */
     public MemorySegment getCacheMemory() {
         return cache.getMemory();
+    }
+
+    public TableWritePacer getPacer() {
+        return coldOptions.getPacer();
     }
 
     public ColdReader getReader() {
@@ -141,6 +151,7 @@ public final class ColdStore implements Closeable {
                         .putLong(erasurePosition)
                         .array();
                 batch.put(ColdFamily.CHECKPOINT.getHandle(families), CHECKPOINT_KEY, row);
+                unflushedBytes += batch.getDataSize();
                 rocks.write(options, batch);
             }
         });
@@ -194,6 +205,7 @@ public final class ColdStore implements Closeable {
     /** Makes all writes durable. If it or any of them fails, the writes since the last flush may be lost. */
     public void flush() throws IOException {
         database.write((rocks, families) -> {
+            adjustWriteRate(rocks, families);
             try (FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
                 rocks.flush(options, families);
             }
@@ -245,6 +257,16 @@ public final class ColdStore implements Closeable {
         database.close();
         cache.close();
         coldOptions.close();
+    }
+
+    private void adjustWriteRate(RocksDB rocks, List<ColumnFamilyHandle> families) throws RocksDBException {
+        double maxFileCount = 0;
+        for (ColumnFamilyHandle family : families) {
+            maxFileCount =
+                    Math.max(maxFileCount, Integer.parseInt(rocks.getProperty(family, "rocksdb.num-files-at-level0")));
+        }
+        getPacer().adjustRate(unflushedBytes, maxFileCount / ColdOptions.LEVEL_0_COMPACTION_FILE_COUNT);
+        unflushedBytes = 0;
     }
 
     private void addKeyChange(

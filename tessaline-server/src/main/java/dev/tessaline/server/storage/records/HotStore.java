@@ -7,6 +7,7 @@ import dev.tessaline.core.store.ChangePage;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.server.storage.log.FrameHeader;
+import dev.tessaline.server.storage.log.NativeMemory;
 import dev.tessaline.server.storage.log.RingLog;
 import java.io.Closeable;
 import java.io.IOException;
@@ -62,7 +63,9 @@ public final class HotStore implements Closeable {
         durablePosition = log.getHead();
         visiblePosition = log.getHead();
         while (visiblePosition < log.getTail()) {
-            publishFrame(Objects.requireNonNull(log.readHeader(visiblePosition)));
+            FrameHeader frame = Objects.requireNonNull(log.readHeader(visiblePosition));
+            prefetchFrame(frame);
+            publishFrame(frame);
         }
         erasedRanges.markApplied(erasurePosition, RangeSet.EMPTY);
     }
@@ -149,6 +152,16 @@ public final class HotStore implements Closeable {
         Arrays.setAll(positions, tokenIndex -> index.find(tokens[tokenIndex], head, _ -> true));
         for (long position : positions) {
             sum += LogEntry.peek(log.getMemory(), log.getOffset(Math.max(head, position)));
+        }
+        prefetchSink = sum;
+    }
+
+    /** Loads {@code frame} into the processor's cache. Following its entries would wait for one miss after another. */
+    void prefetchFrame(FrameHeader frame) {
+        long offset = log.getOffset(frame.getPayloadStart());
+        long sum = 0;
+        for (int distance = 0; distance < frame.payloadBytes(); distance += NativeMemory.CACHE_LINE_BYTES) {
+            sum += log.getMemory().get(FrameHeader.LONG, offset + distance);
         }
         prefetchSink = sum;
     }

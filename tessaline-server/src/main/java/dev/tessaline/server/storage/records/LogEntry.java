@@ -101,11 +101,24 @@ public record LogEntry(MemorySegment memory, long offset, int valueLength, int k
     }
 
     boolean hasKey(Key key) {
-        return hasKeyBytes(MemorySegment.ofArray(key.getBytes()), 0, key.getBytes().length);
+        byte[] bytes = key.getBytes();
+        if (bytes.length != keyLength) {
+            return false;
+        }
+        // MemorySegment.mismatch would allocate a view of the array for each lookup.
+        int difference = 0;
+        for (int index = 0; index < bytes.length; index++) {
+            difference |= bytes[index] ^ memory.get(ValueLayout.JAVA_BYTE, offset + KEY_OFFSET + index);
+        }
+        return difference == 0;
     }
 
     boolean hasSameKey(LogEntry other) {
-        return hasKeyBytes(other.memory, other.offset + KEY_OFFSET, other.keyLength);
+        long start = offset + KEY_OFFSET;
+        long otherStart = other.offset + KEY_OFFSET;
+        return MemorySegment.mismatch(
+                        memory, start, start + keyLength, other.memory, otherStart, otherStart + other.keyLength)
+                < 0;
     }
 
     Key decodeKey() {
@@ -184,12 +197,6 @@ public record LogEntry(MemorySegment memory, long offset, int valueLength, int k
         byte[] bytes = new byte[length];
         MemorySegment.copy(memory, ValueLayout.JAVA_BYTE, offset + fieldOffset, bytes, 0, length);
         return bytes;
-    }
-
-    private boolean hasKeyBytes(MemorySegment other, long otherOffset, int length) {
-        long start = offset + KEY_OFFSET;
-        return length == keyLength
-                && MemorySegment.mismatch(memory, start, start + length, other, otherOffset, otherOffset + length) < 0;
     }
 
     private boolean hasFlag(int flag) {

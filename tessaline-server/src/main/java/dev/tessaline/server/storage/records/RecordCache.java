@@ -1,5 +1,7 @@
 package dev.tessaline.server.storage.records;
 
+import static dev.tessaline.server.storage.log.NativeMemory.CACHE_LINE_BYTES;
+
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tessaline.core.ring.RangeSet;
@@ -53,8 +55,6 @@ final class RecordCache implements Closeable {
             }
         }
     }
-
-    private static final int CACHE_LINE_BYTES = 64;
 
     private final Arena arena = Arena.ofShared();
     private final MemorySegment memory;
