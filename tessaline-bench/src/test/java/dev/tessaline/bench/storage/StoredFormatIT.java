@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import redis.clients.jedis.Jedis;
 
 /**
@@ -26,8 +26,8 @@ class StoredFormatIT {
     Path directory;
 
     @ParameterizedTest
-    @ValueSource(strings = "format-1.zip")
-    void servesTheStoredData(String archiveName) throws Exception {
+    @CsvSource({"format-1.zip, 0", "format-2.zip, 32"})
+    void servesTheStoredData(String archiveName, int loadedKeyCount) throws Exception {
         extractArchive(archiveName);
         // The stored member tables name a host that no longer exists; an empty hosts file keeps its lookup off the
         // network.
@@ -45,6 +45,7 @@ class StoredFormatIT {
             try (var client = new Jedis(address.host(), address.port())) {
                 checkKeys(client, "log");
                 checkKeys(client, "tables");
+                checkLoadedKeys(client, loadedKeyCount);
                 assertThat(client.get("overwritten")).isEqualTo("new");
             }
             assertThat(cluster.getNodes())
@@ -70,5 +71,13 @@ class StoredFormatIT {
         assertThat(client.get(prefix + ":event")).isEqualTo("reported");
         assertThat(client.get(prefix + ":deleted")).isNull();
         assertThat(client.ttl(prefix + ":expiring")).isPositive();
+    }
+
+    /** These keys moved away and back, so they are in ingested tables, and the log still has the erasure of their ranges. */
+    private static void checkLoadedKeys(Jedis client, int keyCount) {
+        for (int index = 0; index < keyCount; index++) {
+            assertThat(client.get("{%d}loaded:%d".formatted(index / 2, index % 2)))
+                    .isEqualTo("y".repeat(270_000));
+        }
     }
 }
