@@ -86,7 +86,7 @@ public final class ColdDataCommand implements Callable<Integer> {
     final ClusterOptions cluster = new ClusterOptions(3, 4, "2g");
 
     @Mixin
-    final WorkloadOptions workload = new WorkloadOptions(Workload.createFleet(1_000_000));
+    final WorkloadOptions workload = new WorkloadOptions(Workload.createFleet(500_000));
 
     @Mixin
     final RunOptions run = new RunOptions(8);
