@@ -238,7 +238,7 @@ final class NodeLifecycle {
             context.getLoop()
                     .scheduleRepeatedly(PROGRESS_PERSIST_INTERVAL, () -> peerProgress.persistChanges(membership));
             started = true;
-            listener.onStart(mode == StartMode.FOUNDER);
+            listener.onStart();
             stopIfDeparted();
         });
     }

@@ -8,8 +8,8 @@ public interface NodeListener {
         join.run();
     }
 
-    /** The process has started as a member, and can coordinate requests. A {@code founder} has just created its cluster. */
-    default void onStart(boolean founder) {}
+    /** The process has started as a member, and can coordinate requests. */
+    default void onStart() {}
 
     /** The process must stop. */
     void onStop(StopReason reason, String message);

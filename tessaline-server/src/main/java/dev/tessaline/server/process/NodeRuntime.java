@@ -185,11 +185,8 @@ final class NodeRuntime {
         }
 
         @Override
-        public void onStart(boolean founder) {
-            // A new cluster has no clients yet.
-            if (!founder) {
-                var _ = warmUp.start();
-            }
+        public void onStart() {
+            warmUp.startIfBusy(network::hasAcceptedDataConnection);
             respServer.startServing(
                     node.getClusterView(),
                     network,

@@ -5,11 +5,14 @@ import dev.tessaline.server.storage.directory.Directories;
 import dev.tessaline.server.storage.directory.ResourceScope;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * real sockets and files. It also goes through a join, pauses and a stop. See journal/tail-latency.md.
  */
 final class WarmUp implements Closeable {
+    private static final Duration PEER_CONNECTION_DELAY = Duration.ofMillis(300);
     private static final Duration STEP_DURATION = Duration.ofMillis(500);
     private static final int LAST_JOINER_STEP = 6;
 
@@ -43,16 +47,13 @@ final class WarmUp implements Closeable {
     }
 
     /** Starts the warm-up in the background, once. The result completes when it has succeeded or failed. */
-    synchronized CompletionStage<?> start() {
-        if (completion == null) {
-            CompletableFuture<Boolean> finished = new CompletableFuture<>();
-            completion = finished;
-            Thread.ofPlatform().daemon().name("warm-up").start(() -> {
-                run();
-                finished.complete(true);
-            });
-        }
-        return completion;
+    CompletionStage<?> start() {
+        return startAfter(Duration.ZERO, () -> true);
+    }
+
+    /** Like {@link #start}, but skips the warm-up unless {@code hasTraffic} holds once the peers have had time to connect. */
+    void startIfBusy(BooleanSupplier hasTraffic) {
+        var _ = startAfter(PEER_CONNECTION_DELAY, hasTraffic);
     }
 
     synchronized boolean isRunning() {
@@ -65,10 +66,23 @@ final class WarmUp implements Closeable {
         start().toCompletableFuture().join();
     }
 
-    private void run() {
-        if (maxDuration.isZero() || cancelled) {
-            return;
+    private synchronized CompletableFuture<?> startAfter(Duration delay, BooleanSupplier condition) {
+        if (completion == null) {
+            CompletableFuture<Boolean> finished = new CompletableFuture<>();
+            completion = finished;
+            Thread.ofPlatform().daemon().name("warm-up").start(() -> {
+                LockSupport.parkNanos(Math.min(delay.toNanos(), maxDuration.toNanos()));
+                if (maxDuration.isPositive() && !cancelled && condition.getAsBoolean()) {
+                    run();
+                }
+                finished.complete(true);
+            });
         }
+        return completion;
+    }
+
+    private void run() {
+
         long startNanos = System.nanoTime();
         log.info("warming up for at most %d ms".formatted(maxDuration.toMillis()));
         try (ResourceScope resources = new ResourceScope()) {
@@ -79,7 +93,7 @@ final class WarmUp implements Closeable {
             runSteps(cluster, client, startNanos + maxDuration.toNanos());
             log.info("warm-up ended after %d ms"
                     .formatted(Duration.ofNanos(System.nanoTime() - startNanos).toMillis()));
-        } catch (IOException | InterruptedException failure) {
+        } catch (IOException | UncheckedIOException | InterruptedException failure) {
             log.warn("warm-up failed, so the first requests will be slow: " + failure.getMessage());
         }
     }

@@ -21,6 +21,7 @@ public final class PeerNetwork implements PeerReachability {
     private final ConnectionPool controlPool;
     private final List<ConnectionPool> dataPools = new ArrayList<>();
     private final DatagramEndpoint datagrams;
+    private volatile boolean dataConnectionAccepted;
 
     /** How one event loop sends and receives. */
     public record Endpoint(Transport transport, MessageDispatcher dispatcher) {}
@@ -62,6 +63,11 @@ public final class PeerNetwork implements PeerReachability {
         new PeerProbe(network, controlPool.getLoop(), onDone).start(peers);
     }
 
+    /** Returns whether any peer has had a client request for this process. Any thread may call this method. */
+    public boolean hasAcceptedDataConnection() {
+        return dataConnectionAccepted;
+    }
+
     /** Starts listening on the peer port. Blocks, so it must not be called from an event loop. */
     public void bind() throws IOException {
         awaitBind(new ServerBootstrap()
@@ -91,6 +97,7 @@ public final class PeerNetwork implements PeerReachability {
             controlPool.acceptChannel(channel, purpose.lane(), localProof);
             return;
         }
+        dataConnectionAccepted = true;
         ConnectionPool pool = dataPools.get(purpose.loopIndex() % dataPools.size());
         var _ = channel.deregister()
                 .addListener(_ -> pool.getLoop().execute(() -> {

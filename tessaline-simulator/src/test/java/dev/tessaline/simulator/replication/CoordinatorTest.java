@@ -81,6 +81,26 @@ class CoordinatorTest {
     }
 
     @Test
+    void queriesAvoidAReplicaForAsLongAsItsStoresLag() {
+        List<Packet> queries = new ArrayList<>();
+        network.addSendListener(packet -> {
+            if (packet.type() == QUERY_TYPE) {
+                queries.add(packet);
+            }
+        });
+        network.drop(
+                packet -> packet.type() == STORE_TYPE && packet.destination().equals(second.host));
+        cluster.awaitResult(first.set(KEY, "value"));
+        cluster.simulation.runFor(Duration.ofMillis(50));
+
+        cluster.awaitResult(first.get(KEY));
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        cluster.awaitResult(first.get(KEY));
+
+        assertThat(queries).extracting(Packet::destination).containsExactly(second.host, third.host, second.host);
+    }
+
+    @Test
     void writeWithoutQueryQuorumIsNotApplied() {
         NetworkRule partition = network.partition(List.of(first.host));
         CompletableFuture<WriteResult> write = first.set(KEY, "value");
