@@ -85,9 +85,6 @@ add_node_jvm_options() {
     # ZGC's pauses are under a millisecond, where G1's take up to hundreds on a young heap.
     # Frequent collections keep reusing the same pages, since the first use of a page is slow.
     jvm_options+=(-XX:+UseZGC -XX:-ZUncommit -XX:ZCollectionIntervalMinor=1 -Xms192m -XX:+AlwaysPreTouch)
-    # Without speculation, a branch that runs for the first time, as many do when a peer fails,
-    # does not send the whole request path back to the interpreter. This costs up to 10% of CPU.
-    jvm_options+=(-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 -XX:-UseTypeSpeculation)
     # Huge pages for storage's malloc avoid most TLB misses.
     export GLIBC_TUNABLES=${GLIBC_TUNABLES:-glibc.malloc.hugetlb=1}
   fi

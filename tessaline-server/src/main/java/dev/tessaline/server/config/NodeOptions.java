@@ -78,7 +78,8 @@ public final class NodeOptions {
     @Option(
             names = "--data-loops",
             paramLabel = "COUNT",
-            description = "Threads that serve requests. Default: one per core, at most one per 256m of --memory.")
+            description =
+                    "Threads that serve requests. Default: three per four cores, at most one per 256m of --memory.")
     private @Nullable Integer dataLoopCount;
 
     @Option(
@@ -236,7 +237,8 @@ public final class NodeOptions {
     }
 
     public int getDataLoopCount() {
-        int maximum = Math.min(Runtime.getRuntime().availableProcessors(), MAX_DATA_LOOP_COUNT);
+        // The other cores are left to storage and the collector, and fewer loops send larger batches.
+        int maximum = Math.min(Math.ceilDiv(3 * Runtime.getRuntime().availableProcessors(), 4), MAX_DATA_LOOP_COUNT);
         return dataLoopCount != null ? dataLoopCount : Math.clamp(memoryBytes / MEMORY_BYTES_PER_DATA_LOOP, 1, maximum);
     }
 

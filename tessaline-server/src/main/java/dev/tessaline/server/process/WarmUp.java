@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * which takes its share of a busy cluster's load delays requests by hundreds of milliseconds. Thread-safe.
  *
  * <p>Synthetic requests must not touch real data, so they go to a {@link ScratchCluster}, which runs the same classes over
- * real sockets and files. It also goes through a join, pauses and a stop. See journal/tail-latency.md.
+ * real sockets and files. The compiler discards its code when a branch runs for the first time, so that cluster also goes
+ * through a join, pauses and a stop. See journal/tail-latency.md.
  */
 final class WarmUp implements Closeable {
     private static final Duration PEER_CONNECTION_DELAY = Duration.ofMillis(300);
