@@ -24,7 +24,7 @@ get_memory_setting() {
     shift
   done
   if [[ -z $memory && -f $config_file && -r $config_file ]]; then
-    memory=$(LC_ALL=C sed -nE 's/^[^#[:alnum:]]*memory[[:space:]]*=([^#]*).*/\1/p' "$config_file")
+    memory=$(tr '\r' '\n' <"$config_file" | LC_ALL=C sed -nE 's/^[^#[:alnum:]]*memory[[:space:]]*=([^#]*).*/\1/p')
   fi
   echo "${memory//[[:space:]\"\']/}"
 }
