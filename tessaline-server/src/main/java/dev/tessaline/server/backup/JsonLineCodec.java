@@ -8,11 +8,12 @@ import com.google.gson.stream.JsonToken;
 import com.google.gson.stream.JsonWriter;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
-import java.io.CharArrayWriter;
 import java.io.IOException;
 import java.io.StringReader;
+import java.io.StringWriter;
 import java.math.BigDecimal;
-import java.util.Arrays;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.Locale;
@@ -37,7 +38,7 @@ final class JsonLineCodec {
 
     /** Returns the line in UTF-8, with its terminator. */
     static byte[] encodeLine(BackupRecord record) throws IOException {
-        CharArrayWriter line = new CharArrayWriter(record.value().length * 3 / 2 + 128);
+        StringWriter line = new StringWriter(record.value().length * 3 / 2 + 128);
         JsonWriter writer = new JsonWriter(line).beginObject();
         writeBytes(writer, KEY, record.key());
         writeBytes(writer, VALUE, record.value());
@@ -52,11 +53,13 @@ final class JsonLineCodec {
     }
 
     private static void writeBytes(JsonWriter writer, String fieldName, byte[] bytes) throws IOException {
-        String text = new String(bytes, UTF_8);
-        if (Arrays.equals(text.getBytes(UTF_8), bytes)) {
-            writer.name(fieldName).value(text);
+        CharBuffer text = CharBuffer.allocate(bytes.length);
+        if (!UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes), text, true).isError()) {
+            writer.name(fieldName).value(text.flip().toString());
         } else {
-            writer.name(fieldName + BASE64_SUFFIX).value(Base64.getEncoder().encodeToString(bytes));
+            // Base64 has no character that needs an escape.
+            writer.name(fieldName + BASE64_SUFFIX)
+                    .jsonValue('"' + Base64.getEncoder().encodeToString(bytes) + '"');
         }
     }
 

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * of the next token from the start of the ring, so any node can continue a scan.
  */
 final class ScanCommand {
-    private static final int DEFAULT_COUNT = 10;
+    /** Redis uses 10, but here each page costs a round trip to two replicas and a seek on each. */
+    private static final int DEFAULT_COUNT = 250;
     /** Matching takes up to pattern length times key length steps on the event loop. */
     private static final int MAX_PATTERN_BYTES = 256;
 
