@@ -8,7 +8,8 @@ import java.util.List;
  *
  * <p>Admission bounds memory and waiting time: beyond it, requests are refused. The window bounds the value bytes that are
  * on the network: beyond it, admitted batches wait. Without the window, large values overflow the send queues of the
- * transport, and resending what those drop makes the overload worse.
+ * transport, and resending what those drop makes the overload worse. Large and small batches each have a window, so
+ * that small requests do not wait behind a large value.
  */
 final class FlowControl {
     /** While replicas answer slowly, only this fraction of the usual number of requests is admitted. */
@@ -17,6 +18,7 @@ final class FlowControl {
     /** Every running batch hedges and resends when replicas are slow, so their number bounds that extra load. */
     private static final int MAX_RUNNING_BATCHES = 1024;
 
+    private static final int MIN_LARGE_SHARE_BYTES = 256 << 10;
     private static final int WINDOW_DIVISOR = 8;
     private static final long MAX_WINDOW_BYTES = 8 << 20;
     private static final int SMOOTHING_SAMPLE_COUNT = 8;
@@ -26,7 +28,8 @@ final class FlowControl {
     private final long windowBytes;
     private int pendingCount;
     private long pendingBytes;
-    private long usedWindowBytes;
+    private long usedSmallWindowBytes;
+    private long usedLargeWindowBytes;
     private int meanReadBytes;
 
     FlowControl(ReplicationSettings settings, PeerLatencies latencies) {
@@ -52,8 +55,12 @@ final class FlowControl {
         pendingBytes -= sizeBytes;
     }
 
-    boolean isWindowOpen() {
-        return usedWindowBytes < windowBytes;
+    static boolean isLarge(int shareBytes) {
+        return shareBytes >= MIN_LARGE_SHARE_BYTES;
+    }
+
+    boolean isWindowOpen(boolean large) {
+        return (large ? usedLargeWindowBytes : usedSmallWindowBytes) < windowBytes;
     }
 
     /** Returns the share of the window that a batch of {@code requests} is expected to need. */
@@ -75,11 +82,19 @@ final class FlowControl {
     }
 
     void acquireWindow(int sizeBytes) {
-        usedWindowBytes += sizeBytes;
+        if (isLarge(sizeBytes)) {
+            usedLargeWindowBytes += sizeBytes;
+        } else {
+            usedSmallWindowBytes += sizeBytes;
+        }
     }
 
     void releaseWindow(int sizeBytes) {
-        usedWindowBytes -= sizeBytes;
+        if (isLarge(sizeBytes)) {
+            usedLargeWindowBytes -= sizeBytes;
+        } else {
+            usedSmallWindowBytes -= sizeBytes;
+        }
     }
 
     void recordReadSize(int valueBytes) {

@@ -34,7 +34,8 @@ final class KeyQueue {
     private final long timeoutNanos;
     private final long queryTimeoutNanos;
     private final Map<Key, Batch> batchesByKey = new HashMap<>();
-    private final Queue<Batch> batchesAwaitingWindow = new ArrayDeque<>();
+    private final Queue<Batch> waitingSmallBatches = new ArrayDeque<>();
+    private final Queue<Batch> waitingLargeBatches = new ArrayDeque<>();
     private boolean startingBatches;
     private boolean expiryScheduled;
 
@@ -66,13 +67,25 @@ final class KeyQueue {
         Batch existing = batchesByKey.putIfAbsent(key, batch);
         if (existing != null) {
             existing.successors.add(request);
-        } else if (batchesAwaitingWindow.isEmpty() && flowControl.isWindowOpen()) {
-            batch.start(List.of(request));
+            return;
+        }
+        List<ClientRequest> requests = List.of(request);
+        boolean large = FlowControl.isLarge(flowControl.estimateWindowShare(requests));
+        if (getWaitingBatches(large).isEmpty() && flowControl.isWindowOpen(large)) {
+            batch.start(requests);
         } else {
             batch.successors.add(request);
-            batchesAwaitingWindow.add(batch);
+            getWaitingBatches(large).add(batch);
             startWaitingBatches();
         }
+    }
+
+    private Queue<Batch> getWaitingBatches(boolean large) {
+        return large ? waitingLargeBatches : waitingSmallBatches;
+    }
+
+    private boolean canStartWaitingBatch(boolean large) {
+        return !getWaitingBatches(large).isEmpty() && flowControl.isWindowOpen(large);
     }
 
     /** Not reentrant, because a batch can finish while it is being started. */
@@ -81,11 +94,11 @@ final class KeyQueue {
             return;
         }
         startingBatches = true;
-        while (!batchesAwaitingWindow.isEmpty() && flowControl.isWindowOpen()) {
-            batchesAwaitingWindow.remove().startSuccessors();
+        while (canStartWaitingBatch(false) || canStartWaitingBatch(true)) {
+            getWaitingBatches(canStartWaitingBatch(true)).remove().startSuccessors();
         }
         startingBatches = false;
-        if (!batchesAwaitingWindow.isEmpty() && !expiryScheduled) {
+        if (!(waitingSmallBatches.isEmpty() && waitingLargeBatches.isEmpty()) && !expiryScheduled) {
             expiryScheduled = true;
             loop.schedule(EXPIRY_INTERVAL, this::expireWaitingRequests);
         }
@@ -94,10 +107,12 @@ final class KeyQueue {
     /** A request that has waited long for the window has too little time left for its query. */
     private void expireWaitingRequests() {
         startingBatches = true;
-        for (int remainingCount = batchesAwaitingWindow.size(); remainingCount > 0; remainingCount--) {
-            Batch batch = batchesAwaitingWindow.remove();
-            if (batch.retainSuccessors(queryTimeoutNanos / 2, overloaded)) {
-                batchesAwaitingWindow.add(batch);
+        for (Queue<Batch> batches : List.of(waitingSmallBatches, waitingLargeBatches)) {
+            for (int remainingCount = batches.size(); remainingCount > 0; remainingCount--) {
+                Batch batch = batches.remove();
+                if (batch.retainSuccessors(queryTimeoutNanos / 2, overloaded)) {
+                    batches.add(batch);
+                }
             }
         }
         startingBatches = false;
@@ -109,6 +124,10 @@ final class KeyQueue {
         if (previous instanceof ClientRequest.Write write && next instanceof ClientRequest.Get) {
             // A read that finds the value expired has to store a tombstone, which needs a batch of its own.
             return write.expiresAtMillis() == VersionedValue.NO_EXPIRY;
+        }
+        if (FlowControl.isLarge(next.getValueLength()) && !FlowControl.isLarge(previous.getValueLength())) {
+            // The first request of a batch selects its window.
+            return false;
         }
         if (previous instanceof ClientRequest.Restore || next instanceof ClientRequest.Restore) {
             return false;
@@ -150,7 +169,7 @@ final class KeyQueue {
 
         boolean tryExtendWindowShare(int additionalBytes) {
             flowControl.releaseWindow(windowBytes);
-            boolean open = flowControl.isWindowOpen();
+            boolean open = flowControl.isWindowOpen(FlowControl.isLarge(windowBytes + additionalBytes));
             windowBytes += open ? additionalBytes : 0;
             flowControl.acquireWindow(windowBytes);
             return open;
@@ -190,15 +209,20 @@ final class KeyQueue {
 
         private void start(List<ClientRequest> newRequests) {
             requests = newRequests;
-            windowBytes = Math.max(knownReadBytes, flowControl.estimateWindowShare(newRequests));
+            windowBytes = estimateWindowShare(newRequests);
             flowControl.acquireWindow(windowBytes);
             executor.accept(this);
+        }
+
+        private int estimateWindowShare(List<ClientRequest> nextRequests) {
+            return Math.max(knownReadBytes, flowControl.estimateWindowShare(nextRequests));
         }
 
         private void finish() {
             flowControl.releaseWindow(windowBytes);
             if (retainSuccessors(queryTimeoutNanos, noQuorum)) {
-                batchesAwaitingWindow.add(this);
+                getWaitingBatches(FlowControl.isLarge(estimateWindowShare(List.of(successors.getFirst()))))
+                        .add(this);
             }
             startWaitingBatches();
         }

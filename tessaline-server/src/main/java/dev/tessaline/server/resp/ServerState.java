@@ -19,7 +19,7 @@ final class ServerState {
     /** The version of Redis whose replies this server follows. Clients choose features by it. */
     static final String REDIS_VERSION = "7.0.0";
 
-    /** A value is sent to up to three peers, and the transport's budget for large frames is a quarter of the clients'. */
+    /** A value is sent to up to three peers, and the transport's budget for large frames is at least a quarter of the clients'. */
     private static final int LARGE_VALUE_DIVISOR = 12;
 
     private final EventLoops loops;

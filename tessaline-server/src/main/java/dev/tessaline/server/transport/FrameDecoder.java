@@ -47,7 +47,7 @@ final class FrameDecoder extends LengthFieldBasedFrameDecoder {
 
     private void startLargeFrame(ChannelHandlerContext context, int sizeBytes) {
         remainingLargeFrameBytes = sizeBytes;
-        if (budget.tryReserve(sizeBytes)) {
+        if (budget.tryReserve(sizeBytes, 0)) {
             largeFrame = context.alloc().ioBuffer(sizeBytes, sizeBytes);
         } else {
             dropListener.run();

@@ -16,8 +16,10 @@ final class LargeFrameBudget {
         freeBytes = new Semaphore(Math.clamp(maxBytes, FrameCodec.MAX_FRAME_BYTES, Integer.MAX_VALUE));
     }
 
-    boolean tryReserve(int frameBytes) {
-        return frameBytes < MIN_FRAME_BYTES || freeBytes.tryAcquire(frameBytes);
+    /** A connection that holds {@code heldBytes} gets no more unless as much is free, so a frozen peer cannot take all. */
+    boolean tryReserve(int frameBytes, long heldBytes) {
+        return frameBytes < MIN_FRAME_BYTES
+                || (heldBytes + frameBytes <= freeBytes.availablePermits() && freeBytes.tryAcquire(frameBytes));
     }
 
     void release(int frameBytes) {

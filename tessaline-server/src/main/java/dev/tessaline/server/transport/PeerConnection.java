@@ -57,6 +57,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private int unansweredChecks;
     private int idleChecks;
     private long queuedBytes;
+    private long queuedLargeFrameBytes;
     private int queuedFrameCount;
 
     PeerConnection(ConnectionPool pool, NetworkContext network, Lane lane, Consumer<PeerConnection> onClosed) {
@@ -104,7 +105,8 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         }
         WireWriter frame = openFrame;
         if (frame == null) {
-            if (!pool.hasQueueCapacity(queuedBytes)
+            // Large frames have a budget of their own, so they do not displace small messages.
+            if (!pool.hasQueueCapacity(queuedBytes - queuedLargeFrameBytes)
                     || (lane == Lane.DATA && queuedFrameCount >= MAX_QUEUED_DATA_FRAMES)) {
                 network.monitor().recordDrop();
                 return;
@@ -129,7 +131,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private void finishFrame(WireWriter frame) {
         FrameCodec.finishFrame(frame);
-        if (network.sendBudget().tryReserve(frame.size())) {
+        if (network.sendBudget().tryReserve(frame.size(), queuedLargeFrameBytes)) {
             unsentFrames.add(
                     ByteBufAllocator.DEFAULT.ioBuffer(frame.size()).writeBytes(frame.getBuffer(), 0, frame.size()));
             addQueuedBytes(frame.size());
@@ -163,7 +165,11 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private void addQueuedBytes(long delta) {
         queuedBytes += delta;
         queuedFrameCount += Long.signum(delta);
-        pool.addQueuedBytes(delta);
+        if (Math.abs(delta) >= LargeFrameBudget.MIN_FRAME_BYTES) {
+            queuedLargeFrameBytes += delta;
+        } else {
+            pool.addQueuedBytes(delta);
+        }
     }
 
     /** Runs once per {@link #CHECK_INTERVAL}. */

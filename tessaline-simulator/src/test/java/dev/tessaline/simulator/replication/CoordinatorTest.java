@@ -237,6 +237,18 @@ class CoordinatorTest {
     }
 
     @Test
+    void smallRequestsDoNotWaitBehindLargeValues() {
+        String largeValue = "x".repeat(VersionedValue.MAX_VALUE_BYTES);
+        NetworkRule heldValues = network.hold(packet -> packet.payload().length > largeValue.length());
+        List<CompletableFuture<WriteResult>> largeWrites =
+                List.of(first.set(Key.of("large0"), largeValue), first.set(Key.of("large1"), largeValue));
+        cluster.awaitResult(first.set(KEY, "small"));
+        assertThat(heldValues.getMatchCount()).isEqualTo(2);
+        heldValues.release();
+        largeWrites.forEach(cluster::awaitResult);
+    }
+
+    @Test
     void valueStaysExpiredForACoordinatorWithASlowerClock() {
         cluster.awaitResult(first.set(KEY, "value", START_MILLIS + 60_000));
         assertThat(cluster.awaitResult(first.get(KEY))).isEqualTo("value");
