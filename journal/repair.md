@@ -59,8 +59,16 @@ The same takeover then received 1,187 MB.
 Separately, a new copy inherits its source's cursors, since it holds all that the source held. That takeover's second witness
 went from hashing all 550,000 keys to hashing none.
 
-Still open: a restart pulls both witnesses at once, so most missed records arrive twice; and after a move, each witness
-compares the new owner's copy once, because it has no cursor for it.
+Still open: after a move, each witness compares the new owner's copy once, because it has no cursor for it.
+
+## Fetching a missed record once
+
+A restart pulls both witnesses at once, so most missed records arrived twice. Pulling them in turn would let a slow witness
+delay the other, and waiting for another session's fetch would need cleanup on each of its failures. Instead a lossy set remembers
+the requested writes. A pull that finds a write there looks again after 100 ms, and fetches it only if it is still missing.
+
+With 100,000 missed writes (`bench catch-up --keys 500000 --trials 1`, three alternating runs), a node received 1.47, 1.66 and 1.72
+records per missed write before, and 1.00 in each run after.
 
 ## Cost in the steady state
 

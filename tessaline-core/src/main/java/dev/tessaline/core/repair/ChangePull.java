@@ -74,7 +74,7 @@ final class ChangePull {
             FingerprintCache localWrites = context.feed().getLocalWrites(ranges);
             if (!reply.changes().omitsHeaders()) {
                 mergePage(ranges, reply, reply.changes().decodeUnknownHeaders(localWrites));
-            } else if (reply.changes().isContainedIn(localWrites)) {
+            } else if (localWrites.containsAll(reply.changes().getFingerprints())) {
                 mergePage(ranges, reply, List.of());
             } else {
                 fingerprintsOnly = false;

@@ -3,6 +3,7 @@ package dev.tessaline.core.repair.protocol;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.wire.Encodable;
+import dev.tessaline.core.wire.WireFormatException;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
 import java.nio.ByteBuffer;
@@ -55,7 +56,11 @@ public final class ChangeList implements Encodable {
         WireReader validator = new WireReader(bytes);
         while (validator.getRemainingBytes() > 0) {
             validator.skip(Long.BYTES);
-            validator.skip(validator.readInt());
+            int headerBytes = validator.readInt();
+            validator.skip(headerBytes);
+            if ((headerBytes == 0) != (ByteBuffer.wrap(bytes).getInt(Long.BYTES) == 0)) {
+                throw new WireFormatException("a change list must omit all of its headers or none");
+            }
         }
         return new ChangeList(bytes, bytes.length);
     }
@@ -73,6 +78,9 @@ public final class ChangeList implements Encodable {
     }
 
     public int countEntries() {
+        if (omitsHeaders()) {
+            return getSizeBytes() / HEADER_OFFSET;
+        }
         int count = 0;
         for (int offset = 0; offset < getSizeBytes(); offset = getNextOffset(offset)) {
             count++;
@@ -82,15 +90,6 @@ public final class ChangeList implements Encodable {
 
     public boolean omitsHeaders() {
         return getSizeBytes() > 0 && getNextOffset(0) == HEADER_OFFSET;
-    }
-
-    public boolean isContainedIn(FingerprintCache localWrites) {
-        for (int offset = 0; offset < getSizeBytes(); offset = getNextOffset(offset)) {
-            if (!localWrites.contains(entries.getLong(offset))) {
-                return false;
-            }
-        }
-        return true;
     }
 
     /** Decodes the entries that {@code localWrites} does not contain. */

@@ -10,7 +10,12 @@ public final class FingerprintCache {
     /** The slots of one set are adjacent in memory, and ordered from newest to oldest. */
     private static final int SLOTS_PER_SET = 4;
 
+    private static final int PREFETCH_COUNT = 128;
+
     private final long[] slots;
+
+    @SuppressWarnings("UnusedVariable") // Storing what a prefetch has read keeps the compiler from removing the reads.
+    private long prefetchSink;
 
     public FingerprintCache(int sizeBytes) {
         slots = new long[Integer.highestOneBit(Math.max(SLOTS_PER_SET, sizeBytes / Long.BYTES))];
@@ -35,8 +40,31 @@ public final class FingerprintCache {
         return zeroFlags < 0;
     }
 
+    public boolean containsAll(long[] fingerprints) {
+        for (int index = 0; index < fingerprints.length; index++) {
+            if (index % PREFETCH_COUNT == 0) {
+                prefetchSets(fingerprints, index);
+            }
+            if (!contains(fingerprints[index])) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     public void clear() {
         Arrays.fill(slots, 0);
+    }
+
+    /** Loads the next sets into the processor's cache. In so short a loop, many misses overlap. */
+    private void prefetchSets(long[] fingerprints, int startIndex) {
+        long sum = 0;
+        int endIndex = Math.min(fingerprints.length, startIndex + PREFETCH_COUNT);
+        for (int index = startIndex; index < endIndex; index++) {
+            int setIndex = getSetIndex(fingerprints[index]);
+            sum += slots[setIndex] + slots[setIndex + SLOTS_PER_SET - 1];
+        }
+        prefetchSink = sum;
     }
 
     private int getSetIndex(long fingerprint) {

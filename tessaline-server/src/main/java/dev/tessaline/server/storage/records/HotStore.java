@@ -243,7 +243,9 @@ public final class HotStore implements Closeable {
         long end = visiblePosition;
         long position = cursor.position();
         List<RecordHeader> changes = new ArrayList<>();
+        var prefetcher = new FramePrefetcher(log, end);
         while (position < end && changes.size() < maxCount && position - cursor.position() < MAX_EXAMINED_BYTES) {
+            prefetcher.prefetchFrames(position);
             FrameHeader frame = log.readHeader(position);
             if (frame == null) {
                 return null;
