@@ -41,6 +41,60 @@ round 3 is thin, so other seeds can exceed 1.10 by a little after repeated mass 
 nodes: 0.33 in `SlotMapTest`, against 0.44 with the first cost function. The donor's fullness has a weight of only 0.06,
 because concurrent joiners all see the same full node.
 
+## Fewer peers per node (simulated, not adopted)
+
+With 256 tokens, a node of 400 shares ranges with nearly every node of the other racks. So almost no two messages share a
+frame, and almost any two failures in different racks take the quorum of some range (a *fatal pair*). The options were a
+lower `--tokens`, and two locality-aware choices among the existing 16 candidates of 256 tokens, which would leave every
+member's tokens as they are:
+
+- **8 arcs:** the nodes of a rack are assigned in turn to eighths of the ring, and take the candidates nearest to theirs.
+- **Fewest peers:** each token is the candidate that adds the fewest new peers at the time of the join.
+
+```sh
+bin/tessaline simulate scale TOKENS_256 TOKENS_64 TOKENS_16 TOKENS_4 TOKENS_IN_8_ARCS TOKENS_WITH_FEWEST_PEERS \
+  --nodes 96,400,1000
+```
+
+Nodes join in turn into a real `TokenMap`. Figures are means of three seeds, and the fullest node is that of the worst seed.
+*Sources* is a node's data over the largest part that it shares with one peer, which bounds the parallelism of a rebuild.
+*Successors* is the same for the nodes that receive its ranges when it leaves. A write is 6 messages with any tokens (a
+query to one peer, a store to two, and their replies). The last columns model how many frames carry them, at 11,250
+requests/s per node on one data loop with Poisson arrivals, if a frame collects messages for 250 µs (the pacer's turn) or 1 ms.
+
+| Nodes | Choice | Peers | Fatal pairs | Fullest / mean | Sources | Successors | Frames per write, 250 µs | 1 ms |
+|---|---|---|---|---|---|---|---|---|
+| 96 | **256 tokens (kept)** | 64 | 67% | 1.03 | 35 | 16.4 | 5.5 | 4.4 |
+| 96 | 64 tokens | 63 | 66% | 1.07 | 23 | 10.5 | 5.4 | 4.2 |
+| 96 | 16 tokens | 41 | 44% | 1.27 | 13 | 5.6 | 5.0 | 3.3 |
+| 96 | 4 tokens | 15 | 15% | 1.75 | 6 | 2.3 | 3.9 | 1.8 |
+| 96 | 8 arcs | 26 | 27% | 1.17 | 8 | 3.4 | 4.2 | 2.2 |
+| 96 | Fewest peers | 64 | 67% | 1.26 | 22 | 13.0 | 5.4 | 4.1 |
+| 400 | **256 tokens (kept)** | 261 | 65% | 1.03 | 79 | 34.8 | 5.9 | 5.4 |
+| 400 | 64 tokens | 165 | 41% | 1.09 | 40 | 17.1 | 5.7 | 5.0 |
+| 400 | 16 tokens | 57 | 14% | 1.30 | 17 | 7.2 | 5.3 | 3.8 |
+| 400 | 4 tokens | 16 | 4% | 1.78 | 6 | 2.4 | 3.9 | 1.8 |
+| 400 | 8 arcs | 99 | 25% | 1.22 | 25 | 11.2 | 5.4 | 4.2 |
+| 400 | Fewest peers | 240 | 60% | 1.20 | 52 | 25.9 | 5.8 | 5.3 |
+| 1,000 | **256 tokens (kept)** | 523 | 52% | 1.03 | 114 | 48.3 | 5.9 | 5.7 |
+| 1,000 | 64 tokens | 213 | 21% | 1.11 | 50 | 21.1 | 5.8 | 5.2 |
+| 1,000 | 16 tokens | 61 | 6% | 1.38 | 19 | 7.7 | 5.3 | 3.9 |
+| 1,000 | 4 tokens | 16 | 2% | 1.88 | 6 | 2.4 | 4.0 | 1.9 |
+| 1,000 | 8 arcs | 203 | 20% | 1.26 | 45 | 19.0 | 5.7 | 5.0 |
+| 1,000 | Fewest peers | 439 | 44% | 1.27 | 74 | 33.4 | 5.9 | 5.5 |
+
+The default stays, for these reasons, at 400 nodes:
+
+- **Batches hardly grow.** A node sends about 9 messages per 250 µs, so frames merge only with about that few peers.
+  16 tokens save 10% of the frames and put 30% more data on the fullest node, and data size sets the machine count.
+- **Fewer fatal pairs are a real gain, but each is larger.** The expected share of keys that two random failures make
+  unavailable is the same with any tokens. `--tokens 64` trades a third of the fatal pairs for 6% more disk and half the
+  rebuild parallelism, and needs no new code.
+- **Neither locality-aware choice beats a plain lower count by enough to build it.** The guess was that the greedy one
+  would, but later joiners split its ranges and bring the peers back. Arcs land between 64 and 16 tokens in every column.
+  Both spend the 16 candidates on locality and none on balance. Exact replica groups need a new token function, and were
+  not evaluated.
+
 ## The token map
 
 A rack's tokens are one sorted array with a table indexed by the top bits. A change of state shares the array, and a

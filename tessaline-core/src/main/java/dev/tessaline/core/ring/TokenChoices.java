@@ -38,6 +38,11 @@ public final class TokenChoices implements Encodable {
         return new TokenChoices(tokenCount, reader.readRaw((tokenCount + 1) / 2));
     }
 
+    /** Returns the token that {@code choice} selects as token {@code tokenIndex} of node {@code id}. */
+    public static long computeCandidate(NodeId id, int tokenIndex, int choice) {
+        return Placement.computeToken(id, tokenIndex, choice);
+    }
+
     public int getTokenCount() {
         return tokenCount;
     }

@@ -32,6 +32,12 @@ enum ScaleScenario {
     FULL_JOIN_50_LEAVE_20,
     FULL_RACK_RESTART,
     FIVE_YEARS,
+    TOKENS_256,
+    TOKENS_64,
+    TOKENS_16,
+    TOKENS_4,
+    TOKENS_IN_8_ARCS,
+    TOKENS_WITH_FEWEST_PEERS,
     FLAT_DIGEST_BASELINE,
     PLAIN_PHI_BASELINE;
 
@@ -66,6 +72,13 @@ enum ScaleScenario {
             case FULL_JOIN_50_LEAVE_20 -> new FullNodeScenarios(seed, nodeCount).runJoinsAndLeaves(50, 20);
             case FULL_RACK_RESTART -> new FullNodeScenarios(seed, nodeCount).runRackRestart();
             case FIVE_YEARS -> new FiveYearScenario(seed, nodeCount).run();
+            case TOKENS_256 -> new TokenPlacementScenario(TokenStrategy.createBalanced(256), seed, nodeCount).run();
+            case TOKENS_64 -> new TokenPlacementScenario(TokenStrategy.createBalanced(64), seed, nodeCount).run();
+            case TOKENS_16 -> new TokenPlacementScenario(TokenStrategy.createBalanced(16), seed, nodeCount).run();
+            case TOKENS_4 -> new TokenPlacementScenario(TokenStrategy.createBalanced(4), seed, nodeCount).run();
+            case TOKENS_IN_8_ARCS -> new TokenPlacementScenario(TokenStrategy.createArcLocal(8), seed, nodeCount).run();
+            case TOKENS_WITH_FEWEST_PEERS ->
+                new TokenPlacementScenario(TokenStrategy::chooseFewestPeers, seed, nodeCount).run();
             case FLAT_DIGEST_BASELINE -> BaselineScenario.run(BaselineNode.Design.FLAT_DIGEST, seed, nodeCount);
             case PLAIN_PHI_BASELINE -> BaselineScenario.run(BaselineNode.Design.DIRECT_HEARTBEATS, seed, nodeCount);
         };
