@@ -12,14 +12,12 @@ import dev.tessaline.server.transport.EventLoops;
 import dev.tessaline.server.transport.NettyEventLoop;
 import dev.tessaline.server.transport.PeerReachability;
 import dev.tessaline.server.transport.Sockets;
-import dev.tessaline.server.transport.TransportExperiment;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.channel.uring.IoUringChannelOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.net.BindException;
@@ -65,7 +63,6 @@ public final class RespServer implements AutoCloseable {
         ChannelFuture binding = new ServerBootstrap()
                 .group(loops.getControlLoop().getNettyLoop(), loops.getDataGroup())
                 .channel(EventLoops.SERVER_CHANNEL)
-                .childOption(IoUringChannelOption.IO_URING_BUFFER_GROUP_ID, TransportExperiment.BUFFER_GROUP_ID)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)

@@ -10,7 +10,6 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.uring.IoUringChannelOption;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -52,7 +51,7 @@ final class ConnectionPool {
     private final Queue<PeerConnection> unflushedConnections = new ArrayDeque<>();
     private final ArrayDeque<WireWriter> spareFrames = new ArrayDeque<>();
     private byte[] receiveBuffer = new byte[REUSED_BUFFER_BYTES];
-    private final TurnPacer pacer;
+    private final TurnPacer pacer = new TurnPacer();
     private Cancellable activityTimer = () -> {};
     private long queuedBytes;
 
@@ -61,7 +60,6 @@ final class ConnectionPool {
     ConnectionPool(NetworkContext network, NettyEventLoop loop, int loopIndex, long queueLimitBytes) {
         this.network = network;
         this.loop = loop;
-        this.pacer = loop.getIoHandler().getPacer();
         this.loopIndex = loopIndex;
         this.queueLimitBytes = queueLimitBytes;
         this.dispatcher = new MessageDispatcher(network.localProcess());
@@ -131,7 +129,6 @@ final class ConnectionPool {
         Bootstrap bootstrap = new Bootstrap()
                 .group(loop.getNettyLoop())
                 .channel(EventLoops.SOCKET_CHANNEL)
-                .option(IoUringChannelOption.IO_URING_BUFFER_GROUP_ID, TransportExperiment.BUFFER_GROUP_ID)
                 .handler(handshake);
         InetAddress listenHost = network.settings().listenAddress().getAddress();
         // Binding reserves an ephemeral port for all destinations, and a crowded host runs out of them. So it is done
@@ -204,10 +201,7 @@ final class ConnectionPool {
         while (!unflushedConnections.isEmpty()) {
             unflushedConnections.remove().flush();
         }
-        loop.getIoHandler().recordFlush();
-        if (TransportExperiment.PACING == TransportExperiment.Pacing.TASK) {
-            loop.execute(pacer::finishTurn);
-        }
+        loop.execute(pacer::finishTurn);
     }
 
     /** Dispatches the messages of a received frame and returns their count. */

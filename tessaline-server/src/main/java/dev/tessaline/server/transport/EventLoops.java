@@ -1,38 +1,25 @@
 package dev.tessaline.server.transport;
 
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.EpollDatagramChannel;
-import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.DatagramChannel;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.channel.uring.IoUringDatagramChannel;
-import io.netty.channel.uring.IoUringServerSocketChannel;
-import io.netty.channel.uring.IoUringSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** The threads of a node: one control loop and a fixed number of data loops. */
 public final class EventLoops implements AutoCloseable {
-    public static final Class<? extends ServerSocketChannel> SERVER_CHANNEL = TransportExperiment.selectByKind(
-            NioServerSocketChannel.class, EpollServerSocketChannel.class, IoUringServerSocketChannel.class);
-    public static final Class<? extends SocketChannel> SOCKET_CHANNEL = TransportExperiment.selectByKind(
-            NioSocketChannel.class, EpollSocketChannel.class, IoUringSocketChannel.class);
-    static final Class<? extends DatagramChannel> DATAGRAM_CHANNEL = TransportExperiment.selectByKind(
-            NioDatagramChannel.class, EpollDatagramChannel.class, IoUringDatagramChannel.class);
+    public static final Class<? extends ServerSocketChannel> SERVER_CHANNEL = NioServerSocketChannel.class;
+    public static final Class<? extends SocketChannel> SOCKET_CHANNEL = NioSocketChannel.class;
+    static final Class<? extends DatagramChannel> DATAGRAM_CHANNEL = NioDatagramChannel.class;
 
     private final EventLoopGroup controlGroup;
     private final EventLoopGroup dataGroup;
@@ -41,27 +28,17 @@ public final class EventLoops implements AutoCloseable {
 
     /** Creates the loops. {@code fatalErrorHandler} receives what a task throws, and should stop the process. */
     public EventLoops(int dataLoopCount, Consumer<Throwable> fatalErrorHandler) {
-        Map<Executor, PacedIoHandler> handlersByLoop = new HashMap<>();
-        IoHandlerFactory factory = loop -> handlersByLoop.computeIfAbsent(
-                loop,
-                _ -> new PacedIoHandler(
-                        TransportExperiment.createHandlerFactory().newHandler(loop)));
-        controlGroup = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("control"), factory);
-        dataGroup = new MultiThreadIoEventLoopGroup(dataLoopCount, new DefaultThreadFactory("data"), factory);
-        controlLoop = new NettyEventLoop(
-                controlGroup.next(),
-                Objects.requireNonNull(handlersByLoop.get(controlGroup.next())),
-                fatalErrorHandler);
+        controlGroup = createGroup("control", 1);
+        dataGroup = createGroup("data", dataLoopCount);
+        controlLoop = new NettyEventLoop(controlGroup.next(), fatalErrorHandler);
         dataLoops = Stream.generate(dataGroup::next)
                 .limit(dataLoopCount)
-                .map(loop ->
-                        new NettyEventLoop(loop, Objects.requireNonNull(handlersByLoop.get(loop)), fatalErrorHandler))
+                .map(loop -> new NettyEventLoop(loop, fatalErrorHandler))
                 .toList();
     }
 
     public static EventLoopGroup createGroup(String name, int threadCount) {
-        return new MultiThreadIoEventLoopGroup(
-                threadCount, new DefaultThreadFactory(name), TransportExperiment.createHandlerFactory());
+        return new MultiThreadIoEventLoopGroup(threadCount, new DefaultThreadFactory(name), NioIoHandler.newFactory());
     }
 
     public NettyEventLoop getControlLoop() {

@@ -11,22 +11,15 @@ import java.util.function.Consumer;
 /** Runs core tasks on a Netty event loop. A task that throws has violated an invariant, which is fatal. */
 public final class NettyEventLoop implements EventLoop {
     private final io.netty.channel.EventLoop nettyLoop;
-    private final PacedIoHandler ioHandler;
     private final Consumer<Throwable> fatalErrorHandler;
 
-    NettyEventLoop(
-            io.netty.channel.EventLoop nettyLoop, PacedIoHandler ioHandler, Consumer<Throwable> fatalErrorHandler) {
+    NettyEventLoop(io.netty.channel.EventLoop nettyLoop, Consumer<Throwable> fatalErrorHandler) {
         this.nettyLoop = nettyLoop;
-        this.ioHandler = ioHandler;
         this.fatalErrorHandler = fatalErrorHandler;
     }
 
     public io.netty.channel.EventLoop getNettyLoop() {
         return nettyLoop;
-    }
-
-    PacedIoHandler getIoHandler() {
-        return ioHandler;
     }
 
     public void reportFatalError(Throwable cause) {

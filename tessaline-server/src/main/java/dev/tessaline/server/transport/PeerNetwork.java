@@ -10,7 +10,6 @@ import dev.tessaline.core.runtime.Metrics;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.uring.IoUringChannelOption;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,7 +73,6 @@ public final class PeerNetwork implements PeerReachability {
         awaitBind(new ServerBootstrap()
                 .group(controlPool.getLoop().getNettyLoop())
                 .channel(EventLoops.SERVER_CHANNEL)
-                .childOption(IoUringChannelOption.IO_URING_BUFFER_GROUP_ID, TransportExperiment.BUFFER_GROUP_ID)
                 .childHandler(Sockets.createInitializer(
                         channel -> channel.pipeline().addLast(new Handshake(network, null, this::assignChannel))))
                 .bind(network.settings().listenAddress()));
@@ -101,14 +99,12 @@ public final class PeerNetwork implements PeerReachability {
         }
         dataConnectionAccepted = true;
         ConnectionPool pool = dataPools.get(purpose.loopIndex() % dataPools.size());
-        // Deregistration cancels the poll of an io_uring channel, which then polls again only for a new read request.
-        channel.config().setAutoRead(false);
         var _ = channel.deregister()
                 .addListener(_ -> pool.getLoop().execute(() -> {
-                    var _ = pool.getLoop().getNettyLoop().register(channel).addListener(_ -> {
-                        pool.acceptChannel(channel, Lane.DATA, localProof);
-                        channel.config().setAutoRead(true);
-                    });
+                    var _ = pool.getLoop()
+                            .getNettyLoop()
+                            .register(channel)
+                            .addListener(_ -> pool.acceptChannel(channel, Lane.DATA, localProof));
                 }));
     }
 }

@@ -11,7 +11,7 @@ import java.util.concurrent.locks.LockSupport;
  * which input accumulates.
  */
 final class TurnPacer {
-    private static final long MIN_TURN_NANOS = TransportExperiment.MIN_TURN_NANOS;
+    private static final long MIN_TURN_NANOS = 250_000;
     private static final long SAMPLE_NANOS = Duration.ofMillis(5).toNanos();
     private static final int MIN_MESSAGES_PER_SAMPLE = 75;
 
@@ -24,20 +24,15 @@ final class TurnPacer {
         messageCount++;
     }
 
-    boolean sampleBusy() {
+    /** Sleeps for the rest of the minimum turn if the loop is busy. */
+    void finishTurn() {
         long nowNanos = System.nanoTime();
         if (nowNanos - sampleStartNanos >= SAMPLE_NANOS) {
             busy = messageCount * SAMPLE_NANOS / (nowNanos - sampleStartNanos) >= MIN_MESSAGES_PER_SAMPLE;
             messageCount = 0;
             sampleStartNanos = nowNanos;
         }
-        return busy;
-    }
-
-    /** Sleeps for the rest of the minimum turn if the loop is busy. */
-    void finishTurn() {
-        long nowNanos = System.nanoTime();
-        long remainingNanos = sampleBusy() ? Math.max(0, turnStartNanos + MIN_TURN_NANOS - nowNanos) : 0;
+        long remainingNanos = busy ? Math.max(0, turnStartNanos + MIN_TURN_NANOS - nowNanos) : 0;
         LockSupport.parkNanos(remainingNanos);
         turnStartNanos = nowNanos + remainingNanos;
     }
