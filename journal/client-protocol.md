@@ -81,3 +81,68 @@ In a third of the runs of both versions redis-py never recovered, because of the
 Probing a peer after a disconnect was rejected without a trial, because it adds traffic at 1,000 nodes. A broken connection
 is not evidence for the failure detector, and a node sends no MOVED while its map omits an UP member. A machine that dies
 silently still takes the 4 s connection timeout or the verdict.
+
+### Probing after all
+
+Later, one of five peers still named a node 50 ms after its death, and Lettuce, which asks every node, went 9.0 s without a
+write. We did not prove the cause, but a peer without an open data connection cannot notice. The argument about traffic was
+weak: at 1,000 nodes one `CLUSTER SLOTS` reply is already about a thousand packets. A node now connects to each peer when a
+client asks for the map, at most 200 times a second. In four more kills all 20 maps omitted the node, and Lettuce took at most
+0.6 s. node-redis takes 5 s before and after, which is its own constant.
+
+## The deadline of a pipeline
+
+Without a quorum, each window of a pipeline got a fresh timeout. Counting every deadline from arrival would have failed
+healthy pipelines that are merely long, such as a thousand reads of 8 MiB. So a wait counts only once a command ahead of it
+has timed out. The connection also reads 1 MiB ahead, because the arrival of bytes in the socket buffer cannot be dated.
+Time until the last error, with two of three nodes killed and a timeout of 1.8 s, one run each:
+
+| Pipeline | Before | After |
+|---|---|---|
+| 64 `GET` | 2.45 s | 1.66 s |
+| 1,000 `GET` | 3.66 s | 1.67 s |
+| 20,000 `GET` | 26.51 s | 1.71 s |
+| 5,000 `SET` | 6.03 s | 1.23 s |
+| 5,000 `SETNEWER` | 9.07 s | 1.83 s |
+
+The first version still took 2.41 s for 100 `MGET`: the next command starts at the first failed key, but the timeout was
+recorded only at the last.
+
+## Many large values
+
+Each data loop had a window of 8 MiB, but the transport's budget for large frames is per node. Eight loops sending to two
+peers each overflowed it, and the dropped frames were resent until the deadline. A queued large frame also filled its
+connection's queue, so small messages were dropped too. 48 clients wrote 8 MiB values for 5 s to three 2g nodes, beside two
+clients with small values. These are single runs on a busy machine, so the counts of errors mean more than the rates.
+
+| Version | Large writes: served, `TRYAGAIN`, `UNCERTAIN` | Small writes: served, failed | Drops at one node in this and three other phases |
+|---|---|---|---|
+| Before | 367, 25, 6 | 15, 3 | 276 |
+| Admission by bytes per node, and waiting for buffers | 205, 0, 0 | 87, 0 | 74 |
+| Also separate windows and queue limits for small requests | 313, 0, 0 | 113, 0 | 16 |
+
+The price is waiting: the slowest write took 6.6 s, because connections poll for buffers in no order. Large reads can still
+get `TRYAGAIN`, since their size is unknown until the value has been read: 8 of 187 with 96 mixed clients on one 2g node, where
+5 of 236 small commands got it too, and 166 of 171 with seven clients per 256m node.
+
+We did not let a receiver pause its connection when its own budget is full. One frozen sender holds its share for 4 s, and
+would then block the small messages of every other peer.
+
+## SCAN, export and import
+
+Three 2g nodes on 14 shared vCPUs with tmpfs, values of about 500 bytes, one run each:
+
+| Operation | Small | Large |
+|---|---|---|
+| `SETNEWER`; `SET` | 0.41 ms; 0.65 ms on one connection | 169,000/s; 137,000/s pipelined through one node |
+| `import` | 1.2 s for 3 keys | 500,000 keys in 15.8 s on cold nodes, then 500,000 reports in 6.1 s |
+| `export` | 1.1 s for 3 keys | 1,000,000 keys in 6.4 s |
+| `SCAN COUNT 1000` | 0.02 s for 3 keys | 1,000,000 keys in 6.0 s |
+| `SCAN` without `COUNT` | 0.05 s | 67,000 keys in 6.0 s |
+
+The last row was the worst gap, and binary values in `export` the next. Old and new alternately:
+
+| Change | Before | After |
+|---|---|---|
+| Default `COUNT` 250 instead of 10; 100,000 keys | 16.40, 9.15, 8.79 s | 0.88, 0.86, 0.66 s |
+| Stop at the first invalid UTF-8 byte, and write Base64 unescaped; 40 values of 8 MiB | 11.0, 6.8, 7.7 s | 8.4, 4.8, 5.2 s |

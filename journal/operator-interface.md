@@ -78,3 +78,10 @@ Of 23 generated variants of a three-line export, 12 gave the expected result at 
 more work since times may be floating point or quoted. Two change the data on purpose. The other seven (a JSON array, a
 comment line, a code fence, a trailing comma, and NaN, Infinity or "NA" as a time) are rejected with the line number. A
 value that is a JSON object is rejected too, because serializing it again would not preserve its bytes.
+
+## Rolling upgrade from 0.1.0
+
+Six 256m nodes of 0.1.0 were upgraded in turn, gated on `/ready`, while six clients checked every read of their own keys
+(`SET`, `DEL`, and `SETNEWER` with and without `EX`) through the nodes that were not restarting. With two nodes upgraded, a node
+of each version joined and left, and both versions purged tombstones. All 561,739 calls succeeded, and no read was wrong.
+The script is not kept.

@@ -98,6 +98,7 @@ final class MultiKeyRequest {
         completedCount++;
         if (reply instanceof Reply.Failure error) {
             failure = error;
+            request.recordIfTimeout(error);
             possiblyApplied |= error.code().equals(RequestException.Kind.UNCERTAIN.name());
         } else {
             possiblyApplied = true;

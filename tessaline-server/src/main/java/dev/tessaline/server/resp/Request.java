@@ -181,16 +181,18 @@ final class Request {
 
     void complete(Reply result) {
         reply = result;
-        if (result instanceof Reply.Failure failure && KeyAccess.isTimeout(failure)) {
-            recordTimeout();
-        }
+        recordIfTimeout(result);
         if (admittedBytes > 0) {
             connection.getServer().getLargeValueAdmission().release(admittedBytes);
         }
         connection.scheduleProgress();
     }
 
-    private void recordTimeout() {
+    /** If {@code result}, of this command or one of its keys, is a timeout, charges it to the commands that wait behind it. */
+    void recordIfTimeout(Reply result) {
+        if (!(result instanceof Reply.Failure failure && KeyAccess.isTimeout(failure))) {
+            return;
+        }
         long nowNanos = connection.getServer().getClock().getTimeNanos();
         connection.getTimeouts().recordTimeout(nowNanos);
         if (admittedBytes > 0) {

@@ -258,6 +258,14 @@ class RespServerTest {
     }
 
     @Test
+    void aTimeoutOfOneKeyCountsBeforeItsCommandEnds() throws Exception {
+        Client client = startAndConnect(RespSettings.DEFAULT);
+        client.send("MGET a NOQUORUM\r\nGET blocked\r\n");
+        server.service.blockedRequestArrived.await();
+        assertThat(server.service.delayedRequestCount).hasValue(1);
+    }
+
+    @Test
     void largeWritesWaitForMemoryAndAdmissionWhileSmallCommandsPass() throws Exception {
         Client blocker = startAndConnect(new RespSettings(null, null, 20, 2 << 20));
         String value = "x".repeat(512 << 10);
