@@ -83,8 +83,8 @@ add_node_jvm_options() {
     export MALLOC_ARENA_MAX=${MALLOC_ARENA_MAX:-2}
   else
     # ZGC's pauses are under a millisecond, where G1's take up to hundreds on a young heap.
-    # Frequent collections keep reusing the same pages, since the first use of a page is slow.
-    jvm_options+=(-XX:+UseZGC -XX:-ZUncommit -XX:ZCollectionIntervalMinor=1 -Xms192m -XX:+AlwaysPreTouch)
+    # Periodic collections keep reusing the same pages, since the first use of a page is slow.
+    jvm_options+=(-XX:+UseZGC -XX:-ZUncommit -XX:ZCollectionIntervalMinor=5 -Xms192m -XX:+AlwaysPreTouch)
     # Huge pages for storage's malloc avoid most TLB misses.
     export GLIBC_TUNABLES=${GLIBC_TUNABLES:-glibc.malloc.hugetlb=1}
   fi

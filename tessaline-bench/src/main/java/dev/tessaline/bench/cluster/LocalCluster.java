@@ -166,12 +166,22 @@ public final class LocalCluster implements AutoCloseable {
     /** Waits until {@code observer} reports {@code node} as DOWN. */
     public void waitUntilDown(NodeProcess observer, NodeProcess node, Duration timeout)
             throws IOException, InterruptedException {
+        waitUntilReported(observer, node, "DOWN", timeout);
+    }
+
+    /** Waits until {@code node} has started as a member, which a joiner does after its warm-up. */
+    public void waitUntilMember(NodeProcess node, Duration timeout) throws IOException, InterruptedException {
+        waitUntilReported(node, node, "UP", timeout);
+    }
+
+    private static void waitUntilReported(NodeProcess observer, NodeProcess node, String liveness, Duration timeout)
+            throws IOException, InterruptedException {
         Polling.waitUntil(
-                "%s reports %s as DOWN".formatted(observer, node),
+                "%s reports %s as %s".formatted(observer, node, liveness),
                 timeout,
                 () -> NodeHttp.fetchStatus(observer.getAddress())
                         .flatMap(status -> status.findNode(node.getName()))
-                        .filter(member -> member.liveness().equals("DOWN"))
+                        .filter(member -> member.liveness().equals(liveness))
                         .isPresent());
     }
 

@@ -31,8 +31,8 @@ final class MembershipScenarios {
             joining.add(cluster.addNode(LocalCluster.RACKS.get(index % LocalCluster.RACKS.size())));
         }
         cluster.startStoppedNodes();
-        // A leave that began during the joiners' JVM start could finish before any join overlaps it.
-        joining.getFirst().waitUntilListening(timeout);
+        // A leave that began during the joiners' start and warm-up could finish before any join overlaps it.
+        cluster.waitUntilMember(joining.getFirst(), timeout);
         List<AdminCommand> leaves = new ArrayList<>();
         for (NodeProcess node : leaving) {
             leaves.add(cluster.startCommand(node, "leave"));

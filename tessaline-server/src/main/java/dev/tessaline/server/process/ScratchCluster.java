@@ -103,7 +103,7 @@ final class ScratchCluster implements Closeable {
                 "--port=" + address.port(),
                 "--seeds=" + addresses.getFirst(),
                 "--memory=128m",
-                "--data-loops=1",
+                "--data-loops=2",
                 "--tokens=16",
                 "--max-warm-up-ms=0",
                 "--cluster-secret=" + clusterSecret,

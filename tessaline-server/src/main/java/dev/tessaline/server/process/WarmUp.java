@@ -90,7 +90,7 @@ final class WarmUp implements Closeable {
             resources.add(() -> Directories.deleteRecursively(directory));
             ScratchCluster cluster = resources.add(new ScratchCluster(directory));
             cluster.start();
-            WarmUpClient client = new WarmUpClient(cluster.getAddresses(), cluster.getPassword(), resources);
+            WarmUpClient client = resources.add(new WarmUpClient(cluster.getAddresses(), cluster.getPassword()));
             runSteps(cluster, client, startNanos + maxDuration.toNanos());
             log.info("warm-up ended after %d ms"
                     .formatted(Duration.ofNanos(System.nanoTime() - startNanos).toMillis()));
@@ -105,6 +105,7 @@ final class WarmUp implements Closeable {
         int idleStepCount = 0;
         for (int step = 1; idleStepCount < REQUIRED_IDLE_STEP_COUNT && isBefore(deadlineNanos); step++) {
             long initialCompilationMillis = getCompilationMillis();
+            client.reconnect();
             cluster.pauseNode(step);
             for (long endNanos = System.nanoTime() + STEP_DURATION.toNanos(); isBefore(endNanos); ) {
                 runPacedPipelines(client);

@@ -3,7 +3,7 @@ package dev.tessaline.server.process;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.tessaline.core.ring.NodeAddress;
-import dev.tessaline.server.storage.directory.ResourceScope;
+import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -19,38 +19,68 @@ import java.util.stream.Stream;
  * Sends pipelines of typical commands to a {@link ScratchCluster}. They are encoded in advance and their replies are
  * not parsed, so that the compiler spends its time on the server's code. Confined to the warm-up thread.
  */
-final class WarmUpClient {
+final class WarmUpClient implements Closeable {
     private static final int PIPELINE_COUNT = 500;
-    private static final int MAX_COMMANDS_PER_PIPELINE = 64;
+    private static final int MAX_COMMANDS_PER_PIPELINE = 32;
+
+    /** Enough to fill the flow control windows and the socket buffers. */
+    private static final int COMMANDS_PER_BURST = 1500;
+
+    /** One for each data loop of a scratch node. */
+    private static final int CONNECTIONS_PER_NODE = 2;
+
     private static final int KEY_COUNT = 10_000;
     private static final int MAX_VALUE_BYTES = 1200;
     private static final int REPLY_TIMEOUT_MILLIS = 5000;
     private static final byte[] LAST_REPLY = "+PONG\r\n".getBytes(US_ASCII);
 
     private final SplittableRandom random = new SplittableRandom(1);
-    private final List<byte[]> pipelines =
-            Stream.generate(this::createPipeline).limit(PIPELINE_COUNT).toList();
-    private final byte[] replyBuffer = new byte[2 * MAX_COMMANDS_PER_PIPELINE * MAX_VALUE_BYTES];
+    private final List<byte[]> pipelines = Stream.generate(
+                    () -> createPipeline(1 + random.nextInt(1 + random.nextInt(MAX_COMMANDS_PER_PIPELINE))))
+            .limit(PIPELINE_COUNT)
+            .toList();
+    private final byte[] burst = createPipeline(COMMANDS_PER_BURST);
+    private final byte[] replyBuffer = new byte[2 * COMMANDS_PER_BURST * MAX_VALUE_BYTES];
+    private final List<NodeAddress> addresses;
+    private final String password;
     private final List<Socket> sockets = new ArrayList<>();
 
-    /** Connects to {@code addresses}, and adds the sockets to {@code resources}. */
-    WarmUpClient(List<NodeAddress> addresses, String password, ResourceScope resources) throws IOException {
-        for (NodeAddress address : addresses) {
-            Socket socket = resources.add(new Socket(InetAddress.ofLiteral(address.host()), address.port()));
-            socket.setTcpNoDelay(true);
-            socket.setSoTimeout(REPLY_TIMEOUT_MILLIS);
-            socket.getOutputStream().write(encodeCommand("AUTH", password).getBytes(US_ASCII));
-            sockets.add(socket);
-        }
+    WarmUpClient(List<NodeAddress> addresses, String password) {
+        this.addresses = addresses;
+        this.password = password;
     }
 
-    /** Sends one pipeline to each node, and waits for all replies. */
+    /** Replaces all connections, and sends a burst over one of the new ones. */
+    void reconnect() throws IOException {
+        close();
+        for (int index = 0; index < CONNECTIONS_PER_NODE * addresses.size(); index++) {
+            NodeAddress address = addresses.get(index % addresses.size());
+            Socket socket = new Socket(InetAddress.ofLiteral(address.host()), address.port());
+            sockets.add(socket);
+            socket.setTcpNoDelay(true);
+            socket.setSoTimeout(REPLY_TIMEOUT_MILLIS);
+            String redirectMode = encodeCommand("CLIENT", "NO-REDIRECT", random.nextBoolean() ? "ON" : "OFF");
+            socket.getOutputStream().write((encodeCommand("AUTH", password) + redirectMode).getBytes(US_ASCII));
+        }
+        Socket socket = sockets.get(random.nextInt(sockets.size()));
+        socket.getOutputStream().write(burst);
+        skipReplies(socket);
+    }
+
+    /** Sends one pipeline over each connection, and waits for all replies. */
     void runPipelines() throws IOException {
         for (Socket socket : sockets) {
             socket.getOutputStream().write(pipelines.get(random.nextInt(PIPELINE_COUNT)));
         }
         for (Socket socket : sockets) {
             skipReplies(socket);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        while (!sockets.isEmpty()) {
+            sockets.removeLast().close();
         }
     }
 
@@ -66,8 +96,7 @@ final class WarmUpClient {
         }
     }
 
-    private byte[] createPipeline() {
-        int commandCount = 1 + random.nextInt(1 + random.nextInt(MAX_COMMANDS_PER_PIPELINE));
+    private byte[] createPipeline(int commandCount) {
         return Stream.generate(this::createCommand)
                 .limit(commandCount)
                 .collect(Collectors.joining("", "", encodeCommand("PING")))

@@ -78,7 +78,7 @@ final class CommandTable {
         if (session.access == Access.NONE && command.category() != Category.HANDSHAKE) {
             throw new CommandException("NOAUTH Authentication required.");
         }
-        if (session.access != Access.ADMIN && command.category() == Category.ADMIN) {
+        if (command.category() == Category.ADMIN && session.access != Access.ADMIN) {
             throw new CommandException("NOPERM this command needs the admin password (AUTH admin <password>)");
         }
         if (session.inTransaction
