@@ -105,7 +105,7 @@ final class NodeRuntime {
         NodeAddress address = options.getAdvertisedAddress();
         resources.add(respServer::close);
         respServer.bind(getListenAddress(address.port()));
-        network.bind();
+        resources.add(network.bind());
         HttpServer httpServer = resources.add(new HttpServer(httpRoutes));
         httpServer.bind(getListenAddress(address.getHttpPort()));
         log.info("listening for clients on %s, peers on port %d and HTTP on port %d; rack %s, data in %s"

@@ -10,6 +10,7 @@ import dev.tessaline.core.runtime.Metrics;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,19 +69,23 @@ public final class PeerNetwork implements PeerReachability {
         return dataConnectionAccepted;
     }
 
-    /** Starts listening on the peer port. Blocks, so it must not be called from an event loop. */
-    public void bind() throws IOException {
-        awaitBind(new ServerBootstrap()
+    /**
+     * Starts listening on the peer port. Close the result before the loops, which cannot take a connection while they stop.
+     * Both calls block, so they must not be made from an event loop.
+     */
+    public Closeable bind() throws IOException {
+        Channel listener = awaitBind(new ServerBootstrap()
                 .group(controlPool.getLoop().getNettyLoop())
                 .channel(EventLoops.SERVER_CHANNEL)
                 .childHandler(Sockets.createInitializer(
                         channel -> channel.pipeline().addLast(new Handshake(network, null, this::assignChannel))))
                 .bind(network.settings().listenAddress()));
         awaitBind(datagrams.bind());
+        return () -> listener.close().awaitUninterruptibly();
     }
 
-    private void awaitBind(ChannelFuture future) throws IOException {
-        Sockets.awaitBind(
+    private Channel awaitBind(ChannelFuture future) throws IOException {
+        return Sockets.awaitBind(
                 future, "peers (client port + 1000)", network.settings().listenAddress());
     }
 
