@@ -38,7 +38,7 @@ Considered and not built:
 - **Ingesting streamed chunks as table files.** It would write each byte once rather than at least twice. But it breaks
   the rule that makes everything else simple, that the log decides any key it holds, and a receiver has just erased the
   range, which hides the tables until a checkpoint passes. The price is a miss: small rows are ingested at 400,000/s,
-  about 240 MB/s, against a goal of 300. Large values reach 440 MB/s.
+  about 240 MB/s, against a goal of 300. Large values reach 440 MB/s. It was built later: see [streaming.md](streaming.md).
 
 ## Each change
 
@@ -70,6 +70,8 @@ page, which was over a quarter of all CPU time.
 
 ## In a cluster
 
+[beyond-the-log.md](beyond-the-log.md) follows up these first observations.
+
 **Hot keys among cold data.** Three one-core nodes of 1 GiB with 500,000 hot keys peaked at 126,000 requests/s alone, and
 at 184,000 among five times their memory of 128 KiB values (`bench fleet --cold-keys 38000 --cold-value-size 131072`).
 Those are single runs on a busy machine, the second longer warmed up, and the page cache was not limited: they show no
@@ -90,7 +92,8 @@ took over 10 ms on the sampled node.
 `StorageModelTest` compares reads, three kinds of scan and the change log with a sorted map while a 0.9 MB log wraps,
 across restarts, resizes and writes torn by sector. `KilledProcessTest` kills a writing process, and
 `ConcurrentReadTest` reads without locks while the log wraps. `DiskFaultTest` and `DiskFaultIT` cover corruption and full
-disks. A longer run:
+disks, `FailedSyncIT` syncs that fail with EIO, `ScrubberTest` damage that no request reads, and `RecordCacheTest` the caches.
+The last three are newer than this longer run:
 
     ./mvnw -pl tessaline-server -am test -Dtest='dev.tessaline.server.storage.**.*Test' -Dsurefire.failIfNoSpecifiedTests=false \
       -Dtessaline.storage.seeds=150 -Dtessaline.storage.kills=60 -Dtessaline.storage.batches=4000 -Dtessaline.storage.readers=12
