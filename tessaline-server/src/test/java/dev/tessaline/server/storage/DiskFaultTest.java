@@ -10,7 +10,11 @@ import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.StorageException;
 import dev.tessaline.server.storage.directory.CopyMarker;
+import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.log.LogFile;
+import dev.tessaline.server.storage.records.Checkpoint;
+import dev.tessaline.server.storage.records.RecordDatabase;
+import dev.tessaline.server.storage.records.RocksDatabase;
 import dev.tessaline.server.storage.records.StorageSettings;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -130,6 +134,32 @@ class DiskFaultTest {
         }
         try (var store = new TestStore(directory)) {
             assertThat(store.scanAll()).isEqualTo(records);
+        }
+    }
+
+    /** The checkpoint caches the versions of rows that its failed flush loses, so the erasure finds no row in the range. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void storesRecordsAgainAfterAFailedCheckpointAndAnErasure() throws Exception {
+        List<Mutation.OfRecords> merge = List.of(new Mutation.Merge(RECORDS));
+        try (DataDirectory files = DataDirectory.open(directory)) {
+            RocksDatabase.loadNativeLibrary(directory);
+            try (RecordDatabase records = RecordDatabase.open(files, TestStore.SMALL);
+                    var writer = new RecordWriter(records, new StorageHealth(files, _ -> {}))) {
+                writer.commit(merge);
+                try (var _ = new FileSizeLimit(0)) {
+                    assertThatThrownBy(() -> new Checkpoint(records).advanceTo(Long.MAX_VALUE))
+                            .isInstanceOf(IOException.class);
+                }
+                writer.deleteRanges(RangeSet.ALL);
+                records.applyErasures();
+
+                writer.commit(merge);
+
+                for (KeyedValue record : RECORDS) {
+                    assertThat(records.read(record.key())).isEqualTo(record.value());
+                }
+            }
         }
     }
 

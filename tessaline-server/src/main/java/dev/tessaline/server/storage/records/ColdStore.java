@@ -136,6 +136,7 @@ public final class ColdStore implements Closeable {
      * a flush that was reported as failed may have stored a later one.
      */
     public void write(List<LogChange> changes, long checkpoint) throws IOException {
+        boolean reopens = database.isReopeningDue();
         database.write((rocks, families) -> {
             try (var batch = new WriteBatch();
                     WriteOptions options = new WriteOptions().setDisableWAL(true)) {
@@ -155,6 +156,10 @@ public final class ColdStore implements Closeable {
                 rocks.write(options, batch);
             }
         });
+        if (reopens) {
+            // The cached version of a lost row would outlive an erasure, and make a later store look redundant.
+            cache.invalidateRanges(RangeSet.ALL);
+        }
         cache.applyChanges(changes);
     }
 

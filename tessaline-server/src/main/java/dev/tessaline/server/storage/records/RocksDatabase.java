@@ -127,6 +127,11 @@ public final class RocksDatabase implements Closeable {
         });
     }
 
+    /** Returns whether the next {@link #write} reopens the instance, which loses the rows that are only in its memory. */
+    boolean isReopeningDue() {
+        return writeFailed;
+    }
+
     /** Runs a modifying action. Callers must not overlap. */
     public void write(Action action) throws IOException {
         if (writeFailed) {
