@@ -25,6 +25,7 @@ import java.util.concurrent.locks.LockSupport;
 final class ScratchCluster implements Closeable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final int MAX_POLL_COUNT = 200;
+    private static final int MIN_UNPRIVILEGED_PORT = 1024;
     private static final Duration PAUSE_DURATION = Duration.ofMillis(40);
 
     private final Path directory;
@@ -114,10 +115,12 @@ final class ScratchCluster implements Closeable {
         return runtime;
     }
 
-    /** Returns an address whose ports are at and below one that the kernel reports as free. */
+    /** Returns an address of unprivileged ports, one of which the kernel reports as free. */
     private static NodeAddress chooseAddress() throws IOException {
         try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.ofLiteral(NodeOptions.LOOPBACK_HOST))) {
-            return new NodeAddress(NodeOptions.LOOPBACK_HOST, socket.getLocalPort() - NodeAddress.HTTP_PORT_OFFSET);
+            int lowerPort = socket.getLocalPort() - NodeAddress.HTTP_PORT_OFFSET;
+            return new NodeAddress(
+                    NodeOptions.LOOPBACK_HOST, lowerPort >= MIN_UNPRIVILEGED_PORT ? lowerPort : socket.getLocalPort());
         }
     }
 }

@@ -5,7 +5,6 @@ import dev.tessaline.server.storage.directory.Directories;
 import dev.tessaline.server.storage.directory.ResourceScope;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -94,7 +93,7 @@ final class WarmUp implements Closeable {
             runSteps(cluster, client, startNanos + maxDuration.toNanos());
             log.info("warm-up ended after %d ms"
                     .formatted(Duration.ofNanos(System.nanoTime() - startNanos).toMillis()));
-        } catch (IOException | UncheckedIOException | InterruptedException failure) {
+        } catch (IOException | RuntimeException | InterruptedException failure) {
             log.warn("warm-up failed, so the first requests will be slow: " + failure.getMessage());
         }
     }
