@@ -6,6 +6,7 @@ import dev.tessaline.bench.cluster.LoopbackHosts;
 import dev.tessaline.bench.faults.PrivateNetwork;
 import dev.tessaline.bench.faults.Testbed;
 import dev.tessaline.core.ring.NodeAddress;
+import dev.tessaline.core.runtime.Arguments;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,6 +44,12 @@ public final class AuditCommand implements Callable<Integer> {
     String memory = "128m";
 
     @Option(
+            names = "--bulk-keys",
+            paramLabel = "COUNT",
+            description = "Keys of 3 KiB to preload. Table loads need about 500 per MiB of a node's memory.")
+    int bulkKeyCount = 70_000;
+
+    @Option(
             names = "--host",
             split = ",",
             paramLabel = "HOST:PORT",
@@ -70,6 +77,7 @@ public final class AuditCommand implements Callable<Integer> {
         if ((scenario == null) == hosts.isEmpty()) {
             throw new IllegalArgumentException("expected exactly one of --scenario and --host");
         }
+        Arguments.checkRange("--bulk-keys", bulkKeyCount, BulkKeys.POPULAR_KEY_COUNT, Integer.MAX_VALUE);
         if (!PathUtils.isEmptyDirectory(Files.createDirectories(directory))) {
             throw new IllegalArgumentException("--directory must be empty, got " + directory);
         }
@@ -107,7 +115,7 @@ public final class AuditCommand implements Callable<Integer> {
     private void recordRunningCluster(Recording recording) throws IOException, InterruptedException {
         List<NodeAddress> addresses = hosts.stream().map(NodeAddress::parse).toList();
         Traffic traffic = new Traffic(recording, () -> addresses);
-        traffic.startStandardClients();
+        traffic.startStandardClients(bulkKeyCount);
         recording.logEvent("the load has started");
         AuditedCluster.sleepSeconds(durationSeconds);
         traffic.stopClients();
@@ -119,7 +127,7 @@ public final class AuditCommand implements Callable<Integer> {
                 new Testbed(createClusterSettings(), new LoopbackHosts(0), CLUSTER_SIZE, chosen.getTestbedFeatures())) {
             AuditedCluster audit = new AuditedCluster(testbed, recording);
             Traffic traffic = new Traffic(recording, audit::getAddresses);
-            traffic.startStandardClients();
+            traffic.startStandardClients(bulkKeyCount);
             try {
                 audit.restoreCluster();
                 chosen.injectFaults(audit);
@@ -134,6 +142,9 @@ public final class AuditCommand implements Callable<Integer> {
             }
             List<NodeAddress> survivors = audit.cluster.getAddressesExcept(audit.getRack(2));
             new Traffic(recording, () -> survivors).readBackKeys();
+            if (chosen.isReplicaComparisonNeeded()) {
+                audit.compareReplicas(bulkKeyCount);
+            }
             audit.unmountDisks();
         }
     }

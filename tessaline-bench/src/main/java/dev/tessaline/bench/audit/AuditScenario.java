@@ -17,6 +17,7 @@ enum AuditScenario {
     FULL_DISKS,
     PURGES,
     MOVES,
+    TABLE_LOADS,
     PARTITIONS;
 
     void injectFaults(AuditedCluster audit) throws IOException, InterruptedException {
@@ -30,8 +31,14 @@ enum AuditScenario {
             case FULL_DISKS -> DiskScenarios.runFullDisks(audit);
             case PURGES -> DiskScenarios.runPurges(audit);
             case MOVES -> TopologyScenarios.runMoves(audit);
+            case TABLE_LOADS -> TableLoadScenario.runTableLoads(audit);
             case PARTITIONS -> TopologyScenarios.runPartitions(audit);
         }
+    }
+
+    /** Quorum reads hide a record that a transfer lost on one replica. */
+    boolean isReplicaComparisonNeeded() {
+        return this == MOVES || this == TABLE_LOADS;
     }
 
     Set<TestbedFeature> getTestbedFeatures() {

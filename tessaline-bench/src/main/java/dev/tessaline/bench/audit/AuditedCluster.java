@@ -5,6 +5,7 @@ import dev.tessaline.bench.cluster.Commands;
 import dev.tessaline.bench.cluster.LocalCluster;
 import dev.tessaline.bench.cluster.NodeHttp;
 import dev.tessaline.bench.cluster.NodeProcess;
+import dev.tessaline.bench.faults.ReplicaAudit;
 import dev.tessaline.bench.faults.Testbed;
 import dev.tessaline.core.ring.NodeAddress;
 import java.io.IOException;
@@ -25,6 +26,8 @@ final class AuditedCluster {
 
     /** The default request timeout of 1.8 s, and time for a busy machine to deliver the reply. */
     private static final long MAX_REPLY_MICROS = 2_500_000;
+
+    private static final int REPAIR_SECONDS = 15;
 
     /** A part of a scenario. */
     interface Action {
@@ -112,6 +115,15 @@ final class AuditedCluster {
             }
         }
         recording.logEvent("settled; compared the generations of %d restarted nodes".formatted(restartCount));
+    }
+
+    /** Stops the cluster, and expects three equal copies of each bulk key. The clients must have stopped. */
+    void compareReplicas(int bulkKeyCount) throws IOException, InterruptedException {
+        restoreCluster();
+        sleepSeconds(REPAIR_SECONDS);
+        killNodes(cluster.getNodes());
+        int keyCount = ReplicaAudit.auditCluster(cluster, bulkKeyCount, BulkKeys::parseKeyIndex);
+        recording.logEvent("%d bulk keys have three equal copies".formatted(keyCount));
     }
 
     void recordExport(NodeProcess node) throws IOException, InterruptedException {

@@ -18,7 +18,7 @@ final class CommandMix {
     private static final int MAX_VALUE_BYTES = 8 << 20;
 
     /** Random values of at least this size are unique. */
-    private static final int UNIQUE_VALUE_BYTES = 16;
+    static final int UNIQUE_VALUE_BYTES = 16;
 
     private static final int CONTENDED_KEY_COUNT = 24;
     private static final int MAX_REPORT_LAG = 4096;
@@ -151,17 +151,17 @@ final class CommandMix {
                 .toList();
     }
 
-    private static byte[] createUniqueValue() {
+    static byte[] createUniqueValue() {
         return createValue(UNIQUE_VALUE_BYTES + chooseBelow(2000));
     }
 
-    private static byte[] createValue(int sizeBytes) {
+    static byte[] createValue(int sizeBytes) {
         byte[] value = new byte[sizeBytes];
         ThreadLocalRandom.current().nextBytes(value);
         return value;
     }
 
-    private static int chooseBelow(int bound) {
+    static int chooseBelow(int bound) {
         return ThreadLocalRandom.current().nextInt(bound);
     }
 }

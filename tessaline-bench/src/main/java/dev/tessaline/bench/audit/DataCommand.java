@@ -38,6 +38,12 @@ record DataCommand(String name, List<?> arguments, List<Access> accesses) {
         return new DataCommand("SET", List.of(key, value, "PXAT", expiresAtMillis), List.of(write));
     }
 
+    /** It is recorded as a plain write, so {@code eventTimeMillis} must exceed that of every report of {@code key}. */
+    static DataCommand createRestore(String key, byte[] value, long eventTimeMillis) {
+        Access write = Access.createWrite(key, Access.computeDigest(value));
+        return new DataCommand("RESTOREREPORT", List.of(key, eventTimeMillis, value), List.of(write));
+    }
+
     static DataCommand createReport(String key, byte[] value, long eventTimeMillis) {
         Access report =
                 new Access(key, Access.Type.REPORT, Access.computeDigest(value), Access.NO_TIME, eventTimeMillis);

@@ -38,6 +38,7 @@ enum Forgery {
                 writes.stream()
                         .filter(write -> hasValue(write)
                                 && write.access().digest() == lastRead.access().digest())
+                        .filter(write -> !isRepeated(write, calls))
                         .findFirst()
                         .map(write -> replaceCall(calls, write, write.withResult("NOQUORUM", write.endMicros())));
             case STALE_READ, RESURRECTED_KEY, REORDERED_PIPELINE ->
@@ -58,6 +59,13 @@ enum Forgery {
             }
         }
         return Optional.empty();
+    }
+
+    private static boolean isRepeated(Call write, List<Call> calls) {
+        return calls.stream()
+                        .filter(call -> call.access().equals(write.access()))
+                        .count()
+                > 1;
     }
 
     private static boolean hasValue(Call call) {

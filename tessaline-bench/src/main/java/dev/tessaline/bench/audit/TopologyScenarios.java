@@ -93,7 +93,7 @@ final class TopologyScenarios {
         finishLeave(audit, others.getFirst(), majorityLeave);
     }
 
-    private static void finishLeave(AuditedCluster audit, NodeProcess node, AdminCommand leave)
+    static void finishLeave(AuditedCluster audit, NodeProcess node, AdminCommand leave)
             throws IOException, InterruptedException {
         leave.awaitSuccess(TIMEOUT);
         int exitCode = node.awaitExit(TIMEOUT);

@@ -35,8 +35,13 @@ final class Traffic {
     }
 
     /** Writes the preloaded keys, then starts the clients of the ordinary mix and a scanner. */
-    void startStandardClients() throws IOException, InterruptedException {
-        runBatches(CommandMix.PRELOADED_KEYS, CommandMix::createSet);
+    void startStandardClients(int bulkKeyCount) throws IOException, InterruptedException {
+        runBatches(CommandMix.PRELOADED_KEYS, key -> CommandMix.createSet(List.of(key)));
+        RetiredKeys.retireKeys(this);
+        BulkKeys bulkKeys = new BulkKeys(recording, bulkKeyCount);
+        runBatches(bulkKeys.getKeys(), bulkKeys::createFirstWrite);
+        startClients(6, Duration.ofMillis(25), bulkKeys::createPipeline);
+        startClients(2, Duration.ofMillis(25), () -> RetiredKeys.createPipeline(recording));
         CommandMix mix = new CommandMix(recording);
         startClients(32, Duration.ofMillis(25), mix::createPipeline);
         startClients(2, Duration.ofMillis(150), mix::createChurnPipeline);
@@ -76,18 +81,16 @@ final class Traffic {
                 .distinct()
                 .toList();
         recording.logEvent("read back %d keys".formatted(keys.size()));
-        runBatches(keys, DataCommand::createGet);
+        runBatches(keys, key -> DataCommand.createGet(List.of(key)));
     }
 
-    private void runBatches(List<String> keys, Function<List<String>, DataCommand> factory)
-            throws IOException, InterruptedException {
+    /** Sends the command of each key until it succeeds. */
+    void runBatches(List<String> keys, Function<String, DataCommand> factory) throws IOException, InterruptedException {
         for (List<String> batch :
                 keys.stream().gather(Gatherers.windowFixed(KEYS_PER_BATCH)).toList()) {
             Polling.waitUntil("the batch from key %s succeeds".formatted(batch.getFirst()), BATCH_TIMEOUT, () -> {
                 try (RecordingClient client = new RecordingClient(recording, chooseAddress())) {
-                    return client.runPipeline(() -> batch.stream()
-                            .map(key -> factory.apply(List.of(key)))
-                            .toList());
+                    return client.runPipeline(() -> batch.stream().map(factory).toList());
                 } catch (IOException _) {
                     return false;
                 }

@@ -55,6 +55,6 @@ final class Verdict {
             String command = call.command() + (call.access().hasExpiry() ? " PXAT" : "");
             counts.computeIfAbsent(command, _ -> new TreeMap<>()).merge(call.result(), 1L, Long::sum);
         }
-        counts.forEach((command, results) -> System.out.printf("%-9s %s%n", command, results));
+        counts.forEach((command, results) -> System.out.printf("%-13s %s%n", command, results));
     }
 }

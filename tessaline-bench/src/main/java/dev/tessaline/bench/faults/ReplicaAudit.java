@@ -7,6 +7,8 @@ import dev.tessaline.bench.load.ValueCodec;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,17 +21,29 @@ public final class ReplicaAudit {
     private static final int RACK_COUNT = LocalCluster.RACKS.size();
     private static final int MAX_EXAMPLE_COUNT = 5;
 
+    private final Function<String, OptionalInt> keyParser;
     private final int[][] copyCounts;
     private final int[][] versionHashes;
 
     ReplicaAudit(int keyCount) {
+        this(keyCount, ReplicaAudit::parseWorkloadKey);
+    }
+
+    private ReplicaAudit(int keyCount, Function<String, OptionalInt> keyParser) {
+        this.keyParser = keyParser;
         copyCounts = new int[RACK_COUNT][keyCount];
         versionHashes = new int[RACK_COUNT][keyCount];
     }
 
     /** Audits a cluster whose nodes are all stopped; see {@link #verifyReplicas}. */
     public static int auditCluster(LocalCluster cluster, int keyCount) throws IOException, InterruptedException {
-        ReplicaAudit audit = new ReplicaAudit(keyCount);
+        return auditCluster(cluster, keyCount, ReplicaAudit::parseWorkloadKey);
+    }
+
+    /** Audits only the keys for which {@code keyParser} returns an index. */
+    public static int auditCluster(LocalCluster cluster, int keyCount, Function<String, OptionalInt> keyParser)
+            throws IOException, InterruptedException {
+        ReplicaAudit audit = new ReplicaAudit(keyCount, keyParser);
         for (NodeProcess node : cluster.getNodes()) {
             List<String> command = List.of(
                     Commands.getLauncher(),
@@ -53,9 +67,10 @@ public final class ReplicaAudit {
     void addRecord(int rackIndex, String line) {
         String[] fields = line.split("\t", -1);
         if (fields[3].equals("value")) {
-            int key = ValueCodec.parseKey(fields[0]);
-            copyCounts[rackIndex][key]++;
-            versionHashes[rackIndex][key] = Objects.hash(fields[1], fields[2]);
+            keyParser.apply(fields[0]).ifPresent(key -> {
+                copyCounts[rackIndex][key]++;
+                versionHashes[rackIndex][key] = Objects.hash(fields[1], fields[2]);
+            });
         }
     }
 
@@ -77,6 +92,10 @@ public final class ReplicaAudit {
                                     .toList()));
         }
         return storedKeys.length;
+    }
+
+    private static OptionalInt parseWorkloadKey(String key) {
+        return OptionalInt.of(ValueCodec.parseKey(key));
     }
 
     private boolean isReplicated(int key) {
