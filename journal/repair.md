@@ -74,6 +74,22 @@ records per missed write before, and 1.00 in each run after.
 
 A node reads its own log once, keeps the encoded tail in memory for all peers, and checks their changes against a cache of its
 own fingerprints. Two later changes, not measured alone, made misses rare: the cache is 4-way set-associative, and a change is
-served only after 100 ms, by when the peer has applied it too. The cost is in [docs/repair.md](../docs/repair.md); at a tenth of
-a write-only node's CPU time it is more than we aimed for. Polls too large for a datagram still carry whole headers, about 47
-bytes per write where a fingerprint has 8.
+served only after 100 ms, by when the peer has applied it too. That cost 0.9 µs per write, a tenth of a saturated write-only node's CPU time.
+
+We then tried to cut it, and **gained only about a tenth**. We had expected the 47-byte headers in polls to be the cost. The profile
+is mostly cache misses, in the log's tail and in the fingerprint cache. Cells are nanoseconds of CPU per write, in three alternating
+runs each; the command is in [docs/repair.md](../docs/repair.md). Rows are from two virtual machines, so compare only within a row.
+
+| Change | Thread | Before | After |
+|---|---|---|---|
+| Polls carry fingerprints without headers (against the first release under ZGC, so with other changes) | `control` | 1,008; 890; 853 | 845; 939; 875 |
+| In the same runs, scans got four threads and became dearer; we did not find why | `storage-scan` | 329; 313; 307 | 418; 467; 438 |
+| Prefetch the sets of the fingerprint cache | `control` | 845; 939; 875 | 723; 724; 770 |
+| Prefetch the entries of twelve frames in turn | `storage-scan` | 353; 330; 331 | 248; 254; 251 |
+| A thread of its own for the log's tail; no gain, so dropped | `storage-scan` | 306; 282; 382 | 309; 269; 361 |
+| Everything, against the first release under ZGC | both | 1,140; 1,177; 1,128 | 991; 922; 1,178 |
+| Everything, against the first release under its own G1 | both | 851; 838; 906 | 828; 799; 827 |
+
+A large cut needs a design without a lookup per write. Peers could compare sums of fingerprints per 100 ms of version time, and
+list writes only where those differ. We did not build it: the event times of `SETNEWER` scatter over many such intervals, which
+would then always differ by the writes in flight.

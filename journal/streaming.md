@@ -112,3 +112,10 @@ was measured alone**:
 
 - After a move, each witness compares the new owner's whole copy once: about a minute for 10 GB of small rows when idle.
 - A range that returns before its old rows are compacted away lands above them, and a compaction rewrites it.
+- **Five joins and two leaves miss their p99 of 15 ms**: 664 ms, with no failed request, in one run at commit 3ff4e2c
+  (`bench scenario churn --nodes 6 --cores-per-node 2 --memory 4g --keys 2000000 --rate 157000 --threads 6 --warm-up 15 --hold 8`).
+  Seconds 3 to 11 had a p99 of 140 to 945 ms, and a joiner's warm-up takes longer than that. We infer that the leaves ran first and left
+  two racks with one saturated node each. The later seconds still had 16 to 166 ms, which we did not profile.
+- **A restart misses its p99.9 of 25 ms**: 65 ms in one run of `bench scenario kill-node` with six nodes of 4 cores at 315,000/s. The
+  worst second came about 2 s after the process started, probably while it read its log from the shared disk. No later second had a p99
+  over 20 ms.
