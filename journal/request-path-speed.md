@@ -34,9 +34,9 @@ fallback message for an unknown hash, and leaves safety independent of hash coll
 | Attempt | Result |
 |---|---|
 | Netty's epoll transport instead of NIO, on the fourth row above | 7.2-10.8 µs, ratio 1.60-1.77 in three runs: within the noise. NIO needs no native library, so it stays. The change is three class names in `EventLoops`. |
-| io_uring, by the same change | No request succeeded, so it is **unmeasured**. The likely cause is that an accepted peer channel moves between event loops after its handshake; this was not confirmed. |
+| io_uring, by the same change | No request succeeded. [transport.md](transport.md) has the cause and later measurements. |
 | SET in one round trip (commit a17a581): store at the node's clock, and store again under a higher version if a replica held one | The simulator failed 14 of 62 seeds: 8 stale reads, 4 revived keys and 2 other violations. Even with the check skipped, the gain on the log engine was within the noise: 16.0, 20.5 and 29.7 µs against 20.8, 20.4 and 27.3, alternated. `SETNEWER` is the safe form. |
-| Tokens chosen so that a node has fewer peers | Not built. |
+| Tokens chosen so that a node has fewer peers | Simulated in [token-allocation.md](token-allocation.md#fewer-peers-per-node). |
 
 ## JVM options and pacing
 

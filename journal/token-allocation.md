@@ -41,7 +41,7 @@ round 3 is thin, so other seeds can exceed 1.10 by a little after repeated mass 
 nodes: 0.33 in `SlotMapTest`, against 0.44 with the first cost function. The donor's fullness has a weight of only 0.06,
 because concurrent joiners all see the same full node.
 
-## Fewer peers per node (simulated, not adopted)
+## Fewer peers per node
 
 With 256 tokens, a node of 400 shares ranges with nearly every node of the other racks. So almost no two messages share a
 frame, and almost any two failures in different racks take the quorum of some range (a *fatal pair*). The options were a
@@ -56,6 +56,7 @@ bin/tessaline simulate scale TOKENS_256 TOKENS_64 TOKENS_16 TOKENS_4 TOKENS_IN_8
   --nodes 96,400,1000
 ```
 
+**The table is simulated.**
 Nodes join in turn into a real `TokenMap`. Figures are means of three seeds, and the fullest node is that of the worst seed.
 *Sources* is a node's data over the largest part that it shares with one peer, which bounds the parallelism of a rebuild.
 *Successors* is the same for the nodes that receive its ranges when it leaves. A write is 6 messages with any tokens (a
@@ -85,7 +86,7 @@ requests/s per node on one data loop with Poisson arrivals, if a frame collects 
 
 The default stays, for these reasons, at 400 nodes:
 
-- **Batches hardly grow.** A node sends about 9 messages per 250 µs, so frames merge only with about that few peers.
+- **Batches hardly grow at this rate.** A node sends about 9 messages per 250 µs, so frames merge only with about that few peers.
   16 tokens save 10% of the frames and put 30% more data on the fullest node, and data size sets the machine count.
 - **Fewer fatal pairs are a real gain, but each is larger.** The expected share of keys that two random failures make
   unavailable is the same with any tokens. `--tokens 64` trades a third of the fatal pairs for 6% more disk and half the
@@ -94,6 +95,10 @@ The default stays, for these reasons, at 400 nodes:
   would, but later joiners split its ranges and bring the peers back. Arcs land between 64 and 16 tokens in every column.
   Both spend the 16 candidates on locality and none on balance. Exact replica groups need a new token function, and were
   not evaluated.
+
+The model understates the gain on saturated machines, whose turns are longer. On 96 real ones with an expensive network,
+16 tokens [served a third more](../docs/performance.md#6-24-and-96-machines), in one run each. So a lower `--tokens` suits a
+cluster that is limited by packets and not by disk space.
 
 ## The token map
 
