@@ -20,6 +20,7 @@ need no hedge, and a slow disk delays nothing as long as two are fast.
   would hedge every query of an overloaded cluster, and so add load when there is least room for it.
 - A replica that misses the delay is avoided for 50 ms, doubling to 3.2 s. A collector pause thus moves load only
   briefly. The local replica is treated like any other.
+- A replica whose stores lag is avoided too ([tail-latency.md](tail-latency.md)).
 - Healthy replicas are chosen by rack (the local one and the next), not by measured latency. That balances load by
   construction and keeps each node's queries on few connections.
 

@@ -85,7 +85,7 @@ not alternated:
 Between those runs, 4,096 in flight gave 466,000-661,000 before and 377,000-535,000 after, with different neighbours on
 the machine. In both versions the one node that was inspected refused about 24 M replica requests in storage, presumably
 at its full write queue. Nobody waits for the third replica, so at saturation one can fall behind and rely on repair. That
-was not investigated, and is a lead for the unrepeatable p99.
+is taken up in [beyond-the-log.md](beyond-the-log.md).
 
 ## What is left
 
@@ -93,10 +93,5 @@ The profile of a node on the log engine is flat: 20% commit thread, 14% index an
 coordinator, 11% socket calls, 5% client port and 5% repair. Prefetching the index cells of a whole frame is the next
 candidate, and was not tried.
 
-The runs in [performance.md](../docs/performance.md), at commit f1b80ce, left these open. The causes are hypotheses.
-
-| Miss | Hypothesis | Candidate |
-|---|---|---|
-| Restarts and joins raise p99 to hundreds of milliseconds | A cold JVM is in the write quorum as soon as it is pending, and coordinates as soon as it is ready. The first 15 s of reads on a fresh cluster show a similar p99 of 300-400 ms. | An ahead-of-time cache, or a warm-up before `/ready`. |
-| A slow disk raises the median from 4 to 14 ms | That replica answers queries quickly but with old versions, so it stays preferred and causes write-backs. | Avoid a replica whose answers are repeatedly stale. |
-| One overload run served 25% of the peak | The host had 57 s of CPU wait in that run, and its 1 MiB phase also stalled for 1.3 s. Nodes of one and two cores kept at least 95% of their peak. | Repeat it on separate machines. |
+[tail-latency.md](tail-latency.md) continues this entry: it replaced G1, changed the number of loops, and explains the
+unrepeatable p99. [transport.md](transport.md) measures io_uring.

@@ -10,6 +10,8 @@ readonly C1_ONLY_MAX_MIB=128
 # much only while it handles such values.
 readonly MIN_HEAP_MIB=192
 readonly MIN_DIRECT_MIB=384
+# With less, allocation outruns ZGC under load.
+readonly MIN_ZGC_HEAP_MIB=384
 
 # Prints the memory setting from the arguments of `start`, or else from its config file.
 get_memory_setting() {
@@ -57,7 +59,7 @@ get_default_memory() {
 
 # Appends to the array jvm_options. $@: the arguments of `start`.
 add_node_jvm_options() {
-  local memory memory_mib heap_mib direct_mib
+  local memory memory_mib min_heap_mib heap_mib direct_mib
   memory=$(get_memory_setting "$@")
   if [[ -z $memory ]]; then
     select_java_home java
@@ -65,7 +67,8 @@ add_node_jvm_options() {
     jvm_options+=("-Dtessaline.defaultMemory=$memory")
   fi
   memory_mib=$(convert_to_mib "$memory")
-  heap_mib=$((memory_mib / 4 > MIN_HEAP_MIB ? memory_mib / 4 : MIN_HEAP_MIB))
+  min_heap_mib=$((memory_mib <= SMALL_NODE_MAX_MIB ? MIN_HEAP_MIB : MIN_ZGC_HEAP_MIB))
+  heap_mib=$((memory_mib / 4 > min_heap_mib ? memory_mib / 4 : min_heap_mib))
   direct_mib=$((memory_mib / 8 > MIN_DIRECT_MIB ? memory_mib / 8 : MIN_DIRECT_MIB))
   jvm_options+=("-Xmx${heap_mib}m" "-XX:MaxDirectMemorySize=${direct_mib}m" -XX:+ExitOnOutOfMemoryError)
   if ((memory_mib <= C1_ONLY_MAX_MIB)); then
