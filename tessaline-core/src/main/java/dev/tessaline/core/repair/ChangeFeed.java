@@ -1,5 +1,6 @@
 package dev.tessaline.core.repair;
 
+import dev.tessaline.core.repair.persistence.ChangeLogGaps;
 import dev.tessaline.core.repair.protocol.ChangeList;
 import dev.tessaline.core.repair.protocol.CopyProtocol.ChangesReply;
 import dev.tessaline.core.repair.protocol.CopyProtocol.ChangesRequest;

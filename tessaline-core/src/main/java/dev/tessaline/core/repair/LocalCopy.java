@@ -2,6 +2,9 @@ package dev.tessaline.core.repair;
 
 import static dev.tessaline.core.runtime.Completions.continueWith;
 
+import dev.tessaline.core.repair.persistence.ChangeLogGaps;
+import dev.tessaline.core.repair.persistence.CursorTable;
+import dev.tessaline.core.repair.persistence.PurgeBoundsTable;
 import dev.tessaline.core.repair.protocol.CopyState;
 import dev.tessaline.core.repair.protocol.FingerprintCache;
 import dev.tessaline.core.repair.protocol.Fingerprints;

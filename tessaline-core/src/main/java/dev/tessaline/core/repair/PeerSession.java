@@ -2,6 +2,7 @@ package dev.tessaline.core.repair;
 
 import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.messaging.RpcMethod;
+import dev.tessaline.core.repair.pacing.Throttle;
 import dev.tessaline.core.repair.protocol.CopyProtocol;
 import dev.tessaline.core.repair.protocol.CopyProtocol.FetchRequest;
 import dev.tessaline.core.repair.protocol.Priority;

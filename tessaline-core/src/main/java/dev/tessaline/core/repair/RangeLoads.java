@@ -1,5 +1,6 @@
 package dev.tessaline.core.repair;
 
+import dev.tessaline.core.repair.persistence.ChangeLogGaps;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Clock;

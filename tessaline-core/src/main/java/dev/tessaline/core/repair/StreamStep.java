@@ -1,5 +1,6 @@
 package dev.tessaline.core.repair;
 
+import dev.tessaline.core.repair.pacing.Throttle;
 import dev.tessaline.core.repair.protocol.CopyProtocol;
 import dev.tessaline.core.repair.protocol.CopyProtocol.Chunk;
 import dev.tessaline.core.repair.protocol.CopyProtocol.ChunkRequest;

@@ -1,5 +1,6 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.replication.protocol.ReplyMessage;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.runtime.EventLoop;
 import java.time.Duration;

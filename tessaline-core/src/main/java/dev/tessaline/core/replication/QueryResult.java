@@ -1,6 +1,7 @@
 package dev.tessaline.core.replication;
 
 import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
+import dev.tessaline.core.replication.protocol.ReplyBody;
 import dev.tessaline.core.store.VersionedValue;
 import org.jspecify.annotations.Nullable;
 

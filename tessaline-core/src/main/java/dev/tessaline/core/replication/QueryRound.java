@@ -1,5 +1,7 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.replication.protocol.ReplicaRequest;
+import dev.tessaline.core.replication.protocol.ReplyBody;
 import dev.tessaline.core.store.VersionedValue;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -3,6 +3,7 @@ package dev.tessaline.core.replication;
 import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.core.ownership.descriptor.ProcessRef;
 import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
+import dev.tessaline.core.replication.protocol.ReplyBody;
 import dev.tessaline.core.ring.NodeId;
 import java.util.List;
 import java.util.function.Predicate;

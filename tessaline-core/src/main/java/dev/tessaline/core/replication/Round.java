@@ -2,6 +2,9 @@ package dev.tessaline.core.replication;
 
 import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.core.ownership.descriptor.Role;
+import dev.tessaline.core.replication.protocol.ReplicaRequest;
+import dev.tessaline.core.replication.protocol.ReplyBody;
+import dev.tessaline.core.replication.protocol.ReplyMessage;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.wire.WireFormatException;

@@ -2,6 +2,8 @@ package dev.tessaline.core.replication;
 
 import dev.tessaline.core.messaging.MessageDispatcher;
 import dev.tessaline.core.messaging.Sender;
+import dev.tessaline.core.replication.protocol.ReplyMessage;
+import dev.tessaline.core.replication.protocol.StateCache;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.runtime.EventLoop;

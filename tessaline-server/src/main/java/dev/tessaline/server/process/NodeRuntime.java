@@ -17,7 +17,7 @@ import dev.tessaline.server.config.NodeOptions;
 import dev.tessaline.server.resp.RespServer;
 import dev.tessaline.server.storage.StorageEngine;
 import dev.tessaline.server.storage.directory.ResourceScope;
-import dev.tessaline.server.storage.records.StorageSettings;
+import dev.tessaline.server.storage.memory.StorageSettings;
 import dev.tessaline.server.transport.ClusterSecret;
 import dev.tessaline.server.transport.EventLoops;
 import dev.tessaline.server.transport.NettyEventLoop;

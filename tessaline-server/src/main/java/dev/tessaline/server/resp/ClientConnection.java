@@ -2,6 +2,9 @@ package dev.tessaline.server.resp;
 
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.runtime.EventLoop;
+import dev.tessaline.server.resp.limits.InputQueue;
+import dev.tessaline.server.resp.limits.ReadWindow;
+import dev.tessaline.server.resp.limits.TimeoutTracker;
 import dev.tessaline.server.resp.protocol.BufferBudget;
 import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.ProtocolException;

@@ -6,6 +6,7 @@ import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.server.resp.limits.ReadWindow;
 import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.Reply;
 import java.util.ArrayList;

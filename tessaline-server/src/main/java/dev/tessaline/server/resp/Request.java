@@ -3,6 +3,7 @@ package dev.tessaline.server.resp;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.server.resp.limits.LargeValueAdmission;
 import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.Decimals;
 import dev.tessaline.server.resp.protocol.Reply;

@@ -4,6 +4,7 @@ import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.runtime.Metrics;
+import dev.tessaline.server.resp.limits.LargeValueAdmission;
 import dev.tessaline.server.resp.protocol.BufferBudget;
 import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.slots.SlotHints;

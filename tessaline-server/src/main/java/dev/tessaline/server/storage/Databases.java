@@ -1,13 +1,13 @@
 package dev.tessaline.server.storage;
 
 import dev.tessaline.core.store.DiskCondition;
+import dev.tessaline.server.storage.cold.RocksDatabase;
 import dev.tessaline.server.storage.directory.CopyMarker;
 import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.directory.ResourceScope;
+import dev.tessaline.server.storage.memory.StorageSettings;
 import dev.tessaline.server.storage.records.RecordDatabase;
-import dev.tessaline.server.storage.records.RocksDatabase;
-import dev.tessaline.server.storage.records.StorageSettings;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,10 +1,10 @@
 package dev.tessaline.server.storage;
 
+import dev.tessaline.server.storage.format.LogChange;
+import dev.tessaline.server.storage.format.LogEntry;
 import dev.tessaline.server.storage.log.FrameHeader;
 import dev.tessaline.server.storage.log.RingLog;
 import dev.tessaline.server.storage.records.Checkpoint;
-import dev.tessaline.server.storage.records.LogChange;
-import dev.tessaline.server.storage.records.LogEntry;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
 import java.util.List;

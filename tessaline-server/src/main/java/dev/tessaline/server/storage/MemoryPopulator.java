@@ -1,9 +1,9 @@
 package dev.tessaline.server.storage;
 
-import static dev.tessaline.server.storage.log.NativeMemory.HUGE_PAGE_BYTES;
+import static dev.tessaline.server.storage.memory.NativeMemory.HUGE_PAGE_BYTES;
 
-import dev.tessaline.server.storage.log.NativeMemory;
 import dev.tessaline.server.storage.log.RingLog;
+import dev.tessaline.server.storage.memory.NativeMemory;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.Executor;

@@ -3,7 +3,7 @@ package dev.tessaline.server.storage;
 import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
-import dev.tessaline.server.storage.records.RocksDatabase;
+import dev.tessaline.server.storage.cold.RocksDatabase;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -3,7 +3,7 @@ package dev.tessaline.server.storage;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
-import dev.tessaline.server.storage.records.KeyState;
+import dev.tessaline.server.storage.format.KeyState;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
 import java.util.ArrayList;

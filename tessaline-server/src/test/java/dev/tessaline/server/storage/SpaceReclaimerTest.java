@@ -8,7 +8,7 @@ import dev.tessaline.core.store.ChangeCursor;
 import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.server.storage.directory.DataDirectory;
-import dev.tessaline.server.storage.records.LogChange;
+import dev.tessaline.server.storage.format.LogChange;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -13,7 +13,7 @@ import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
-import dev.tessaline.server.storage.records.StorageSettings;
+import dev.tessaline.server.storage.memory.StorageSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.tessaline.server.storage.directory.DurableFiles;
 import dev.tessaline.server.storage.directory.ResourceScope;
+import dev.tessaline.server.storage.memory.NativeMemory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -4,6 +4,7 @@ import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.ResourceScope;
+import dev.tessaline.server.storage.memory.NativeMemory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;

@@ -1,5 +1,8 @@
 package dev.tessaline.server.storage.records;
 
+import dev.tessaline.server.storage.cold.ColdStore;
+import dev.tessaline.server.storage.format.LogChange;
+import dev.tessaline.server.storage.format.LogEntry;
 import dev.tessaline.server.storage.log.FrameHeader;
 import dev.tessaline.server.storage.log.RingLog;
 import java.io.IOException;

@@ -1,5 +1,6 @@
 package dev.tessaline.server.storage.records;
 
+import dev.tessaline.server.storage.format.LogEntry;
 import dev.tessaline.server.storage.log.FrameHeader;
 import dev.tessaline.server.storage.log.RingLog;
 import java.lang.foreign.MemorySegment;

@@ -2,6 +2,8 @@ package dev.tessaline.server.storage.records;
 
 import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.server.storage.format.LogEntry;
+import dev.tessaline.server.storage.memory.TokenHash;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.atomic.AtomicReferenceArray;

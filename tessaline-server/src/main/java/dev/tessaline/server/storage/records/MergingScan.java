@@ -4,6 +4,8 @@ import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.Page;
+import dev.tessaline.server.storage.cold.ColdCursor;
+import dev.tessaline.server.storage.cold.ScanKind;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

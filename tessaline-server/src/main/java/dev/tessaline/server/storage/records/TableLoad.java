@@ -7,6 +7,9 @@ import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Page;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.server.storage.cold.ColdReader;
+import dev.tessaline.server.storage.cold.ScanKind;
+import dev.tessaline.server.storage.cold.TableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -44,10 +47,8 @@ public final class TableLoad implements Closeable {
     /** @param pathPrefix a unique start for the names of temporary files, on the file system of the cold store */
     public TableLoad(RecordDatabase records, Path pathPrefix) {
         this.records = records;
-        files = new TableFiles(
-                pathPrefix,
-                records.cold().getOptions()::createFileOptions,
-                records.hot().getLog().isDirectIo());
+        files = records.cold()
+                .createTableFiles(pathPrefix, records.hot().getLog().isDirectIo());
         startPosition = records.getPosition();
     }
 

@@ -1,0 +1,29 @@
+package dev.tessaline.core.repair.persistence;
+
+import dev.tessaline.core.repair.protocol.PurgeBounds;
+import dev.tessaline.core.replication.PurgeFence;
+import dev.tessaline.core.store.MetadataStore;
+
+/**
+ * The {@link PurgeBounds} of every token. The control loop writes; any thread reads.
+ *
+ * <p>An update is visible before it is durable. That is safe because it only describes records that are durable
+ * already; a step of a purge round is acknowledged, and a tombstone erased, after {@link #save}.
+ */
+public final class PurgeBoundsTable extends DurableIntervalMap<PurgeBounds> implements PurgeFence {
+    private static final String KEY_PREFIX = "repair/v1/bounds/";
+
+    public PurgeBoundsTable(MetadataStore metadata) {
+        super(metadata, KEY_PREFIX, PurgeBounds.INITIAL, PurgeBounds::decode);
+    }
+
+    @Override
+    public long getHorizon(long token) {
+        return getSnapshot().get(token).horizon();
+    }
+
+    @Override
+    public long getFloor(long token) {
+        return getSnapshot().get(token).floor();
+    }
+}

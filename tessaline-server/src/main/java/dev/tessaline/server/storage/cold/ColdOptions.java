@@ -1,0 +1,107 @@
+package dev.tessaline.server.storage.cold;
+
+import dev.tessaline.server.storage.format.ColdFamily;
+import dev.tessaline.server.storage.memory.StorageSettings;
+import java.io.Closeable;
+import java.util.List;
+import java.util.stream.Stream;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.IndexType;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+
+/** The RocksDB options of the cold store, and the native objects that they share. See journal/storage-engine.md. */
+final class ColdOptions implements Closeable {
+    static final double MAX_BLOB_GARBAGE_FRACTION = 0.2;
+
+    private static final int FILTER_BITS_PER_KEY = 14;
+    private static final int BACKGROUND_JOB_COUNT = 3;
+    private static final int BLOCK_BYTES = 8192;
+    private static final double MEMTABLE_FILTER_FRACTION = 0.01;
+    private static final double INDEX_CACHE_FRACTION = 0.8;
+    private static final int AUTOMATIC_SHARD_BITS = -1;
+
+    /** Every level-0 file spans all tokens, so a compaction rewrites the whole next level however few files it takes. */
+    static final int LEVEL_0_COMPACTION_FILE_COUNT = 32;
+
+    private static final int SMALL_FAMILY_COMPACTION_FILE_COUNT = 4;
+    private static final int BASE_LEVEL_MEMTABLE_COUNT = 3 * LEVEL_0_COMPACTION_FILE_COUNT;
+    private static final int LEVEL_0_SLOWDOWN_FILE_COUNT = 128;
+    private static final int LEVEL_0_STOP_FILE_COUNT = 192;
+
+    /** Spreads the write-back of large files, which would otherwise delay the syncs of the log. */
+    private static final long BYTES_PER_SYNC = 1L << 20;
+
+    private final StorageSettings settings;
+    private final TableWritePacer pacer = new TableWritePacer();
+    private final LRUCache blockCache;
+    private final BloomFilter filter = new BloomFilter(FILTER_BITS_PER_KEY);
+
+    ColdOptions(StorageSettings settings) {
+        this.settings = settings;
+        blockCache = new LRUCache(settings.getBlockCacheBytes(), AUTOMATIC_SHARD_BITS, false, INDEX_CACHE_FRACTION);
+    }
+
+    TableWritePacer getPacer() {
+        return pacer;
+    }
+
+    DBOptions createDatabaseOptions() {
+        return RocksDatabase.createOptions()
+                .setAtomicFlush(true)
+                .setAvoidFlushDuringShutdown(true)
+                .setAvoidUnnecessaryBlockingIO(true)
+                .setAllowConcurrentMemtableWrite(false)
+                .setBytesPerSync(BYTES_PER_SYNC)
+                .setMaxBackgroundJobs(BACKGROUND_JOB_COUNT);
+    }
+
+    List<ColumnFamilyDescriptor> describeFamilies() {
+        return Stream.of(ColdFamily.values())
+                .map(family -> new ColumnFamilyDescriptor(family.getStoredName(), createFamilyOptions(family)))
+                .toList();
+    }
+
+    /** Filters stay outside the block cache, at 1.75 bytes per key: a lookup probes one for each level-0 file. */
+    ColumnFamilyOptions createFamilyOptions(ColdFamily family) {
+        return new ColumnFamilyOptions()
+                .setWriteBufferSize(settings.getMemtableBytes())
+                .setMemtableWholeKeyFiltering(true)
+                .setMemtablePrefixBloomSizeRatio(MEMTABLE_FILTER_FRACTION)
+                .setCompressionType(CompressionType.NO_COMPRESSION)
+                .setLevel0FileNumCompactionTrigger(
+                        family == ColdFamily.RECORDS
+                                ? LEVEL_0_COMPACTION_FILE_COUNT
+                                : SMALL_FAMILY_COMPACTION_FILE_COUNT)
+                .setMaxBytesForLevelBase(BASE_LEVEL_MEMTABLE_COUNT * settings.getMemtableBytes())
+                .setLevel0SlowdownWritesTrigger(LEVEL_0_SLOWDOWN_FILE_COUNT)
+                .setLevel0StopWritesTrigger(LEVEL_0_STOP_FILE_COUNT)
+                .setEnableBlobFiles(family == ColdFamily.LARGE_VALUES)
+                .setBlobGarbageCollectionForceThreshold(MAX_BLOB_GARBAGE_FRACTION)
+                .setTableFormatConfig(new BlockBasedTableConfig()
+                        .setBlockCache(blockCache)
+                        .setBlockSize(BLOCK_BYTES)
+                        .setFilterPolicy(filter)
+                        .setIndexType(IndexType.kTwoLevelIndexSearch));
+    }
+
+    /** Returns the options of a table file that is written outside RocksDB. */
+    Options createFileOptions(ColdFamily family) {
+        try (DBOptions databaseOptions = createDatabaseOptions();
+                ColumnFamilyOptions familyOptions = createFamilyOptions(family)) {
+            return new Options(databaseOptions, familyOptions);
+        }
+    }
+
+    @Override
+    public void close() {
+        pacer.close();
+        filter.close();
+        blockCache.close();
+    }
+}

@@ -1,0 +1,98 @@
+package dev.tessaline.server.storage.cold;
+
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.Page;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.server.storage.format.ColdFamily;
+import dev.tessaline.server.storage.format.RowCodec;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
+import org.rocksdb.Status;
+
+/** A view of the cold store in which each record agrees with its side rows. It does not fill the block cache. */
+public final class ColdSnapshot implements AutoCloseable {
+    private final RocksDB rocks;
+    private final List<ColumnFamilyHandle> families;
+    private final Snapshot snapshot;
+    private final ReadOptions options;
+
+    /** A read of one snapshot. */
+    @FunctionalInterface
+    public interface Read<T> {
+        T run(ColdSnapshot snapshot) throws RocksDBException;
+    }
+
+    /** An iterator with the native objects that must outlive it. */
+    record RangeIterator(RocksIterator iterator, ReadOptions options, Slice upperBound) {
+        void close() {
+            iterator.close();
+            options.close();
+            upperBound.close();
+        }
+    }
+
+    ColdSnapshot(RocksDB rocks, List<ColumnFamilyHandle> families) {
+        this.rocks = rocks;
+        this.families = families;
+        snapshot = rocks.getSnapshot();
+        options = new ReadOptions().setSnapshot(snapshot).setFillCache(false);
+    }
+
+    @Nullable
+    VersionedValue read(Key key) throws RocksDBException {
+        byte[] row = rocks.get(options, RowCodec.encodeKey(key));
+        if (row == null || !RowCodec.hasSeparateValue(row)) {
+            return row == null ? null : RowCodec.decodeValue(key, row);
+        }
+        return decodeLargeValue(
+                key, rocks.get(ColdFamily.LARGE_VALUES.getHandle(families), options, RowCodec.encodeKey(key)));
+    }
+
+    /** Decodes the side row of a record whose value is large. */
+    static VersionedValue decodeLargeValue(Key key, byte @Nullable [] largeRow) throws RocksDBException {
+        if (largeRow == null) {
+            String message = "the large value of token %d is missing".formatted(key.getToken());
+            throw new RocksDBException(message, new Status(Status.Code.Corruption, Status.SubCode.None, message));
+        }
+        return RowCodec.decodeValue(key, largeRow);
+    }
+
+    /** Returns an iterator at the first row of {@code range} that follows {@code afterKey}. */
+    RangeIterator openIterator(ColdFamily family, TokenRange range, @Nullable Key afterKey) {
+        var upperBound = new Slice(RowCodec.encodeUpperBound(range));
+        ReadOptions bounded = new ReadOptions(options).setIterateUpperBound(upperBound);
+        RocksIterator iterator = rocks.newIterator(family.getHandle(families), bounded);
+        iterator.seek(RowCodec.encodeLowerBound(range, afterKey));
+        return new RangeIterator(iterator, bounded, upperBound);
+    }
+
+    /** Reads the items in {@code ranges} that follow {@code afterKey}, in order, until they weigh {@code maxWeight}. */
+    <T> Page<T> scan(ScanKind<T> kind, RangeSet ranges, @Nullable Key afterKey, long maxWeight)
+            throws RocksDBException {
+        List<T> items = new ArrayList<>();
+        try (var cursor = new ColdCursor<>(this, kind, ranges, afterKey)) {
+            Key key = cursor.readNextKey();
+            for (long weight = 0; key != null && weight < maxWeight; key = cursor.readNextKey()) {
+                items.add(cursor.readItem(key));
+                weight += kind.weigher().applyAsInt(items.getLast());
+            }
+            return new Page<>(items, key == null);
+        }
+    }
+
+    @Override
+    public void close() {
+        options.close();
+        rocks.releaseSnapshot(snapshot);
+    }
+}

@@ -1,0 +1,309 @@
+package dev.tessaline.server.storage.cold;
+
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.Page;
+import dev.tessaline.core.store.Version;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.server.storage.directory.ResourceScope;
+import dev.tessaline.server.storage.format.ColdFamily;
+import dev.tessaline.server.storage.format.LogChange;
+import dev.tessaline.server.storage.format.RowCodec;
+import dev.tessaline.server.storage.memory.StorageSettings;
+import java.io.Closeable;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * The records that have left the log, in RocksDB. It has no write-ahead log of its own: what a crash loses here is still
+ * in the ring log. Only the checkpoint thread writes; any thread may read.
+ */
+public final class ColdStore implements Closeable {
+    private static final byte[] CHECKPOINT_KEY = {};
+    private static final List<ColdFamily> SIDE_FAMILIES = List.of(ColdFamily.PURGE_CANDIDATES, ColdFamily.LARGE_VALUES);
+    /** A crash between two families then leaves no record without its value, and no purge candidate without its record. */
+    private static final List<ColdFamily> INGESTION_ORDER =
+            List.of(ColdFamily.LARGE_VALUES, ColdFamily.RECORDS, ColdFamily.PURGE_CANDIDATES);
+
+    private final ColdOptions coldOptions;
+    private final RecordCache cache;
+    private final ColdReader reader;
+    private final RocksDatabase database;
+    private final AtomicLong maxTimestampMicros = new AtomicLong(Long.MIN_VALUE);
+
+    private long unflushedBytes;
+
+    /** The range erasures before this log position are durable here, and must not be applied again. */
+    private long erasurePosition;
+
+    /** The instance on which blob collection is switched on, if any. A reopened instance starts with it off. */
+    private @Nullable RocksDB collectingInstance;
+
+    public ColdStore(Path directory, StorageSettings settings) throws IOException {
+        try (var resources = new ResourceScope()) {
+            coldOptions = resources.add(new ColdOptions(settings));
+            cache = resources.add(new RecordCache(settings));
+            database = new RocksDatabase(
+                    directory,
+                    coldOptions
+                            .createDatabaseOptions()
+                            .setRateLimiter(getPacer().getLimiter()),
+                    coldOptions.describeFamilies());
+            reader = new ColdReader(database, cache);
+            resources.release();
+        }
+    }
+
+    /** Returns the native memory of the caches, which becomes resident when it is first written. */
+    public MemorySegment getCacheMemory() {
+        return cache.getMemory();
+    }
+
+    public TableWritePacer getPacer() {
+        return coldOptions.getPacer();
+    }
+
+    public ColdReader getReader() {
+        return reader;
+    }
+
+    /** Completes the opening, and returns the log position before which every change is in this store. */
+    public long loadCheckpoint() throws IOException {
+        byte[] row = database.read(
+                (rocks, families) -> rocks.get(ColdFamily.CHECKPOINT.getHandle(families), CHECKPOINT_KEY));
+        if (row == null) {
+            return 0;
+        }
+        ByteBuffer fields = ByteBuffer.wrap(row);
+        long checkpoint = fields.getLong();
+        maxTimestampMicros.set(fields.getLong());
+        // The row of format 1 ends here.
+        erasurePosition = fields.hasRemaining() ? fields.getLong() : checkpoint;
+        return checkpoint;
+    }
+
+    /** Returns empty files for {@link #ingestFiles}, whose names start with {@code pathPrefix}. */
+    public TableFiles createTableFiles(Path pathPrefix, boolean directIo) {
+        return new TableFiles(pathPrefix, coldOptions::createFileOptions, directIo);
+    }
+
+    public long getErasurePosition() {
+        return erasurePosition;
+    }
+
+    /** Returns false if no record was ever written to this store. */
+    public boolean mayHoldRecords() {
+        return maxTimestampMicros.get() != Long.MIN_VALUE;
+    }
+
+    /** Returns whether {@code version} is higher than every version in this store, as that of a new write usually is. */
+    public boolean isAboveAllVersions(Version version) {
+        return version.timestampMicros() > maxTimestampMicros.get();
+    }
+
+    public <T> Page<T> scan(ScanKind<T> kind, RangeSet ranges, @Nullable Key afterKey, long maxWeight)
+            throws IOException {
+        return readSnapshot(snapshot -> snapshot.scan(kind, ranges, afterKey, maxWeight));
+    }
+
+    public <T> T readSnapshot(ColdSnapshot.Read<T> read) throws IOException {
+        return database.read((rocks, families) -> {
+            try (var snapshot = new ColdSnapshot(rocks, families)) {
+                return read.run(snapshot);
+            }
+        });
+    }
+
+    public boolean isEmpty(RangeSet ranges) throws IOException {
+        return scan(ScanKind.HEADERS, ranges, null, 0).complete();
+    }
+
+    /**
+     * Applies {@code changes} and sets the checkpoint, atomically but not durably. Every batch sets the checkpoint, since
+     * a flush that was reported as failed may have stored a later one.
+     */
+    public void write(List<LogChange> changes, long checkpoint) throws IOException {
+        boolean reopens = database.isReopeningDue();
+        database.write((rocks, families) -> {
+            try (var batch = new WriteBatch();
+                    WriteOptions options = new WriteOptions().setDisableWAL(true)) {
+                for (LogChange change : changes) {
+                    switch (change) {
+                        case LogChange.OfKey keyChange -> addKeyChange(rocks, batch, families, keyChange);
+                        case LogChange.OfRange(TokenRange range) -> addRangeErasure(batch, families, range);
+                    }
+                }
+                byte[] row = ByteBuffer.allocate(3 * Long.BYTES)
+                        .putLong(checkpoint)
+                        .putLong(maxTimestampMicros.get())
+                        .putLong(erasurePosition)
+                        .array();
+                batch.put(ColdFamily.CHECKPOINT.getHandle(families), CHECKPOINT_KEY, row);
+                unflushedBytes += batch.getDataSize();
+                rocks.write(options, batch);
+            }
+        });
+        if (reopens) {
+            // The cached version of a lost row would outlive an erasure, and make a later store look redundant.
+            cache.invalidateRanges(RangeSet.ALL);
+        }
+        cache.applyChanges(changes);
+    }
+
+    /**
+     * Durably erases {@code ranges}, which are those of all erasures before the log position {@code position}. The next write
+     * stores that position, so it is durable no later than any record that a repeated erasure would destroy.
+     *
+     * @return the ranges that held rows; the others get no tombstone, which would keep ingested files out of the last level
+     */
+    public RangeSet eraseRanges(RangeSet ranges, long position, long checkpoint) throws IOException {
+        // After a failure this reopens the database, so that no tombstone that is about to be lost hides rows below.
+        write(List.of(), checkpoint);
+        List<TokenRange> occupiedRanges = new ArrayList<>();
+        for (TokenRange range : ranges.getRanges()) {
+            if (!isEmpty(RangeSet.of(range))
+                    || !scan(ScanKind.LARGE_HEADERS, RangeSet.of(range), null, 0)
+                            .complete()) {
+                occupiedRanges.add(range);
+            }
+        }
+        if (!occupiedRanges.isEmpty()) {
+            write(occupiedRanges.stream().<LogChange>map(LogChange.OfRange::new).toList(), checkpoint);
+            flush();
+        }
+        erasurePosition = position;
+        return RangeSet.of(occupiedRanges);
+    }
+
+    /** Durably adds {@code files}, none of whose keys this store may hold. */
+    public void ingestFiles(TableFiles files, long checkpoint) throws IOException {
+        maxTimestampMicros.accumulateAndGet(files.getMaxTimestampMicros(), Math::max);
+        write(List.of(), checkpoint);
+        flush();
+        database.write((rocks, families) -> {
+            try (IngestExternalFileOptions options = new IngestExternalFileOptions().setMoveFiles(true)) {
+                for (ColdFamily family : INGESTION_ORDER) {
+                    if (files.hasFile(family)) {
+                        rocks.ingestExternalFile(
+                                family.getHandle(families),
+                                List.of(files.getPath(family).toString()),
+                                options);
+                    }
+                }
+            }
+        });
+    }
+
+    /** Makes all writes durable. If it or any of them fails, the writes since the last flush may be lost. */
+    public void flush() throws IOException {
+        database.write((rocks, families) -> {
+            adjustWriteRate(rocks, families);
+            try (FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
+                rocks.flush(options, families);
+            }
+        });
+    }
+
+    /** Rewrites the files that overlap {@code range}, which returns the space of erased records. */
+    public void compact(TokenRange range) throws IOException {
+        for (ColdFamily family : ColdFamily.values()) {
+            database.run((rocks, families) -> rocks.compactRange(
+                    family.getHandle(families),
+                    RowCodec.encodeLowerBound(range, null),
+                    RowCodec.encodeUpperBound(range)));
+        }
+    }
+
+    /**
+     * Lets compactions rewrite the oldest blob files, but only while there is garbage to gain. RocksDB would otherwise
+     * rewrite a quarter of all large values at each compaction, which makes a bulk load quadratic.
+     */
+    public void adjustBlobCollection() throws IOException {
+        boolean needed = getProperty("rocksdb.live-blob-file-garbage-size")
+                > ColdOptions.MAX_BLOB_GARBAGE_FRACTION * getProperty("rocksdb.live-blob-file-size");
+        database.run((rocks, families) -> {
+            if (needed != rocks.equals(collectingInstance)) {
+                rocks.setOptions(
+                        ColdFamily.LARGE_VALUES.getHandle(families),
+                        MutableColumnFamilyOptions.builder()
+                                .setEnableBlobGarbageCollection(needed)
+                                .build());
+                collectingInstance = needed ? rocks : null;
+            }
+        });
+    }
+
+    /** Returns the sum of an integer property of RocksDB over all families, or 0 while the database is being reopened. */
+    public long getProperty(String name) {
+        return Objects.requireNonNullElse(
+                database.<Long>tryRead((rocks, _) -> rocks.getAggregatedLongProperty(name)), 0L);
+    }
+
+    /** Makes running and later flushes and compactions fail, so that a closing need not wait for them. */
+    public void cancelBackgroundWork() {
+        database.cancelBackgroundWork();
+    }
+
+    @Override
+    public void close() {
+        database.close();
+        cache.close();
+        coldOptions.close();
+    }
+
+    private void adjustWriteRate(RocksDB rocks, List<ColumnFamilyHandle> families) throws RocksDBException {
+        double maxFileCount = 0;
+        for (ColumnFamilyHandle family : families) {
+            maxFileCount =
+                    Math.max(maxFileCount, Integer.parseInt(rocks.getProperty(family, "rocksdb.num-files-at-level0")));
+        }
+        getPacer().adjustRate(unflushedBytes, maxFileCount / ColdOptions.LEVEL_0_COMPACTION_FILE_COUNT);
+        unflushedBytes = 0;
+    }
+
+    private void addKeyChange(
+            RocksDB rocks, WriteBatch batch, List<ColumnFamilyHandle> families, LogChange.OfKey change)
+            throws RocksDBException {
+        byte[] rowKey = RowCodec.encodeKey(change.key());
+        if (change.replacesSideRows()) {
+            for (ColdFamily family : SIDE_FAMILIES) {
+                if (rocks.keyMayExist(family.getHandle(families), rowKey, null)) {
+                    batch.delete(family.getHandle(families), rowKey);
+                }
+            }
+        }
+        VersionedValue value = change.value();
+        if (value == null) {
+            batch.delete(rowKey);
+            return;
+        }
+        maxTimestampMicros.accumulateAndGet(value.version().toUnsealed().timestampMicros(), Math::max);
+        RowCodec.encodeRows(value, (family, row) -> batch.put(family.getHandle(families), rowKey, row));
+    }
+
+    private static void addRangeErasure(WriteBatch batch, List<ColumnFamilyHandle> families, TokenRange range)
+            throws RocksDBException {
+        for (ColdFamily family : List.of(ColdFamily.RECORDS, ColdFamily.PURGE_CANDIDATES, ColdFamily.LARGE_VALUES)) {
+            batch.deleteRange(
+                    family.getHandle(families),
+                    RowCodec.encodeLowerBound(range, null),
+                    RowCodec.encodeUpperBound(range));
+        }
+    }
+}

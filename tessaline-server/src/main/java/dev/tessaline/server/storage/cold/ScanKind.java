@@ -1,0 +1,61 @@
+package dev.tessaline.server.storage.cold;
+
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.RecordHeader;
+import dev.tessaline.server.storage.format.ColdFamily;
+import dev.tessaline.server.storage.format.LogEntry;
+import dev.tessaline.server.storage.format.RowCodec;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+
+/** What a scan reads from the log and from the cold store, and how each item counts toward the size of a page. */
+public record ScanKind<T>(
+        ColdFamily family,
+        EntryDecoder<T> entryDecoder,
+        RowDecoder<T> rowDecoder,
+        Function<T, Key> keyGetter,
+        ToIntFunction<T> weigher) {
+    /** Decodes a log entry; null means that the scan omits the key. */
+    @FunctionalInterface
+    public interface EntryDecoder<T> {
+        @Nullable
+        T decode(LogEntry entry, Key key);
+    }
+
+    /** Decodes a row of the cold store. */
+    @FunctionalInterface
+    interface RowDecoder<T> {
+        T decode(ColdCursor<T> cursor, Key key, byte[] row, int rowLength) throws RocksDBException;
+    }
+
+    public static final ScanKind<KeyedValue> RECORDS = new ScanKind<KeyedValue>(
+            ColdFamily.RECORDS,
+            (entry, key) -> entry.isRecord() ? new KeyedValue(key, Objects.requireNonNull(entry.decodeValue())) : null,
+            (cursor, key, row, rowLength) -> new KeyedValue(
+                    key,
+                    RowCodec.hasSeparateValue(row)
+                            ? cursor.readLargeValue(key)
+                            : RowCodec.decodeValue(key, row, rowLength)),
+            KeyedValue::key,
+            KeyedValue::getSizeBytes);
+    public static final ScanKind<RecordHeader> HEADERS = createHeaderKind(ColdFamily.RECORDS, LogEntry::decodeHeader);
+    public static final ScanKind<RecordHeader> PURGE_CANDIDATES = createHeaderKind(
+            ColdFamily.PURGE_CANDIDATES, (entry, key) -> entry.isPurgeCandidate() ? entry.decodeHeader(key) : null);
+
+    /** For the cold store only. */
+    static final ScanKind<RecordHeader> LARGE_HEADERS =
+            createHeaderKind(ColdFamily.LARGE_VALUES, LogEntry::decodeHeader);
+
+    public boolean isPurgeCandidatesOnly() {
+        return family == ColdFamily.PURGE_CANDIDATES;
+    }
+
+    private static ScanKind<RecordHeader> createHeaderKind(ColdFamily family, EntryDecoder<RecordHeader> entryDecoder) {
+        return new ScanKind<RecordHeader>(
+                family, entryDecoder, (_, key, row, _) -> RowCodec.decodeHeader(key, row), RecordHeader::key, _ -> 1);
+    }
+}

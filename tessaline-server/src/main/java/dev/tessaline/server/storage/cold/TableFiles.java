@@ -1,0 +1,87 @@
+package dev.tessaline.server.storage.cold;
+
+import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.server.storage.directory.ResourceScope;
+import dev.tessaline.server.storage.format.ColdFamily;
+import dev.tessaline.server.storage.format.RowCodec;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.function.Function;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksObject;
+import org.rocksdb.SstFileWriter;
+
+/** New table files with the rows of ascending records, at most one per column family. One thread at a time uses it. */
+public final class TableFiles implements Closeable {
+    private final Path pathPrefix;
+    private final Function<ColdFamily, Options> optionsFactory;
+    private final boolean directIo;
+    private final Map<ColdFamily, SstFileWriter> writers = new EnumMap<>(ColdFamily.class);
+    private final ResourceScope resources = new ResourceScope();
+    private long maxTimestampMicros = Long.MIN_VALUE;
+
+    TableFiles(Path pathPrefix, Function<ColdFamily, Options> optionsFactory, boolean directIo) {
+        this.directIo = directIo;
+        this.pathPrefix = pathPrefix;
+        this.optionsFactory = optionsFactory;
+    }
+
+    public void addRecord(KeyedValue record) throws RocksDBException {
+        byte[] rowKey = RowCodec.encodeKey(record.key());
+        maxTimestampMicros = Math.max(
+                maxTimestampMicros, record.value().version().toUnsealed().timestampMicros());
+        RowCodec.encodeRows(record.value(), (family, row) -> getWriter(family).put(rowKey, row));
+    }
+
+    /** Completes and syncs the files. */
+    public void finishFiles() throws RocksDBException {
+        for (SstFileWriter writer : writers.values()) {
+            writer.finish();
+        }
+    }
+
+    boolean hasFile(ColdFamily family) {
+        return writers.containsKey(family);
+    }
+
+    Path getPath(ColdFamily family) {
+        return Path.of(pathPrefix + "-" + family + ".sst");
+    }
+
+    long getMaxTimestampMicros() {
+        return maxTimestampMicros;
+    }
+
+    /** Deletes the files that were not ingested. */
+    @Override
+    public void close() throws IOException {
+        resources.close();
+        for (ColdFamily family : writers.keySet()) {
+            Files.deleteIfExists(getPath(family));
+        }
+    }
+
+    private SstFileWriter getWriter(ColdFamily family) throws RocksDBException {
+        SstFileWriter writer = writers.get(family);
+        if (writer == null) {
+            Options options = addResource(optionsFactory.apply(family));
+            EnvOptions fileOptions =
+                    addResource(new EnvOptions()).setUseDirectWrites(directIo).setBytesPerSync(options.bytesPerSync());
+            writer = addResource(new SstFileWriter(fileOptions, options));
+            writers.put(family, writer);
+            writer.open(getPath(family).toString());
+        }
+        return writer;
+    }
+
+    private <T extends RocksObject> T addResource(T resource) {
+        resources.add(resource::close);
+        return resource;
+    }
+}

@@ -1,0 +1,18 @@
+package dev.tessaline.server.storage.format;
+
+import dev.tessaline.core.store.RecordHeader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a write needs to know about the present record of its key.
+ *
+ * @param header null if there is no record
+ * @param sideRows whether the cold store may hold side rows for the key
+ */
+public record KeyState(@Nullable RecordHeader header, boolean sideRows) {
+    /** A {@code TableLoad} may yet add side rows for the key. */
+    public static final KeyState ABSENT = new KeyState(null, true);
+
+    /** Stands in for a cold record, if any, that was not read because the write is known to supersede it. */
+    public static final KeyState SUPERSEDED = new KeyState(null, true);
+}

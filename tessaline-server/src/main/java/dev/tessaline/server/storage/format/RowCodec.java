@@ -1,0 +1,142 @@
+package dev.tessaline.server.storage.format;
+
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.RecordHeader;
+import dev.tessaline.core.store.Version;
+import dev.tessaline.core.store.VersionedValue;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+
+/**
+ * The encoding of records in RocksDB. All integers are big-endian.
+ *
+ * <pre>
+ * key:   token with its sign bit inverted (8) | key bytes
+ * value: flags (1) | timestampMicros (8) | writeId (8) | expiresAtMillis (8) | value bytes
+ * </pre>
+ */
+public final class RowCodec {
+    private static final int HEADER_BYTES = 25;
+    private static final byte TOMBSTONE_FLAG = 1;
+    private static final byte LARGE_FLAG = 2;
+    private static final int MIN_LARGE_VALUE_BYTES = 4096;
+
+    /** No row key is longer, and no row outside {@link ColdFamily#LARGE_VALUES}. */
+    public static final int MAX_INLINE_BYTES =
+            Math.max(Long.BYTES + Key.MAX_BYTES, HEADER_BYTES + MIN_LARGE_VALUE_BYTES);
+
+    private RowCodec() {}
+
+    /** Receives the rows of one record. */
+    @FunctionalInterface
+    public interface RowConsumer {
+        void acceptRow(ColdFamily family, byte[] row) throws RocksDBException;
+    }
+
+    public static void encodeRows(VersionedValue value, RowConsumer consumer) throws RocksDBException {
+        if (isLarge(value.getValueLength())) {
+            consumer.acceptRow(ColdFamily.RECORDS, encodeHeader(value));
+            consumer.acceptRow(ColdFamily.LARGE_VALUES, encodeValue(value));
+        } else {
+            consumer.acceptRow(ColdFamily.RECORDS, encodeValue(value));
+        }
+        if (isPurgeCandidate(value.isTombstone(), value.expiresAtMillis())) {
+            consumer.acceptRow(ColdFamily.PURGE_CANDIDATES, encodeHeader(value));
+        }
+    }
+
+    static boolean isLarge(int valueLength) {
+        return valueLength >= MIN_LARGE_VALUE_BYTES;
+    }
+
+    static boolean isPurgeCandidate(boolean tombstone, long expiresAtMillis) {
+        return tombstone || expiresAtMillis != VersionedValue.NO_EXPIRY;
+    }
+
+    public static boolean needsSideRows(VersionedValue value) {
+        return isLarge(value.getValueLength()) || isPurgeCandidate(value.isTombstone(), value.expiresAtMillis());
+    }
+
+    /** Returns whether the value of a record's row is in {@link ColdFamily#LARGE_VALUES}. */
+    public static boolean hasSeparateValue(byte[] row) {
+        return (row[0] & LARGE_FLAG) != 0;
+    }
+
+    public static KeyState decodeState(Key key, byte @Nullable [] row) {
+        if (row == null) {
+            return KeyState.ABSENT;
+        }
+        RecordHeader header = decodeHeader(key, row);
+        return new KeyState(
+                header, hasSeparateValue(row) || isPurgeCandidate(header.tombstone(), header.expiresAtMillis()));
+    }
+
+    public static byte[] encodeKey(Key key) {
+        return ByteBuffer.allocate(Long.BYTES + key.getBytes().length)
+                .putLong(key.getToken() ^ Long.MIN_VALUE)
+                .put(key.getBytes())
+                .array();
+    }
+
+    public static Key decodeKey(byte[] rowKey, int length) {
+        return new Key(
+                ByteBuffer.wrap(rowKey).getLong() ^ Long.MIN_VALUE, Arrays.copyOfRange(rowKey, Long.BYTES, length));
+    }
+
+    /** Returns the lowest row key that is in {@code range} and follows {@code afterKey}. */
+    public static byte[] encodeLowerBound(TokenRange range, @Nullable Key afterKey) {
+        if (afterKey == null || afterKey.getToken() < range.first()) {
+            return encodeKey(new Key(range.first(), new byte[0]));
+        }
+        byte[] rowKey = encodeKey(afterKey);
+        return Arrays.copyOf(rowKey, rowKey.length + 1);
+    }
+
+    /** Returns the exclusive upper bound of the row keys in {@code range}. */
+    public static byte[] encodeUpperBound(TokenRange range) {
+        if (range.last() < Long.MAX_VALUE) {
+            return encodeKey(new Key(range.last() + 1, new byte[0]));
+        }
+        byte[] bound = new byte[Long.BYTES + Key.MAX_BYTES + 1];
+        Arrays.fill(bound, (byte) 0xFF);
+        return bound;
+    }
+
+    static byte[] encodeValue(VersionedValue value) {
+        byte[] bytes = value.value();
+        ByteBuffer row = encodeHeader(value, value.getValueLength());
+        return (bytes == null ? row : row.put(bytes)).array();
+    }
+
+    static byte[] encodeHeader(VersionedValue value) {
+        return encodeHeader(value, 0).array();
+    }
+
+    private static ByteBuffer encodeHeader(VersionedValue value, int extraBytes) {
+        int flags = (value.isTombstone() ? TOMBSTONE_FLAG : 0) | (isLarge(value.getValueLength()) ? LARGE_FLAG : 0);
+        return ByteBuffer.allocate(HEADER_BYTES + extraBytes)
+                .put((byte) flags)
+                .putLong(value.version().timestampMicros())
+                .putLong(value.version().writeId())
+                .putLong(value.expiresAtMillis());
+    }
+
+    public static RecordHeader decodeHeader(Key key, byte[] row) {
+        ByteBuffer buffer = ByteBuffer.wrap(row);
+        boolean tombstone = (buffer.get() & TOMBSTONE_FLAG) != 0;
+        return new RecordHeader(key, new Version(buffer.getLong(), buffer.getLong()), tombstone, buffer.getLong());
+    }
+
+    public static VersionedValue decodeValue(Key key, byte[] row) {
+        return decodeValue(key, row, row.length);
+    }
+
+    public static VersionedValue decodeValue(Key key, byte[] row, int rowLength) {
+        RecordHeader header = decodeHeader(key, row);
+        byte[] value = header.tombstone() ? null : Arrays.copyOfRange(row, HEADER_BYTES, rowLength);
+        return new VersionedValue(header.version(), value, header.expiresAtMillis());
+    }
+}

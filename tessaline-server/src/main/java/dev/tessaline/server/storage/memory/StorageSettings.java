@@ -1,0 +1,53 @@
+package dev.tessaline.server.storage.memory;
+
+/**
+ * The resources of the storage engine.
+ *
+ * @param memoryBytes the memory that storage may use outside the Java heap
+ */
+public record StorageSettings(long memoryBytes) {
+    public static final long MIN_MEMORY_BYTES = 1L << 20;
+    public static final StorageSettings DEFAULT = new StorageSettings(256L << 20);
+
+    /** A start reads the whole log, so this bounds the time of a restart. */
+    private static final long MAX_LOG_BYTES = 8L << 30;
+
+    private static final long MAX_MEMTABLE_BYTES = 64L << 20;
+
+    public StorageSettings {
+        if (memoryBytes < MIN_MEMORY_BYTES) {
+            throw new IllegalArgumentException(
+                    "memoryBytes must be at least %d, got %d".formatted(MIN_MEMORY_BYTES, memoryBytes));
+        }
+    }
+
+    public long getLogBytes() {
+        return Math.min(memoryBytes / 10 * 7, MAX_LOG_BYTES);
+    }
+
+    /** Returns the size of one memtable, which a checkpoint does not fill unless the log is very small or very large. */
+    public long getMemtableBytes() {
+        return Math.clamp(memoryBytes / 36, 1L << 20, MAX_MEMTABLE_BYTES);
+    }
+
+    public long getVersionCacheBytes() {
+        return getCacheBytes() / 8 * 5;
+    }
+
+    public long getValueCacheBytes() {
+        return getCacheBytes() / 4;
+    }
+
+    public long getBlockCacheBytes() {
+        return getCacheBytes() / 8;
+    }
+
+    /** Returns the heap size of queued writes above which further writes are refused. */
+    public long getMaxQueuedBytes() {
+        return Math.clamp(memoryBytes / 16, 12L << 20, 256L << 20);
+    }
+
+    private long getCacheBytes() {
+        return Math.max(memoryBytes / 8, memoryBytes - getLogBytes() - getMemtableBytes());
+    }
+}

@@ -1,6 +1,0 @@
-package dev.tessaline.server.storage.records;
-
-import org.jspecify.annotations.Nullable;
-
-/** The result of a read that needed no disk access; {@code result} is null if the key has no record. */
-public record Lookup<T>(@Nullable T result) {}
