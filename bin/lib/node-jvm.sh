@@ -51,7 +51,7 @@ convert_to_mib() {
 # Prints a quarter of the machine's or the container's memory, which is the JVM's own default
 # for its heap, within the bounds above.
 get_default_memory() {
-  [[ $("$JAVA_HOME/bin/java" -XX:+PrintCommandLineFlags -version 2>&1) =~ MaxHeapSize=([0-9]+) ]]
+  [[ $("$JAVA_HOME/bin/java" -XX:+PrintCommandLineFlags --version) =~ MaxHeapSize=([0-9]+) ]]
   local quarter_mib=$((BASH_REMATCH[1] >> 20))
   quarter_mib=$((quarter_mib > MIN_DEFAULT_MEMORY_MIB ? quarter_mib : MIN_DEFAULT_MEMORY_MIB))
   echo "$((quarter_mib < MAX_DEFAULT_MEMORY_MIB ? quarter_mib : MAX_DEFAULT_MEMORY_MIB))m"

@@ -51,8 +51,7 @@ public final class ClusterOptions {
     String javaOptions = "";
 
     // On a virtual machine with a busy host this cuts p99 severalfold. It is off because it occupies every CPU and
-    // needs a C
-    // compiler. See journal/tail-latency.md.
+    // needs a C compiler. See journal/tail-latency.md.
     @Option(
             names = "--keep-cpus-awake",
             description = "Run an idle-priority loop on every CPU, so that no virtual CPU halts and resumes late.")

@@ -3,6 +3,7 @@ package dev.tessaline.bench.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.bench.cluster.ClusterSettings;
+import dev.tessaline.bench.cluster.Commands;
 import dev.tessaline.bench.cluster.LocalCluster;
 import dev.tessaline.bench.cluster.NodeHttp;
 import dev.tessaline.bench.cluster.NodeProcess;
@@ -60,6 +61,29 @@ class WarmUpIT {
             Path exportFile = directory.resolve("export.jsonl");
             cluster.startCommand(node, "export", exportFile.toString()).awaitSuccess(LocalCluster.START_TIMEOUT);
             assertThat(Files.readAllLines(exportFile)).hasSize(KEY_COUNT);
+        }
+    }
+
+    @Test
+    void joinerReportsThatItIsStartingAndAnUnknownRackIsRejectedFirst() throws Exception {
+        var settings = new ClusterSettings(directory, "1g", List.of(), List.of(), "");
+        try (LocalCluster cluster = LocalCluster.start(settings, 3)) {
+            NodeProcess rejected = cluster.addNode("unknown");
+            rejected.start();
+            assertThat(rejected.awaitExit(LocalCluster.START_TIMEOUT)).isEqualTo(2);
+            assertThat(rejected.getLogFile())
+                    .content()
+                    .contains("--rack must be one of")
+                    .doesNotContain("warming up");
+            cluster.retireNode(rejected);
+
+            NodeProcess joiner = cluster.addNode(LocalCluster.RACKS.getFirst());
+            Path scratchDirectory = joiner.getDataDirectory().resolve("warm-up");
+            joiner.start();
+            Polling.waitUntil("the warm-up starts", LocalCluster.START_TIMEOUT, () -> Files.exists(scratchDirectory));
+            assertThat(Commands.run(Commands.getLauncher(), "status", "--host=" + joiner.getAddress()))
+                    .contains("is still starting")
+                    .doesNotContain("tessaline init");
         }
     }
 }

@@ -207,8 +207,11 @@ public final class NodeAdmin {
 
     private void checkStarted() throws AdminException {
         if (!lifecycle.isStarted()) {
-            throw new AdminException("node %s is not a member of a cluster yet; run init, or start it with --seeds"
-                    .formatted(context.settings().name()));
+            String remedy = lifecycle.getDiscovery().isBlank()
+                    ? "run init, or start it with --seeds"
+                    : "it is still starting, so retry later";
+            throw new AdminException("node %s is not a member of a cluster yet; %s"
+                    .formatted(context.settings().name(), remedy));
         }
     }
 

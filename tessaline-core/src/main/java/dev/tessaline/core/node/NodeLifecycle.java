@@ -118,20 +118,19 @@ final class NodeLifecycle {
             persistAndStart(roster, founder, StartMode.FOUNDER);
         } else if (existing.isPresent()) {
             continueMember(roster, existing.get(), Progress.NONE);
+        } else if (!roster.cluster().rackNames().contains(context.settings().rackName())) {
+            stop(
+                    StopReason.REJECTED,
+                    "a cluster has exactly three racks; --rack must be one of %s, got %s"
+                            .formatted(
+                                    roster.cluster().rackNames(),
+                                    context.settings().rackName()));
         } else {
             listener.scheduleJoin(() -> joinAsNewMember(roster, sameName.size()));
         }
     }
 
     private void joinAsNewMember(ClusterRoster roster, int departedNameCount) {
-        NodeSettings settings = context.settings();
-        if (!roster.cluster().rackNames().contains(settings.rackName())) {
-            stop(
-                    StopReason.REJECTED,
-                    "a cluster has exactly three racks; --rack must be one of %s, got %s"
-                            .formatted(roster.cluster().rackNames(), settings.rackName()));
-            return;
-        }
         Member member = context.createCandidate(false)
                 .createMember(roster.cluster(), TokenMap.of(roster.members()), departedNameCount, NodeState.JOINING);
         // The seed's roster may be outdated, so other members are asked whether this node existed before.

@@ -40,8 +40,7 @@ final class EntryRecorder implements RangeProcedure {
         Entry entry = range.getEntry();
         if (entry.getHighestTerm().isAbove(entry.epoch().term())) {
             // The successor will supersede every takeover with a term in between. Both witnesses now refuse such
-            // claims,
-            // and their replies would have shown any that they accepted earlier.
+            // claims, and their replies would have shown any that they accepted earlier.
             return progress.isFullyRecorded() && !range.isFenced();
         }
         return progress.isFullyRecorded()

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name the node that reports
  * @param moves the most urgent moves: blocked ones first, then the oldest
- * @param blankNodes the nodes that a node without a cluster has found
+ * @param blankNodes the nodes that a node without a cluster has found, itself included; empty once it knows its cluster
  */
 public record StatusDocument(
         String name,

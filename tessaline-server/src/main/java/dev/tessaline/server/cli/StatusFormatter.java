@@ -75,6 +75,10 @@ final class StatusFormatter {
     }
 
     private static String formatBlankStatus(StatusDocument status) {
+        if (status.blankNodes().isEmpty()) {
+            return "%s has found its cluster and is still starting; its log shows the progress.\n"
+                    .formatted(status.name());
+        }
         TextTable table = new TextTable("BLANK NODE", "RACK", "ADDRESS");
         status.blankNodes().forEach(node -> table.addRow(node.name(), node.rack(), node.address()));
         return "%s has not joined a cluster yet. To create one, run `tessaline init --expect NODE_COUNT`.\n\n%s"

@@ -55,7 +55,7 @@ final class ServerState {
         Backend current = backend;
         if (current == null) {
             throw new CommandException("CLUSTERDOWN this node is starting or does not belong to a cluster yet;"
-                    + " create one with 'tessaline init', or start the node with the --seeds of an existing one");
+                    + " 'tessaline status' shows whether it needs 'tessaline init' or the --seeds of a cluster");
         }
         return current;
     }

@@ -15,7 +15,6 @@ final class StorageThreads {
 
     /** Returns a pool with a bounded queue, whose idle threads exit. */
     static ThreadPoolExecutor createPool(String name, int threadCount) {
-
         var pool = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,

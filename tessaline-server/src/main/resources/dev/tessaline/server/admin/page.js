@@ -54,7 +54,9 @@ function showVerdict(tone, title, detail) {
 
 function renderVerdict(status) {
   const failingDiskCount = nodes.filter((node) => node.disk_refuses_writes).length;
-  if (!status.initialized) {
+  if (!status.initialized && status.blank_nodes.length === 0) {
+    showVerdict("warning", "Starting", "This node has found its cluster. Its log shows the progress.");
+  } else if (!status.initialized) {
     showVerdict("warning", "Not in a cluster yet",
       `Blank nodes found: ${status.blank_nodes.length}. To create a cluster, run “tessaline init --expect NODE_COUNT”.`);
   } else if (status.unavailable_ranges > 0) {
