@@ -64,7 +64,7 @@ Still open: after a move, each witness compares the new owner's copy once, becau
 ## Fetching a missed record once
 
 A restart pulls both witnesses at once, so most missed records arrived twice. Pulling them in turn would let a slow witness
-delay the other, and waiting for another session's fetch would need cleanup on each of its failures. Instead a lossy set remembers
+delay the other, and waiting for another transfer's fetch would need cleanup on each of its failures. Instead a lossy set remembers
 the requested writes. A pull that finds a write there looks again after 100 ms, and fetches it only if it is still missing.
 
 With 100,000 missed writes (`bench catch-up --keys 500000 --trials 1`, three alternating runs), a node received 1.47, 1.66 and 1.72
