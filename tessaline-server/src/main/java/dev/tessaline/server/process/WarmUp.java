@@ -6,6 +6,7 @@ import dev.tessaline.server.storage.directory.ResourceScope;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,9 @@ final class WarmUp implements Closeable {
     private static final Duration PEER_CONNECTION_DELAY = Duration.ofMillis(300);
     private static final Duration STEP_DURATION = Duration.ofMillis(500);
     private static final int LAST_JOINER_STEP = 6;
+
+    /** The scratch cluster must not take the last disk space from the real writes. */
+    private static final long MIN_FREE_BYTES = 1L << 30;
 
     /** The warm-up ends after this many consecutive steps in which the compilers were mostly idle. */
     private static final int REQUIRED_IDLE_STEP_COUNT = 3;
@@ -87,6 +91,7 @@ final class WarmUp implements Closeable {
         log.info("warming up for at most %d ms".formatted(maxDuration.toMillis()));
         try (ResourceScope resources = new ResourceScope()) {
             resources.add(() -> Directories.deleteRecursively(directory));
+            checkFreeSpace();
             ScratchCluster cluster = resources.add(new ScratchCluster(directory));
             cluster.start();
             WarmUpClient client = resources.add(new WarmUpClient(cluster.getAddresses(), cluster.getPassword()));
@@ -95,6 +100,13 @@ final class WarmUp implements Closeable {
                     .formatted(Duration.ofNanos(System.nanoTime() - startNanos).toMillis()));
         } catch (IOException | RuntimeException | InterruptedException failure) {
             log.warn("warm-up failed, so the first requests will be slow: " + failure.getMessage());
+        }
+    }
+
+    private void checkFreeSpace() throws IOException {
+        long freeBytes = Files.createDirectories(directory).toFile().getUsableSpace();
+        if (freeBytes < MIN_FREE_BYTES) {
+            throw new IOException("%s must have %d bytes free, got %d".formatted(directory, MIN_FREE_BYTES, freeBytes));
         }
     }
 
