@@ -25,6 +25,9 @@ public final class PrivateNetwork implements NodeHosts, AutoCloseable {
     private static final int HOSTS_PER_SUBNET = 250;
     private static final int CLIENT_PORT = 7379;
 
+    /** A new namespace inherits this setting, and with any other value the links here may never resolve their peers. */
+    private static final String ENABLE_ARP_COMMAND = "echo 0 > /proc/sys/net/ipv4/conf/all/arp_ignore";
+
     /** Which packets between two groups of nodes are lost. */
     public enum Loss {
         BOTH_WAYS,
@@ -46,6 +49,7 @@ public final class PrivateNetwork implements NodeHosts, AutoCloseable {
             throw new IllegalStateException("partitions need a process that PrivateNetwork.runInside started");
         }
         Commands.run("ip", "link", "set", "lo", "up");
+        Commands.run("sh", "-c", ENABLE_ARP_COMMAND);
         Files.writeString(Path.of("/proc/sys/net/ipv4/ip_forward"), "1");
         // Reverse path filtering would turn a one-way loss into a loss in both directions.
         Files.writeString(Path.of("/proc/sys/net/ipv4/conf/all/rp_filter"), "0");
@@ -124,7 +128,8 @@ public final class PrivateNetwork implements NodeHosts, AutoCloseable {
 
     /** Starts a process that keeps a namespace alive across node restarts, and ends when this process does. */
     private long startNamespaceHolder() throws IOException {
-        Process holder = Commands.createBuilder(List.of("unshare", "--net", "sh", "-c", "echo ready; exec cat"))
+        Process holder = Commands.createBuilder(
+                        List.of("unshare", "--net", "sh", "-c", ENABLE_ARP_COMMAND + "; echo ready; exec cat"))
                 .start();
         namespaceHolders.add(holder);
         String line = holder.inputReader().readLine();
