@@ -1,80 +1,134 @@
 # Audit of the promises
 
-This is a model-performed audit. The auditor had written none of the system, listed the promises from the requirements
-and `docs/`, and wrote its own client, workload and checker:
-[`bench audit`](../docs/fault-testing.md#the-independent-audit). Only the code that starts nodes and injects faults is
-shared with the authors' tests. The auditor then wrote the fixes of findings 3 to 6, which nobody else has reviewed.
+These are model-performed audits, one per release. Neither auditor had written any of the system. The first wrote a client,
+workload and checker of its own, [`bench audit`](../docs/fault-testing.md#the-independent-audit). The second read the changes
+since 0.1.0 to the core, storage, transport and command handling, extended that check, and wrote the fixes of findings 11 to 13
+and 15, which nobody else has reviewed.
 
 A **call** is one key of one command. A complete `SCAN` or `export` counts as a read of each of 10,000 preloaded keys.
 
-## Runs
+## Runs for 0.2.0
 
-Local runs used six nodes with `--memory 128m` unless stated, on 22 vCPUs of a shared machine with a load average of
-about 30 to 130. They say nothing about speed.
+Scenarios ran on 18 shared vCPUs or on virtual machines of 8, with `--memory 128m` unless stated. Runs with 576m use ZGC and
+the warm-up, and all but `overload` had `--bulk-keys 300000`. The server is the same in 7bbe6ef and 89eeb56.
 
 | Pass | Commit | Runs | Calls | Keys with no legal order |
 |---|---|---|---|---|
-| First | d8679e8 to 9dd76d5 | 20, with 64m to 1g. Three ended in crashes (findings 1, 2), two had failed requests (finding 10). | 8,194,516 | 0 |
-| Final | 1533def | All ten scenarios, once each; all passed | 4,626,201 | 0 |
-| Power loss | 1533def | Six virtual machines of 2 vCPUs, 64m | 925,631 | 0 |
-| After finding 6 | 1533def and that fix | `crashes` and `overload`; both passed | 1,792,930 | 0 |
-| After a late change to repair (8dd4c35) | 3a11ce4 | `moves`, `rollbacks` and `damage`; all passed | 817,489 | 0 |
-| After the bound on running operations | 0061ea3 | All ten; nine passed and `overload` failed | 4,699,729 | 0 |
+| First | c2bc1c0 to 2daccee | Twelve, four of them with 576m; all passed | 11,276,233 | 0 |
+| Power loss, with `O_DIRECT` left on the log | 2daccee | Nine virtual machines of 2 vCPUs | 907,897 | 0 |
+| Rolling upgrade from 0.1.0 | 2daccee | One rack stayed old for 2 minutes, while an old and a new node joined. No call failed. | 1,171,827 | 1,557 |
+| Final | 7bbe6ef, 89eeb56 | All eleven scenarios, and `crashes`, `overload` and `table-loads` again with 576m; all passed | 12,252,039 | 0 |
+| Final power loss | 7bbe6ef | Nine virtual machines of 2 vCPUs | 879,456 | 0 |
 
-In that `overload` run, one `GET` of 87,411 calls got `TRYAGAIN` after 0.7 s in the calm phase with 8 MiB values, where every
-call must be served. Thirty cold JVMs shared 18 cores. The likely cause is a wait for the window behind a large value,
-which is not proved and not fixed. On idle cores the same phase served every call, both with and without the bound.
+All 1,557 keys of the upgrade are deleted or expired reports that a late or repeated one brought back. Old nodes still purge
+those tombstones, and the changelog promises that fix only once every node is upgraded. Clients used upgraded nodes only.
 
-The final pass has 213,912 `SETNEWER` calls, 57,090 expiring writes, 716,660 keys of `MSET` and `MGET`, 87 complete
-scans and 12 exports. The storage logs wrapped in every scenario.
+Eight runs of the final pass first ended before any call (finding 15). [testing.md](../docs/testing.md#results) has the
+simulator's 100,000 new seeds.
 
 ## The check can fail
 
+The workload now has 70,000 more keys, so that ranges fill chunks and reads reach the caches, and 2,000 retired reports.
+The controls show that it reaches the new code.
+
 | Control | Result |
 |---|---|
-| Doctored copies of the final records: a lost write, a stale read, a resurrected key, an applied refusal, a reordered pipeline | 8,865 of 8,865 rejected |
-| A server that treats every old disk as intact, in `rollbacks` | 209 keys with no legal order |
-| A server that does not record an expiry before answering, in `purges` | 44 keys |
-| Power loss of three nodes whose log was opened without `O_DSYNC`, then `recover` | 22,488 keys; each node also reported its log as corrupt |
-
-Both server defects were in one build, and each run could show either.
+| Doctored copies of the final records, in five ways | 15,000 of 15,000 rejected |
+| A checkpoint that does not update the value cache, in `restarts` | 86 keys with no legal order |
+| A table load that drops one record in 1,000, in `table-loads` | 5 keys; 4 with unequal replicas |
+| The server of 0.1.0, which purges reports' tombstones, in `clock-jumps` | 1,761 keys |
+| Power loss of six nodes whose syncs and `O_DSYNC` were disabled | 2,996 keys |
 
 ## Promises and evidence
 
-Counts are from the final pass and the power loss run.
+Counts are from the final pass, and in the second row from the final power loss. Each of these promises held.
 
-| Promise | Evidence | Verdict |
-|---|---|---|
-| P1: an acknowledged write survives | 1,374,294 acknowledged writes; 713,559 keys read back with one rack killed | Held |
-| P1: also after a power loss | One node, one rack, and five times all nodes, during 282,880 acknowledged writes. All 33 restarts found an intact directory. A preloaded library cleared `O_DIRECT`, because the injected power loss keeps such writes. | Held |
-| P2, P6: no stale read; each key is linearizable | 2,718,135 successful reads, also with clocks 10 hours apart | Held; finding 4 |
-| P3: no success without a majority | 1,335 of 1,335 calls failed on a rack that was alone or cut off | Held |
-| P3: an error by the deadline | Up to 2,403 ms against a timeout of 1,800 ms | Finding 6 |
-| `NOQUORUM`, `TRYAGAIN` and `CLUSTERDOWN` mean not applied | 515,743 refused writes, none ever read | Held |
-| P4: a restarted node is not its earlier self | The generation rose in 79 of 79 comparisons. A wiped, copied or rolled-back node stayed unready with one witness. | Held |
-| P5: one token map within 30 s of healing | 765 ms after a leave on each side; four partitions without a membership change | Held, at 6 nodes |
-| S2: no flapping in pauses of 2 s | No DOWN verdict in six pauses; a pause of 25 s caused one | Held, at 6 nodes |
-| S3: five join while two leave | 29,088 of 29,088 calls served, and equal digests afterwards | Held; finding 10 |
-| Served with a node or rack down, paused, cut off, restarting, rebuilding or full | 1,013,745 of 1,013,745 calls in 40 windows | Held |
-| Pipeline order on one key; multi-key commands are atomic per key | Constraints of every search; commands of up to 600 keys | Held |
-| `SETNEWER` keeps the latest event time; a later `SET` or `DEL` takes effect | Late reports, also below the purge floor, and future ones mixed with writes | Held; finding 7 |
-| A key expires within the clock error, and stays expired | Within 100 ms with equal clocks; with clocks 20 s apart and jumping | Held |
-| `SCAN` and `export` return each lasting key once | Also during moves, with a cursor continued on random nodes | Held |
-| A deleted key does not return | A 100 s outage and two old disks around at least 7,079 purged tombstones; 35,514 more under racing clocks | Held |
-| Values of 0 bytes to 8 MiB; overload is refused and passes | 167,954 of 167,954 calls served before the overload, and every call 3 s after it | Held after findings 1 to 3 |
-| A corrupt disk is rebuilt; a full one acknowledges nothing | Eight kinds of damage; 273,749 storage failures with two racks full | Held; findings 5, 9 |
+| Promise | Evidence |
+|---|---|
+| P1: an acknowledged write survives a node's loss, a join or a leave | 4,528,513 acknowledged writes; every key read back with one rack killed |
+| P1: also a power loss | One node, three joiners, and five times all nodes, during 309,789 acknowledged writes. Four losses found every joiner with 81 to 549 ingested files and 5 to 23 unfinished ones. All 46 restarts were intact, and each rack ended with the same 141,927 records. A preloaded library cleared `O_DIRECT`, because the injected loss keeps such writes. |
+| P2, P6: no stale read; each key is linearizable | 6,949,720 successful reads, also with clocks 10 hours apart |
+| P3: without a majority, an error by the deadline | 2,837 of 2,837 calls, the slowest after 1,803 ms against a timeout of 1,800 ms |
+| `NOQUORUM`, `TRYAGAIN` and `CLUSTERDOWN` mean not applied | 734,981 refused writes, none with a visible effect |
+| P4: a restarted node is not its earlier self | The generation rose in 124 of 124 comparisons. A wiped, copied or rolled-back node stayed unready with one witness. |
+| P5: one token map within 30 s of healing | At most 1,370 ms in five partitions, at 6 nodes |
+| S2: no flapping in pauses of 2 s | No DOWN verdict in six pauses; a pause of 25 s caused one |
+| S3: five join while two leave | `moves`: every call served, and equal digests afterwards |
+| Served with a node or rack down, paused, cut off, restarting, rebuilding or full | 2,014,723 of 2,014,723 calls in 51 windows |
+| A table load equals a merge; replicas converge; a former owner keeps no copy | 438,435 keys had exactly three equal copies after `moves` and `table-loads` |
+| Pipeline order on one key; multi-key commands are atomic per key | Constraints of every search, also for writes of 256 KiB, which need admission |
+| `SETNEWER` keeps the latest event time; a later `SET` or `DEL` takes effect | 1,953,930 acknowledged reports |
+| No late or repeated report undoes a `DEL` or an expiry, or extends one | 2,000 keys in every run; but see finding 14 |
+| `RESTOREREPORT` undoes a `DEL` | 15,882 acknowledged calls |
+| A key expires within the clock error, and stays expired | 108,483 expiring writes |
+| `SCAN` and `export` return each lasting key once | 131 scans and 16 exports, also during moves |
+| A deleted key does not return | `purges` and `clock-jumps` |
+| Values of 0 bytes to 8 MiB; overload is refused and passes | `overload`, with both memory sizes |
+| A corrupt disk is rebuilt; a full one acknowledges nothing | Eight kinds of damage; 208,114 storage failures with two racks full |
 
-These were checked in the first pass only, with scripts that are not kept:
+Only the authors' tests cover the other promises. The audit did not run them, apart from the random schedules and
+`DiskFaultTest`.
 
-- Under 904,683 recorded calls: replacing a paused node that then resumes, a second process with a live name, a clone
-  of a running node, `cancel` of a join and of a leave, corruption of a running node, restoring all nodes from copies,
-  and restarting a removed node. Afterwards two wiped racks gave `NOQUORUM`, never nil, until `recover`.
-- Ten kinds of file were each deleted, truncated and corrupted. In 28 cases the node then listed the same keys and
-  versions; with a garbled `FORMAT` it refused to start.
-- The key, value, pattern and event time limits, the refusal of `MULTI`, `SET NX` and `INCR`, and that every documented
-  flag of `start` and every `tessaline_` metric exists.
+| Promise | Check |
+|---|---|
+| P1: which disks hold a write when it is acknowledged; S3: no write skips a new owner | The simulator's random schedules |
+| S1, and P5, S2 and S3 at scale; liveness never moves data; the datagram limit | `ThousandNodeTest`, `FailureDetectionTest`, [scaling.md](../docs/scaling.md) |
+| A first report survives a tombstone that is being erased | `DeletedKeyScenariosTest` |
+| Catch-up costs what was missed; a cursor from before a load is refused | `CatchUpTest` |
+| `recover` keeps the newest surviving record | `RandomDisasterTest` |
+| Directories of 0.1.0 open; the scrub; a start on a full disk; a failed sync | `StoredFormatIT`, `ScrubberTest`, `DiskFaultTest`, `FailedSyncIT` |
+| The warm-up | `WarmUpIT`; the final pass also ran through warm-ups |
+| Replies match Redis; limits; stock clients, slot hints and `MOVED` | `RedisDifferentialIT`, `RespServerTest`, `StockClientsIT`, `RedirectPolicyTest` |
+| Credentials and TLS; metrics; `import`; settings | `SecurityIT`, `MonitoringIT`, `AdministrationIT`, `StartSettingsTest` |
 
-## Findings
+## Findings in 0.2.0
+
+Findings 11 to 14 came from reading the code. No scenario reached them.
+
+| | Symptom | Cause | Resolution |
+|---|---|---|---|
+| 11 | A replica acknowledged records without storing them. | A checkpoint cached versions, its flush failed, and the reopened tables lacked the rows. An erasure invalidates only ranges that have rows, so when the range arrived again, its records looked present. | A reopening empties the caches. `DiskFaultTest` failed before that. |
+| 12 | The warm-up ended the node with exit code 70. | It subtracted 2000 from an ephemeral port, which can be as low as 1024, and caught only I/O errors. | Fixed; checked with a script in a network namespace, and by no kept test |
+| 13 | The warm-up filled a disk of 40 MiB, as it would the space that `RESERVE` frees. The structure review suspected this. | No check of the free space | Skipped below 1 GiB; checked with a script, and by no kept test |
+| 14 | Not reproduced: a repeated report can bring back a deleted key that has held a report. | A `SET` takes the report history from its query. One that is concurrent with the first report replaces it without that mark, as did every `SET` of 0.1.0. A later tombstone is then purged. | Not fixed; `docs/commands.md` now states it. A fix must carry the mark through merges. |
+| 15 | On some machines no scenario could reach its nodes. | The test's namespaces inherited `arp_ignore=1`. | They reset it. |
+
+## Changes to existing tests
+
+| Change since 0.1.0 | Verdict |
+|---|---|
+| `churn` starts its leaves when a joiner is a member, not when it listens | Stricter: with the warm-up, the leaves could end before any join began. |
+| The slow disk also delays `O_DSYNC` writes | Stricter: it had never slowed the log. |
+| `TOMBSTONES_PURGED` exempts permanent tombstones | Narrower, as the promise is. It asks the product which tombstones are permanent, so it would accept too many; `DeletedKeyScenariosTest` still requires empty disks. |
+| `DisasterRecovery` accepts a tombstone of the same version | As strict: only for a value that has expired by that node's clock. |
+| The slow-clock purge scenario drops the erasing step instead of holding every third step | As strict: it reaches the same state in the new protocol, and now asserts the exact record count. |
+| `RequestParserTest` resumes a parser that waits for memory | As strict: it forces the earlier refusal, and the assertions are unchanged. |
+| The random workload adds report lifecycles in 30% of seeds | More kinds of request, but fewer register calls in those seeds. |
+| `StorageModelTest` adds loads | Stricter, though it skips the change log across a load. |
+| All others | New assertions, new cases, changed signatures or shared fixtures |
+
+## The auditor's own mistakes
+
+- The first library cleared `O_DIRECT` only in `open`, but the JVM also sets it with `fcntl`. The descriptor's flags showed that.
+- The first `table-loads` took a killed process's files for a new load, so its second kill came too early.
+
+## Not checked
+
+- Anything beyond 11 nodes. Pending ranges were compared once moves had settled, not while they ran.
+- Torn sectors, disks that ignore a sync, and a missing directory sync: the injected power loss keeps every create and
+  rename that precedes any sync.
+- The scrub under load, since it starts after 10 minutes; nodes above 576m; code from the optimizing compiler, which the
+  scenarios turn off.
+- A full disk during a move, outside the test of finding 11.
+- `--require-both-witnesses`, credentials, TLS, RESP3 and cluster clients under faults, and the performance figures.
+- The counts of `DEL` and `EXISTS`, and the replies of `TTL` and `RESTOREREPORT`, under faults.
+
+## The audit of 0.1.0
+
+Its passes (d8679e8 to 0061ea3) had 21,056,496 calls, and no key without a legal order. In the last one `overload` failed: one
+`GET` of 87,411 got `TRYAGAIN` in the calm phase, probably while it waited behind a large value. Small requests now have a window
+of their own. Its controls failed as they should: an old disk taken as intact (209 keys), an expiry that is not recorded (44),
+and a power loss without `O_DSYNC` (22,488).
 
 | | Symptom | Cause | Resolution |
 |---|---|---|---|
@@ -89,7 +143,7 @@ These were checked in the first pass only, with scripts that are not kept:
 | 9 | A node with a missing or damaged blob file starts as intact, and rebuilds only at the first read of it. | There is no scrub. | Docs corrected; behavior unchanged |
 | 10 | With 1g, `moves` had 1 `UNCERTAIN` in 45,520 calls, and the calm phase of `overload` 1,945 errors in 27,599. | Not proved. The two ran together as 17 cold JVMs at a load average of about 90, and both stalled for over 3 s in the same seconds. | No change. Started apart, at half that load and on later code, neither had an error in that phase (1,804,512 calls in all). That fits CPU starvation but does not prove it. |
 
-## The auditor's own mistakes
+That auditor's mistakes:
 
 - The limit for an error reply is 2.5 s, to allow for a busy machine. It hid finding 6 until the same 2,403 ms appeared
   twice in the final pass.
@@ -97,12 +151,3 @@ These were checked in the first pass only, with scripts that are not kept:
   every write.
 - The first workload wrote too little to wrap the logs.
 - One `full-disks` run is not counted, because the auditor deleted its data directories while it ran.
-
-## Not checked
-
-- S1, and anything beyond 11 nodes. Pending ranges were compared once moves had settled, not while they ran.
-- That a pause causes no streaming; only the verdicts were counted.
-- Which disks held a write at its acknowledgement. The audit sees only what clients see.
-- Power loss with `O_DIRECT`, torn sectors, and disks that ignore a sync.
-- `--require-both-witnesses`, credentials, TLS, RESP3, cluster clients and `MOVED`, and the performance figures.
-- The counts of `DEL` and `EXISTS`, and the replies of `TTL`, under faults. Expiry was checked through `PXAT` and `GET`.
