@@ -44,3 +44,10 @@ had an 11% higher peak, so a ratio of peaks against `batch` may be that much too
 Short steps overstate the rate: 26,210/s passed for 6 s in the third durable trial, and only 19,107/s for 60 s. The
 30 s of warm-up averaged a quarter less than the same load just after it, so the command's default is 60 s; the
 confirmations above came after more than three minutes of load.
+
+## Alternated trials
+
+The durable row of [performance.md](../docs/performance.md) is from commit 5188244, alternated with Tessaline after 45 s of
+warm-up. Cassandra's peak matched the trials above. Its rate was 13% lower, one step of the search: about 17,600/s failed the 60 s
+confirmation three times, with a write p99 of 28-57 ms. Tessaline's rate rose from 390,000/s at e5d5481, which was not
+alternated with these trials.

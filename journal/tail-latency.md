@@ -57,3 +57,25 @@ now warms up only if peers are sending it requests.
 
 Two wrong guesses for the 200 ms stalls were the shared disk and TCP: BBR probes its round trip for 200 ms, and we saw zero
 windows. The stalls remained under Reno; the zero windows were their effect.
+
+## What it cost
+
+Alternated with e5d5481 twice, on three nodes of 4 cores with 500,000 keys, the closed-loop peak fell from 458,000 and 492,000 to
+434,000 and 417,000 requests/s. We did not attribute that to one change.
+
+## What is left
+
+**Five joins with two leaves.** p99 fell from 582 to 117 ms, against a goal of 15. While the moves run, C2 takes 30-65% of a core
+on each old member, and the control loop up to 20%. These were single runs on a busy host:
+
+| Attempt | Nodes, requests/s | p99, ms |
+|---|---|---|
+| Default settings | 1 core, 30,000 | 97 |
+| `--stream-rate 20m` | the same | 153: the moves only last longer |
+| Every founder restarted, and so warmed up, first | 2 cores, 100,000 | 147, and 157 refusals. C2 was as busy, so one small join in the warm-up does not cover this code. |
+| Compiler threads at nice 15 | the same | 104 |
+
+**Restarts.** Each restart raises the median for one second, while the node reads its log. With one disk for all nodes, reads of
+16 MiB had blocked the others' syncs for 30-70 ms; reads of 1 MiB took a rolling restart's p99.9 from 50-98 ms to mostly 15-22 ms,
+together with the last change to the warm-up. Five phases of 28 still had a spike of 31-223 ms on a quiet host, none in both runs,
+and we have no timeline of them.
