@@ -79,3 +79,9 @@ Not built:
 - **A log that is larger on disk than in memory.** It would remove these compactions, but only move the limit.
 - **Large values that bypass the log.** That needs a second durable path, and the caches now soften the evictions.
 - **The index outside the heap**, for huge pages. Its readers take no lock, so replaced tables need deferred reclamation.
+
+## Over 60 seconds
+
+Phases of 15 s hid a limit: at 183,000/s for 60 s the cluster fell behind, with a median of 5.7 ms and a p99 of 1.7 s. That run has
+no profile. At 130,000/s on a busy host, one node's data loops took 1.4 cores, cold reads 0.6, flushes and compactions 0.3-0.6,
+commits 0.3 and checkpoints 0.15. The compactions' share grew toward the end of the run.
