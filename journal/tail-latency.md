@@ -50,10 +50,10 @@ now warms up only if peers are sending it requests.
 | No speculative compilation (`PerMethodTrapLimit=0` and related options; commit c6774d6) | Deoptimized sites fell from about 60 per run to 2. But it cost 10-20% of CPU, and at 450,000/s on three nodes p99 was 24 ms against 6.3. |
 | A lower priority for compiler threads | No gain: p99 8.6 against 8.8 ms |
 | A higher priority, or 0.3 ms time slices, for loops and the commit thread | No gain: 8.3 and 8.7 against 9.4 ms |
-| Loop turns of 500 µs or 1 ms instead of 250 µs | CPU per request 42 and 28 µs against 48, but a median of 4.0 and 6.3 ms against 2.9. Pacing from 15,000 messages/s instead of 30,000 stayed: 60 to 48 µs at the same median. |
+| Loop turns of 500 µs or 1 ms instead of 250 µs | CPU per request 42 and 28 µs against 48, but a median of 4.0 and 6.3 ms against 2.9. Pacing from 15,000 messages/s instead of 30,000 stayed; a variant that paced from 10,000 gave 48 µs instead of 60, at the same median. |
 | One loop on two cores | p99 29 ms against 9, in a slow period of the machine |
 | Generational Shenandoah | No better than ZGC on four machines, and not in every JDK |
-| A young collection every second | Worse p99 than none on four machines of four, and about 2% of a core when idle. The interval is 5 s. |
+| A young collection every second | Worse p99 on four machines of four than none with a pre-touched heap, and about 2% of a core when idle. The interval is 5 s. |
 
 Two wrong guesses for the 200 ms stalls were the shared disk and TCP: BBR probes its round trip for 200 ms, and we saw zero
 windows. The stalls remained under Reno; the zero windows were their effect.
