@@ -109,8 +109,8 @@ final class ChangePull {
     private void mergeChanges(List<RecordHeader> changes, Runnable onDurable) {
 
         Map<Key, RecordHeader> latestChanges = new LinkedHashMap<>();
-        changes.forEach(change -> latestChanges.merge(
-                change.key(), change, (first, second) -> second.supersedes(first) ? second : first));
+        changes.forEach(change ->
+                latestChanges.merge(change.key(), change, (first, second) -> second.changes(first) ? second : first));
         List<List<RecordHeader>> groups = latestChanges.values().stream()
                 .gather(Gatherers.windowFixed(KeyLookup.MAX_KEY_COUNT))
                 .toList();
@@ -154,7 +154,7 @@ final class ChangePull {
         Completion onLookup = Completions.joinAll(changes.size(), _ -> onMissing.accept(missing));
         for (RecordHeader change : changes) {
             context.store().readHeader(change.key(), session.<@Nullable RecordHeader>createCallback(local -> {
-                if (change.supersedes(local)) {
+                if (change.changes(local)) {
                     missing.add(change);
                 }
                 onLookup.onComplete(null);

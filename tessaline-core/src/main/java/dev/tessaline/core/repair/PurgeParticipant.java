@@ -7,15 +7,18 @@ import dev.tessaline.core.repair.protocol.PurgeProtocol;
 import dev.tessaline.core.repair.protocol.PurgeProtocol.Reply;
 import dev.tessaline.core.repair.protocol.PurgeProtocol.Request;
 import dev.tessaline.core.ring.Interval;
+import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.Completions;
 import dev.tessaline.core.store.DataPlaneBarrier;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.RecordHeader;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's side of purge rounds. It takes a step only while it votes under exactly the round's descriptors. Any
@@ -77,13 +80,39 @@ final class PurgeParticipant {
         }
         long round = request.round();
         Runnable raisePromise = () -> saveBounds(request, bounds -> bounds.raisePromise(round), outcome);
+        Completion onChecked = Completions.continueWith(
+                outcome, () -> runIfAllowed(request, bounds -> bounds.promise() < round, outcome, raisePromise));
         context.store()
                 .writeAll(
-                        tombstones,
-                        Completions.continueWith(
-                                outcome,
-                                () -> runIfAllowed(
-                                        request, bounds -> bounds.promise() < round, outcome, raisePromise)));
+                        tombstones, Completions.continueWith(outcome, () -> checkNoReportHistory(request, onChecked)));
+    }
+
+    /**
+     * Refuses to seal the tombstone of a key that has a report history here, because the others must not erase theirs while that
+     * record can still reach them. The first pass has ended, so no tombstone inherits a history after this check.
+     */
+    private void checkNoReportHistory(Request request, Completion outcome) {
+        List<KeyedValue> sealed = request.tombstones().getRecords().stream()
+                .filter(tombstone -> tombstone.value().version().isSealed())
+                .toList();
+        if (sealed.isEmpty()) {
+            outcome.onComplete(null);
+            return;
+        }
+        Completion onChecked = Completions.joinAll(sealed.size(), outcome);
+        Consumer<@Nullable RecordHeader> onHeader = header -> {
+            if (header != null
+                    && !header.version().isSealed()
+                    && header.version().hasReportHistory()) {
+                refuseStep(request, onChecked);
+            } else {
+                onChecked.onComplete(null);
+            }
+        };
+        for (KeyedValue tombstone : sealed) {
+            context.store()
+                    .readHeader(tombstone.key(), Callback.<@Nullable RecordHeader>of(onHeader, onChecked::onComplete));
+        }
     }
 
     /** A store that the old floor admitted must meet the tombstone, so the barrier precedes the erasure. */

@@ -12,7 +12,7 @@ import java.util.OptionalLong;
  *
  * <pre>
  * Write            Timestamp                                     Write id, after the prefix that {@link Version} defines
- * SET or DEL       the clock, or just above the queried record   a counter that starts at a random value
+ * SET or DEL       the clock, or just above the queried record   a counter that starts at a random value, then a 0
  * Report           the event time, a whole millisecond           a hash of the arguments
  * Restored report  just above a tombstone, no whole millisecond  the event time, then 20 bits of that hash
  * </pre>
@@ -22,9 +22,6 @@ public final class Versions {
 
     private static final int RESTORED_HASH_BITS = Long.SIZE - 1 - EVENT_TIME_BITS;
     private static final long MICROS_PER_MILLI = 1000;
-
-    /** Keeps a counter from having {@link Version#AFTER_REPORT_PREFIX} by chance. */
-    private static final long COUNTER_MASK = Long.MAX_VALUE >> 1;
 
     private final Clock clock;
     private long nextWriteId;
@@ -68,10 +65,12 @@ public final class Versions {
     /** Returns a unique version for a SET or DEL that replaces everything that {@code query} found. */
     Version createVersionAfter(QueryResult query) {
         VersionedValue latest = query.latest();
-        long prefix = latest != null && latest.version().hasReportHistory() ? Version.AFTER_REPORT_PREFIX : 0;
+        long prefix = latest != null && latest.version().hasReportHistory()
+                ? Version.AFTER_REPORT_PREFIX
+                : Version.MARKABLE_PREFIX;
         return new Version(
                 Math.max(clock.getWallTimeMicros(), query.highestTimestampMicros() + 1),
-                prefix | (nextWriteId++ & COUNTER_MASK));
+                prefix | ((nextWriteId++ << 1) & ~Version.PREFIX_MASK));
     }
 
     /** Returns whether this node's clock has reached {@code expiresAtMillis}. */

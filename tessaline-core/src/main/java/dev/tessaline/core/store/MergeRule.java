@@ -9,6 +9,8 @@ package dev.tessaline.core.store;
  *   <li>Otherwise the higher version wins, whether sealed or not.
  *   <li>Within one version the order is: sealed tombstone, tombstone, earlier expiry, later expiry. So repeating a report
  *       neither extends its expiry nor undoes it.
+ *   <li>The winner inherits the loser's report history, which its query misses if the two writes are concurrent. That mark
+ *       does not count in rules 2 and 3.
  * </ol>
  *
  * <p>Rule 1 makes the relation cyclic: a report can lose to a tombstone and beat its sealed form. Purge rounds keep the three
@@ -21,7 +23,7 @@ final class MergeRule {
         if (version.isSealed() != otherVersion.isSealed()) {
             return version.isSealed() ? !replacesSealed(otherVersion, version) : replacesSealed(version, otherVersion);
         }
-        int order = version.compareTo(otherVersion);
+        int order = version.toUnmarked().compareTo(otherVersion.toUnmarked());
         return order > 0 || (order == 0 && endMillis < otherEndMillis);
     }
 

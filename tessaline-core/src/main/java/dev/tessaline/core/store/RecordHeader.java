@@ -20,6 +20,11 @@ public record RecordHeader(Key key, Version version, boolean tombstone, long exp
                         MergeRule.getEndMillis(other.tombstone, other.expiresAtMillis));
     }
 
+    /** Returns whether merging this record changes {@code present}: it replaces it, or gives it a report history. */
+    public boolean changes(@Nullable RecordHeader present) {
+        return present == null || supersedes(present) || present.version.inheritsReportHistory(version);
+    }
+
     /** Returns whether this is a tombstone that is never purged. */
     public boolean isPermanentTombstone() {
         return tombstone && version.hasReportHistory();

@@ -21,7 +21,7 @@ public interface RecordStore {
     /** Reads a record without its value. */
     void readHeader(Key key, Callback<@Nullable RecordHeader> callback);
 
-    /** Stores {@code value} if it supersedes the present one. Success means that it or a later value is durable. */
+    /** Applies {@link VersionedValue#mergeInto}. Success means that {@code value} or a later value is durable. */
     void write(Key key, VersionedValue value, Completion completion);
 
     /**

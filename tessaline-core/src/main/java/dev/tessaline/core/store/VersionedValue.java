@@ -39,6 +39,21 @@ public record VersionedValue(Version version, byte @Nullable [] value, long expi
                         MergeRule.getEndMillis(other.isTombstone(), other.expiresAtMillis));
     }
 
+    /** Returns what a replica that holds {@code present} keeps after it has received this record. */
+    public VersionedValue mergeInto(@Nullable VersionedValue present) {
+        if (present == null) {
+            return this;
+        }
+        return supersedes(present) ? inheritReportHistory(present.version) : present.inheritReportHistory(version);
+    }
+
+    /** Returns this record with the report history of {@code earlier}, the version of a record that it supersedes. */
+    public VersionedValue inheritReportHistory(Version earlier) {
+        return version.inheritsReportHistory(earlier)
+                ? new VersionedValue(version.toMarked(), value, expiresAtMillis)
+                : this;
+    }
+
     public boolean isTombstone() {
         return value == null;
     }

@@ -21,7 +21,7 @@ sealed interface Mutation {
         OfRecords slice(int fromIndex, int toIndex);
     }
 
-    /** Stores each record that supersedes the present one. */
+    /** Merges each record into the present one. */
     record Merge(List<KeyedValue> records) implements OfRecords {
         @Override
         public int getKeyCount() {

@@ -4,6 +4,7 @@ import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.RecordHeader;
+import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.storage.format.KeyState;
 import dev.tessaline.server.storage.format.LogChange;
 import dev.tessaline.server.storage.format.RowCodec;
@@ -26,10 +27,12 @@ final class RecordWriter implements AutoCloseable {
     private final ScheduledExecutorService checkpointThread = StorageThreads.createScheduler("storage-checkpoint");
     private final ThreadPoolExecutor compactionThread = StorageThreads.createPool("storage-compact", 1);
     private final ThreadPoolExecutor readThreads = StorageThreads.createPool("storage-version", READ_THREAD_COUNT);
+    private final RecordDatabase records;
     private final LogWriter logWriter;
     private final StateLoader stateLoader;
 
     RecordWriter(RecordDatabase records, StorageHealth health) {
+        this.records = records;
         // A compaction that is dropped only delays the return of space.
         compactionThread.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
         logWriter = new LogWriter(records, checkpointThread);
@@ -47,7 +50,11 @@ final class RecordWriter implements AutoCloseable {
         List<LogChange> changes = new ArrayList<>(states.size());
         for (Mutation.OfRecords mutation : mutations) {
             switch (mutation) {
-                case Mutation.Merge merge -> merge.records().forEach(record -> addMerge(record, states, changes));
+                case Mutation.Merge merge -> {
+                    for (KeyedValue record : merge.records()) {
+                        addMerge(record, states, changes);
+                    }
+                }
                 case Mutation.Purge purge -> purge.headers().forEach(header -> addPurge(header, states, changes));
             }
         }
@@ -78,14 +85,32 @@ final class RecordWriter implements AutoCloseable {
         readThreads.close();
     }
 
-    private static void addMerge(KeyedValue record, Map<Key, KeyState> states, List<LogChange> changes) {
-        KeyState present = Objects.requireNonNull(states.get(record.key()));
+    private void addMerge(KeyedValue record, Map<Key, KeyState> states, List<LogChange> changes) throws IOException {
+        Key key = record.key();
+        KeyState state = Objects.requireNonNull(states.get(key));
+        RecordHeader present = state.header();
         RecordHeader header = record.getHeader();
-        if (header.supersedes(present.header())) {
-            changes.add(new LogChange.OfKey(record.key(), record.value(), present.sideRows()));
-            states.put(
-                    record.key(), new KeyState(header, present.sideRows() || RowCodec.needsSideRows(record.value())));
+        if (!header.changes(present)) {
+            return;
         }
+        VersionedValue merged = present != null && header.supersedes(present)
+                ? record.value().inheritReportHistory(present.version())
+                : record.value().mergeInto(present == null ? null : readValue(present, changes));
+        changes.add(new LogChange.OfKey(key, merged, state.sideRows()));
+        states.put(
+                key,
+                new KeyState(
+                        new KeyedValue(key, merged).getHeader(), state.sideRows() || RowCodec.needsSideRows(merged)));
+    }
+
+    /** Returns the record of {@code header}, which is either stored or the latest of its key in {@code changes}. */
+    private VersionedValue readValue(RecordHeader header, List<LogChange> changes) throws IOException {
+        for (LogChange change : changes.reversed()) {
+            if (change instanceof LogChange.OfKey keyChange && keyChange.key().equals(header.key())) {
+                return Objects.requireNonNull(keyChange.value());
+            }
+        }
+        return Objects.requireNonNull(records.read(header.key()));
     }
 
     private static void addPurge(RecordHeader header, Map<Key, KeyState> states, List<LogChange> changes) {

@@ -70,7 +70,7 @@ final class StateLoader {
         if (state == null
                 && mutation instanceof Mutation.Merge merge
                 && records.cold()
-                        .isAboveAllVersions(merge.records().get(index).value().version())) {
+                        .isReplacedBy(merge.records().get(index).value().version())) {
             return KeyState.SUPERSEDED;
         }
         return state;

@@ -61,7 +61,7 @@ class StorageModelTest {
     @MethodSource("getSeeds")
     void matchesTheModel(long seed) throws IOException {
         random = new SplittableRandom(seed);
-        model = new StoreModel(random.nextLong());
+        model = new StoreModel((random.nextLong() << 1) + seed % 2);
         store = new TestStore(directory, settings);
         cursor = store.session.getChangeCursor();
         for (int step = 0; step < STEP_COUNT; step++) {
@@ -99,7 +99,9 @@ class StorageModelTest {
                 .map(record -> new KeyedValue(
                         record.key(),
                         new VersionedValue(
-                                new Version(record.value().version().timestampMicros(), 2L * random.nextInt(2)),
+                                new Version(
+                                        record.value().version().timestampMicros(),
+                                        Version.MARKABLE_PREFIX + 4L * random.nextInt(2)),
                                 new byte[10],
                                 VersionedValue.NO_EXPIRY)))
                 .toList();

@@ -25,10 +25,13 @@ final class StoreModel {
     private final NavigableMap<Key, VersionedValue> records = new TreeMap<>();
     private final RandomGenerator random;
     private final List<Key> keys;
+    private final boolean withReports;
     private long clock;
 
+    /** The mutations of an even {@code seed} include reports. */
     StoreModel(long seed) {
         random = new SplittableRandom(seed);
+        withReports = seed % 2 == 0;
         keys = IntStream.range(0, KEY_COUNT).mapToObj(StoreModel::createKey).toList();
     }
 
@@ -66,9 +69,9 @@ final class StoreModel {
         List<RecordHeader> changes = new ArrayList<>();
         if (mutation instanceof Mutation.Merge merge) {
             for (KeyedValue record : merge.records()) {
-                if (record.value().supersedes(records.get(record.key()))) {
-                    records.put(record.key(), record.value());
-                    changes.add(record.getHeader());
+                VersionedValue merged = record.value().mergeInto(records.get(record.key()));
+                if (!merged.equals(records.put(record.key(), merged))) {
+                    changes.add(new KeyedValue(record.key(), merged).getHeader());
                 }
             }
         } else if (mutation instanceof Mutation.Purge purge) {
@@ -106,7 +109,8 @@ final class StoreModel {
     }
 
     private KeyedValue createRecord() {
-        var version = new Version(Math.max(0, clock++ / 100 - random.nextInt(8)), 1);
+        long writeId = withReports && random.nextInt(8) == 0 ? Version.REPORT_FLAG : Version.MARKABLE_PREFIX + 2;
+        var version = new Version(Math.max(0, clock++ / 100 - random.nextInt(8)), writeId);
         int choice = random.nextInt(100);
         if (choice < 15) {
             return new KeyedValue(chooseKey(random), VersionedValue.createTombstone(version));

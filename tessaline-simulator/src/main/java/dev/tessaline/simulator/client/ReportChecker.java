@@ -25,9 +25,6 @@ final class ReportChecker {
     /** The DELs that are in progress or uncertain. */
     private int unresolvedDeleteCount;
 
-    /** The DELs that began before a report was read, and may have replaced it with a tombstone that can be purged. */
-    private int earlyDeleteCount;
-
     private long lastDeleteEndTick;
     private long presentSinceTick;
     private boolean reportWasRead;
@@ -44,7 +41,7 @@ final class ReportChecker {
         if (report.expiresAtMillis() != VersionedValue.NO_EXPIRY && isLater(report, highestExpiringReport)) {
             highestExpiringReport = report;
         }
-        boolean ordered = isOrderPermanent();
+        boolean ordered = reportWasRead;
         return _ -> recordCompletion(report, ordered);
     }
 
@@ -54,18 +51,17 @@ final class ReportChecker {
     }
 
     Consumer<WriteResult> beginDelete(Call call) {
-        boolean early = !isOrderPermanent();
+        boolean ordered = reportWasRead;
         unresolvedDeleteCount++;
-        earlyDeleteCount += early ? 1 : 0;
+
         call.addListener(() -> {
             if (call.getOutcome() != Outcome.UNCERTAIN) {
                 unresolvedDeleteCount--;
-                earlyDeleteCount -= early ? 1 : 0;
-                reportWasRead &= !early;
+
                 lastDeleteEndTick = ++tick;
             }
         });
-        return result -> recordCompletion(VersionedValue.createTombstone(result.version()), !early);
+        return result -> recordCompletion(VersionedValue.createTombstone(result.version()), ordered);
     }
 
     Consumer<@Nullable VersionedValue> beginRead() {
@@ -81,9 +77,9 @@ final class ReportChecker {
                         "a read of key %s returned %s with expiry %d after %s with expiry %d had completed"
                                 .formatted(key, value, value.expiresAtMillis(), minimum, minimum.expiresAtMillis()));
             } else {
-                reportWasRead |= lastDeleteEndTick < startTick;
+                reportWasRead = true;
                 presentSinceTick = Math.max(presentSinceTick, startTick);
-                recordCompletion(value, isOrderPermanent());
+                recordCompletion(value, true);
             }
         };
     }
@@ -98,10 +94,6 @@ final class ReportChecker {
         if (minimum != null) {
             recordCompletion(VersionedValue.createTombstone(minimum.version()), true);
         }
-    }
-
-    private boolean isOrderPermanent() {
-        return reportWasRead && earlyDeleteCount == 0;
     }
 
     private void recordCompletion(VersionedValue record, boolean ordered) {

@@ -69,13 +69,15 @@ public final class DiskImage {
         return range.last() == Long.MAX_VALUE ? tail : tail.headMap(new Key(range.last() + 1, LOWEST_KEY_BYTES), false);
     }
 
-    /** Stores {@code record} if it supersedes the present one, and returns whether it did. */
+    /** Merges {@code record} into the present one, and returns whether that changed. */
     boolean mergeRecord(KeyedValue record) {
-        if (!record.value().supersedes(records.get(record.key()))) {
+        VersionedValue present = records.get(record.key());
+        VersionedValue merged = record.value().mergeInto(present);
+        if (merged.equals(present)) {
             return false;
         }
-        records.put(record.key(), record.value());
-        changeLog.appendChange(record.getHeader());
+        records.put(record.key(), merged);
+        changeLog.appendChange(new KeyedValue(record.key(), merged).getHeader());
         return true;
     }
 

@@ -115,7 +115,7 @@ public final class SimulatedDisk {
         image.getChangeLog().truncate(changeCount);
     }
 
-    /** Makes {@code record} durable at once, if it supersedes the present one. */
+    /** Merges {@code record}, durably and at once. */
     public void mergeRecord(KeyedValue record) {
         if (image.mergeRecord(record)) {
             image.getChangeLog().truncate(changeLogCapacity);

@@ -208,6 +208,28 @@ class DeletedKeyScenariosTest {
     }
 
     @Test
+    void aDeleteThatWasConcurrentWithTheFirstReportIsNeverPurged() {
+        NetworkRule lateStores = cluster.getNetwork()
+                .hold(packet ->
+                        packet.type() == STORE_TYPE && packet.source().getName().equals("c1"));
+        Call delete = cluster.getClient().getReportClient().startDelete(cluster.getNode("c1"), VEHICLE);
+        cluster.runUntil("the DEL has queried", () -> lateStores.getMatchCount() > 0);
+        NetworkRule lostRequests = cluster.getNetwork()
+                .drop(packet -> (packet.type() == QUERY_TYPE || packet.type() == STORE_TYPE)
+                        && packet.destination().getName().equals("c1"));
+        sendReport(2000, 0);
+        assertThat(readEventTime("b1")).isEqualTo(2000);
+        lostRequests.remove();
+        lateStores.release();
+        awaitSuccess(delete);
+        waitForPurgesAndCrashOneReplica();
+
+        sendReport(2000, 0);
+
+        assertThat(readEventTime("b1")).isEqualTo(HistoryChecker.ABSENT);
+    }
+
+    @Test
     void aReportThatIsRepeatedLongAfterItsExpiryStaysExpired() {
         sendReport(2000, 10_000);
         waitForPurgesAndCrashOneReplica();

@@ -128,6 +128,30 @@ class PurgeRoundTest {
     }
 
     @Test
+    void aReportThatReachesOneReplicaDuringARoundStopsTheErasureOnAll() {
+        NetworkRule lostRepairs =
+                cluster.simulation.getNetwork().drop(packet -> packet.requestType() != PURGE_STEP_TYPE);
+        Key key = createKey(1000);
+        RepairOnlyCluster.writeRecord(
+                key, VersionedValue.createTombstone(new Version(2, Version.MARKABLE_PREFIX)), first, second, third);
+        cluster.waitUntil(
+                "the horizon is raised", () -> third.service.getPurgeFence().getHorizon(0) > 0);
+
+        RepairOnlyCluster.writeRecord(
+                key, new VersionedValue(new Version(1, Version.REPORT_FLAG), new byte[1], 0), third);
+        cluster.simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(List.of(first, second, third))
+                .allMatch(replica -> replica.getRecords().containsKey(key));
+        lostRepairs.remove();
+        cluster.waitUntil(
+                "every tombstone is permanent",
+                () -> Stream.of(first, second, third)
+                        .allMatch(replica ->
+                                replica.getRecords().get(key).version().hasReportHistory()));
+    }
+
+    @Test
     void aCopyFromBeforeThePurgeCannotSupplyDeletedKeys() {
         deleteKeys();
         waitForPurge();

@@ -49,13 +49,13 @@ public record BlockHashes(RangeSet ranges, List<Block> blocks) implements Encoda
             return new Comparison(reader.readLong(), reader.readList(RecordHeader::decode), RangeSet.decode(reader));
         }
 
-        /** Returns the listed keys that are newer than in {@code summarizedPage}. */
+        /** Returns the listed keys whose records would change those of {@code summarizedPage}. */
         public List<Key> findMissingKeys(Page<RecordHeader> summarizedPage) {
             List<RecordHeader> local = summarizedPage.items();
             List<Key> missingKeys = new ArrayList<>();
             for (RecordHeader header : headers) {
                 int index = Collections.binarySearch(local, header, Comparator.comparing(RecordHeader::key));
-                if (index < 0 || header.supersedes(local.get(index))) {
+                if (index < 0 || header.changes(local.get(index))) {
                     missingKeys.add(header.key());
                 }
             }

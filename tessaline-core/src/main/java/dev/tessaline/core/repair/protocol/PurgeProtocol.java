@@ -21,7 +21,7 @@ public final class PurgeProtocol {
     public enum Step {
         /** Changes nothing. */
         INSPECT,
-        /** Stores the tombstones, then raises the promise. */
+        /** Stores the tombstones, then raises the promise. Refused if the key of a sealed one has a report history. */
         PREPARE,
         RAISE_HORIZON,
         /** Raises the floor, then erases the tombstones. */

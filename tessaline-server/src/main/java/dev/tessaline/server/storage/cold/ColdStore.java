@@ -19,7 +19,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
@@ -45,7 +44,7 @@ public final class ColdStore implements Closeable {
     private final RecordCache cache;
     private final ColdReader reader;
     private final RocksDatabase database;
-    private final AtomicLong maxTimestampMicros = new AtomicLong(Long.MIN_VALUE);
+    private final VersionSummary versions = new VersionSummary();
 
     private long unflushedBytes;
 
@@ -92,9 +91,12 @@ public final class ColdStore implements Closeable {
         }
         ByteBuffer fields = ByteBuffer.wrap(row);
         long checkpoint = fields.getLong();
-        maxTimestampMicros.set(fields.getLong());
+        long maxTimestampMicros = fields.getLong();
         // The row of format 1 ends here.
         erasurePosition = fields.hasRemaining() ? fields.getLong() : checkpoint;
+        // Without the last field, any record may have a report history.
+        versions.addVersions(
+                maxTimestampMicros, fields.hasRemaining() ? fields.get() != 0 : maxTimestampMicros != Long.MIN_VALUE);
         return checkpoint;
     }
 
@@ -109,12 +111,12 @@ public final class ColdStore implements Closeable {
 
     /** Returns false if no record was ever written to this store. */
     public boolean mayHoldRecords() {
-        return maxTimestampMicros.get() != Long.MIN_VALUE;
+        return !versions.isEmpty();
     }
 
-    /** Returns whether {@code version} is higher than every version in this store, as that of a new write usually is. */
-    public boolean isAboveAllVersions(Version version) {
-        return version.timestampMicros() > maxTimestampMicros.get();
+    /** Returns whether a record of {@code version} replaces any record of this store unchanged, as a new write usually does. */
+    public boolean isReplacedBy(Version version) {
+        return versions.isReplacedBy(version);
     }
 
     public <T> Page<T> scan(ScanKind<T> kind, RangeSet ranges, @Nullable Key afterKey, long maxWeight)
@@ -149,10 +151,11 @@ public final class ColdStore implements Closeable {
                         case LogChange.OfRange(TokenRange range) -> addRangeErasure(batch, families, range);
                     }
                 }
-                byte[] row = ByteBuffer.allocate(3 * Long.BYTES)
+                byte[] row = ByteBuffer.allocate(3 * Long.BYTES + 1)
                         .putLong(checkpoint)
-                        .putLong(maxTimestampMicros.get())
+                        .putLong(versions.getMaxTimestampMicros())
                         .putLong(erasurePosition)
+                        .put((byte) (versions.hasReportHistory() ? 1 : 0))
                         .array();
                 batch.put(ColdFamily.CHECKPOINT.getHandle(families), CHECKPOINT_KEY, row);
                 unflushedBytes += batch.getDataSize();
@@ -193,7 +196,8 @@ public final class ColdStore implements Closeable {
 
     /** Durably adds {@code files}, none of whose keys this store may hold. */
     public void ingestFiles(TableFiles files, long checkpoint) throws IOException {
-        maxTimestampMicros.accumulateAndGet(files.getMaxTimestampMicros(), Math::max);
+        versions.addVersions(
+                files.getVersions().getMaxTimestampMicros(), files.getVersions().hasReportHistory());
         write(List.of(), checkpoint);
         flush();
         database.write((rocks, families) -> {
@@ -293,7 +297,7 @@ public final class ColdStore implements Closeable {
             batch.delete(rowKey);
             return;
         }
-        maxTimestampMicros.accumulateAndGet(value.version().toUnsealed().timestampMicros(), Math::max);
+        versions.addVersion(value.version());
         RowCodec.encodeRows(value, (family, row) -> batch.put(family.getHandle(families), rowKey, row));
     }
 

@@ -24,7 +24,7 @@ public final class TableFiles implements Closeable {
     private final boolean directIo;
     private final Map<ColdFamily, SstFileWriter> writers = new EnumMap<>(ColdFamily.class);
     private final ResourceScope resources = new ResourceScope();
-    private long maxTimestampMicros = Long.MIN_VALUE;
+    private final VersionSummary versions = new VersionSummary();
 
     TableFiles(Path pathPrefix, Function<ColdFamily, Options> optionsFactory, boolean directIo) {
         this.directIo = directIo;
@@ -34,8 +34,7 @@ public final class TableFiles implements Closeable {
 
     public void addRecord(KeyedValue record) throws RocksDBException {
         byte[] rowKey = RowCodec.encodeKey(record.key());
-        maxTimestampMicros = Math.max(
-                maxTimestampMicros, record.value().version().toUnsealed().timestampMicros());
+        versions.addVersion(record.value().version());
         RowCodec.encodeRows(record.value(), (family, row) -> getWriter(family).put(rowKey, row));
     }
 
@@ -54,8 +53,8 @@ public final class TableFiles implements Closeable {
         return Path.of(pathPrefix + "-" + family + ".sst");
     }
 
-    long getMaxTimestampMicros() {
-        return maxTimestampMicros;
+    VersionSummary getVersions() {
+        return versions;
     }
 
     /** Deletes the files that were not ingested. */

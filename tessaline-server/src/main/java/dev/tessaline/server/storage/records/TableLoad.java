@@ -33,7 +33,7 @@ import org.rocksdb.RocksDBException;
  *   <li>A record enters a file only if neither the log nor the cold store has its key. The caller logs the others.
  *   <li>A key that is written afterwards stays in the log until {@link #findShadowedRecords} has returned, or else the load
  *       fails. So an ingested row replaces no other row, and no checkpoint replaces it unnoticed.
- *   <li>The caller logs each ingested record that such a write, of an older version, hides.
+ *   <li>The caller logs each ingested record that such a write hides, unless merging it would change nothing.
  * </ol>
  */
 public final class TableLoad implements Closeable {
@@ -102,7 +102,7 @@ public final class TableLoad implements Closeable {
             while (run.tokens().hasNext()) {
                 for (HotStore.Row<RecordHeader> row :
                         records.hot().readRows(ScanKind.HEADERS, run.tokens().nextLong())) {
-                    VersionedValue value = row.item() == null ? null : readNewerColdValue(row.item());
+                    VersionedValue value = row.item() == null ? null : readShadowedValue(row.item());
                     if (value != null) {
                         shadowedRecords.add(new KeyedValue(row.key(), value));
                     }
@@ -118,10 +118,10 @@ public final class TableLoad implements Closeable {
         files.close();
     }
 
-    private @Nullable VersionedValue readNewerColdValue(RecordHeader logged) throws IOException {
+    private @Nullable VersionedValue readShadowedValue(RecordHeader logged) throws IOException {
         ColdReader reader = records.cold().getReader();
         RecordHeader cold = reader.readState(logged.key()).header();
-        return cold != null && cold.supersedes(logged) ? reader.read(logged.key()) : null;
+        return cold != null && cold.changes(logged) ? reader.read(logged.key()) : null;
     }
 
     private boolean isLogged(Key key) {
