@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The mutations that wait for the commit thread. Any thread may add to it; only the commit thread takes from it. */
@@ -35,17 +36,21 @@ final class CommitQueue {
     private static final long MAX_GROUP_BYTES = 2L << 20;
 
     private final long maxQueuedBytes;
+    private final int maxQueuedCount;
     private final Queue<Request> incoming = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
+    private final AtomicInteger queuedCount = new AtomicInteger();
     private final Deque<Request> waiting = new ArrayDeque<>();
     private final Set<Executor> suspendedLoops = ConcurrentHashMap.newKeySet();
 
-    CommitQueue(long maxQueuedBytes) {
+    CommitQueue(long maxQueuedBytes, int maxQueuedCount) {
         this.maxQueuedBytes = maxQueuedBytes;
+        this.maxQueuedCount = maxQueuedCount;
     }
 
     void add(Request request) {
         queuedBytes.addAndGet(request.sizeBytes());
+        queuedCount.incrementAndGet();
         incoming.add(request);
     }
 
@@ -54,7 +59,7 @@ final class CommitQueue {
     }
 
     boolean isFull() {
-        return queuedBytes.get() >= maxQueuedBytes;
+        return queuedBytes.get() >= maxQueuedBytes || queuedCount.get() >= maxQueuedCount;
     }
 
     /** Returns whether the last group left requests behind that could be taken now. */
@@ -111,6 +116,7 @@ final class CommitQueue {
         }
         deferred.reversed().forEach(waiting::addFirst);
         queuedBytes.addAndGet(-groupBytes);
+        queuedCount.addAndGet(-group.size());
         return group;
     }
 

@@ -57,7 +57,7 @@ final class Committer implements AutoCloseable {
         records = databases.records();
         metadata = databases.metadata();
         this.health = health;
-        queue = new CommitQueue(settings.getMaxQueuedBytes());
+        queue = new CommitQueue(settings.getMaxQueuedBytes(), settings.getMaxQueuedRequestCount());
         recordWriter = new RecordWriter(records, health);
         commitTimer = metrics.registerTimer("storage_sync_seconds", "Time to make one group of mutations durable.");
         metrics.registerGauge("storage_queued_bytes", "Writes that wait for the disk.", queue::getQueuedBytes);

@@ -47,6 +47,14 @@ public record StorageSettings(long memoryBytes) {
         return Math.clamp(memoryBytes / 16, 12L << 20, 256L << 20);
     }
 
+    /**
+     * Returns the number of queued writes above which further ones are refused. Each keeps some twenty objects alive, and
+     * tracing a longer queue would leave a node that has fallen behind no time to catch up. See journal/overload.md.
+     */
+    public int getMaxQueuedRequestCount() {
+        return Math.clamp(memoryBytes / (128L << 10), 8192, 65_536);
+    }
+
     private long getCacheBytes() {
         return Math.max(memoryBytes / 8, memoryBytes - getLogBytes() - getMemtableBytes());
     }
