@@ -54,6 +54,7 @@ final class ConnectionPool {
     private final TurnPacer pacer = new TurnPacer();
     private Cancellable activityTimer = () -> {};
     private long queuedBytes;
+    private boolean turnEndScheduled;
 
     private record Route(Lane lane, NodeAddress destination) {}
 
@@ -201,7 +202,15 @@ final class ConnectionPool {
         while (!unflushedConnections.isEmpty()) {
             unflushedConnections.remove().flush();
         }
-        loop.execute(pacer::finishTurn);
+        if (!turnEndScheduled) {
+            turnEndScheduled = true;
+            loop.executeAfterTurn(this::finishTurn);
+        }
+    }
+
+    private void finishTurn() {
+        turnEndScheduled = false;
+        pacer.finishTurn();
     }
 
     /** Dispatches the messages of a received frame and returns their count. */
