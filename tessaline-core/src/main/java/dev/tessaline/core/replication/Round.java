@@ -205,7 +205,8 @@ abstract class Round {
         List.copyOf(contacts).forEach(contact -> retryContact(contact, resendToAll, nowNanos));
         retryCount++;
         askDeferredNodes();
-        askMoreNodes(resendToAll || !hasOwnerReply());
+        // Silence is usually a short stall of all replicas, which requests to further nodes would prolong.
+        askMoreNodes(resendToAll);
     }
 
     private void retryContact(Contact contact, boolean resendToAll, long nowNanos) {
