@@ -3,6 +3,7 @@ package dev.tessaline.server.storage.cold;
 import dev.tessaline.server.storage.format.ColdFamily;
 import dev.tessaline.server.storage.memory.StorageSettings;
 import java.io.Closeable;
+import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.rocksdb.BlockBasedTableConfig;
@@ -11,9 +12,12 @@ import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
 import org.rocksdb.IndexType;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
 
 /** The RocksDB options of the cold store, and the native objects that they share. See journal/storage-engine.md. */
 final class ColdOptions implements Closeable {
@@ -37,13 +41,28 @@ final class ColdOptions implements Closeable {
     /** Spreads the write-back of large files, which would otherwise delay the syncs of the log. */
     private static final long BYTES_PER_SYNC = 1L << 20;
 
+    /** A file system may discard the blocks of a deleted file at once, and the syncs of the log wait for that. */
+    private static final long DELETION_STEP_BYTES = 4L << 20;
+
+    private static final long DELETION_BYTES_PER_SECOND = 512L << 20;
+
+    /** Files that await deletion may reach this multiple of the live ones; a compaction can replace all files by fewer. */
+    private static final double MAX_OBSOLETE_FILE_RATIO = 2;
+
     private final StorageSettings settings;
+    private final SstFileManager fileManager;
     private final TableWritePacer pacer = new TableWritePacer();
     private final LRUCache blockCache;
     private final BloomFilter filter = new BloomFilter(FILTER_BITS_PER_KEY);
 
-    ColdOptions(StorageSettings settings) {
+    ColdOptions(StorageSettings settings) throws IOException {
         this.settings = settings;
+        try {
+            fileManager = new SstFileManager(
+                    Env.getDefault(), null, DELETION_BYTES_PER_SECOND, MAX_OBSOLETE_FILE_RATIO, DELETION_STEP_BYTES);
+        } catch (RocksDBException e) {
+            throw new IOException(e.getMessage(), e);
+        }
         blockCache = new LRUCache(settings.getBlockCacheBytes(), AUTOMATIC_SHARD_BITS, false, INDEX_CACHE_FRACTION);
     }
 
@@ -53,6 +72,7 @@ final class ColdOptions implements Closeable {
 
     DBOptions createDatabaseOptions() {
         return RocksDatabase.createOptions()
+                .setSstFileManager(fileManager)
                 .setAtomicFlush(true)
                 .setAvoidFlushDuringShutdown(true)
                 .setAvoidUnnecessaryBlockingIO(true)
@@ -100,6 +120,7 @@ final class ColdOptions implements Closeable {
 
     @Override
     public void close() {
+        fileManager.close();
         pacer.close();
         filter.close();
         blockCache.close();
