@@ -27,7 +27,7 @@ class SpaceReclaimerTest {
 
     @ParameterizedTest(name = "values of {0} bytes, purged: {1}")
     @CsvSource({"2000, false", "2000, true", "20000, false", "20000, true"})
-    void returnsTheSpaceOfErasedRecords(int valueBytes, boolean purged) throws IOException {
+    void returnsTheSpaceOfErasedRecords(int valueBytes, boolean purged) throws Exception {
         List<KeyedValue> records = TestStore.createRecords(0, DATA_BYTES / valueBytes, valueBytes);
         ChangeCursor cursor;
         try (var store = new TestStore(directory)) {
@@ -40,9 +40,7 @@ class SpaceReclaimerTest {
             cursor = store.session.getChangeCursor();
         }
 
-        reclaimSpace();
-
-        assertThat(TestFiles.getSizeBytes(directory)).isLessThan(DATA_BYTES / 10);
+        reclaimSpaceAndAwaitSize(DATA_BYTES / 10);
         try (var store = new TestStore(directory)) {
             assertThat(store.getCondition()).isEqualTo(DiskCondition.INTACT);
             store.writeAll(records.subList(0, 1));
@@ -100,13 +98,18 @@ class SpaceReclaimerTest {
                 records, new LogWriter(records, Runnable::run), new StorageHealth(files, _ -> {}), Runnable::run);
     }
 
-    private void reclaimSpace() throws IOException {
+    private void reclaimSpaceAndAwaitSize(long limitBytes) throws IOException, InterruptedException {
         try (DataDirectory files = DataDirectory.open(directory);
                 RecordDatabase records = RecordDatabase.open(files, TestStore.SMALL)) {
             SpaceReclaimer reclaimer = createReclaimer(files, records);
             // The second run sees that the log is idle.
             reclaimer.run();
             reclaimer.run();
+            // Table files are deleted in the background.
+            for (int attempt = 0; attempt < 600 && TestFiles.getSizeBytes(directory) >= limitBytes; attempt++) {
+                Thread.sleep(50);
+            }
+            assertThat(TestFiles.getSizeBytes(directory)).isLessThan(limitBytes);
         }
     }
 }

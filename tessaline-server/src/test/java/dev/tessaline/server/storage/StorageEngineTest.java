@@ -119,6 +119,18 @@ class StorageEngineTest {
     }
 
     @Test
+    void manySmallWritesFillTheQueueUntilTheyAreTaken() {
+        var queue = new CommitQueue(1 << 20, 2);
+        var request = new CommitQueue.Request(new Mutation.Merge(List.of()), 1, Runnable::run, _ -> {});
+        queue.add(request);
+        assertThat(queue.isFull()).isFalse();
+        queue.add(request);
+        assertThat(queue.isFull()).isTrue();
+        assertThat(queue.takeGroup()).hasSize(2);
+        assertThat(queue.isFull()).isFalse();
+    }
+
+    @Test
     void refusesALockedDirectory() throws IOException {
         try (var _ = new TestStore(directory)) {
             assertThatThrownBy(() -> new TestStore(directory)).hasMessageContaining("is locked by a running node");
