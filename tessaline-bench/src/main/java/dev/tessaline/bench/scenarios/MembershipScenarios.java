@@ -37,6 +37,11 @@ final class MembershipScenarios {
         for (NodeProcess node : leaving) {
             leaves.add(cluster.startCommand(node, "leave"));
         }
+        for (NodeProcess node : joining) {
+            cluster.waitUntilMember(node, timeout);
+        }
+        // Like a cluster client, the load uses the new members as soon as the slot map names them.
+        load.avoidNodes(leaving);
         for (AdminCommand leave : leaves) {
             leave.awaitSuccess(timeout);
         }

@@ -216,7 +216,7 @@ class RespServerTest {
     }
 
     @Test
-    void slotHintsOmitNodesThatAreDownJoiningOrLeaving() throws IOException {
+    void slotHintsNameJoiningNodesButNoneThatIsDownOrLeaving() throws IOException {
         TestClusterView cluster = new TestClusterView(4);
         cluster.markDown(3);
         cluster.addMember(NodeState.JOINING);
@@ -226,7 +226,8 @@ class RespServerTest {
         List<String> lines = server.connect().runInline("CLUSTER NODES").lines().toList();
         assertThat(lines)
                 .map(line -> line.split(" ", -1)[1])
-                .containsExactly("127.0.0.1:7000@8000", "127.0.0.1:7001@8001", "127.0.0.1:7002@8002");
+                .containsExactly(
+                        "127.0.0.1:7000@8000", "127.0.0.1:7001@8001", "127.0.0.1:7002@8002", "127.0.0.1:7004@8004");
         assertThat(lines.getFirst()).containsPattern("^[0-9a-f]{40} \\S+ myself,master - 0 0 0 connected \\d");
     }
 

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A client that loses a node reloads its map at once, before that node is DOWN. So the map also omits the peers to
  * which this node has just lost its own connection, or that refuse a new one. It omits a restarted peer until that has had
- * time to catch up.
+ * time to catch up. It includes joining nodes, which coordinate as well as any other: the former owners would otherwise serve
+ * all clients while they stream, and for ever more ranges that they no longer hold.
  */
 public final class SlotHints {
     private static final Duration SETTLING_TIME = Duration.ofSeconds(5);
@@ -163,7 +164,8 @@ public final class SlotHints {
 
     private List<Member> selectCoordinators() {
         List<Member> members = cluster.getMembers().stream()
-                .filter(member -> member.state() == NodeState.NORMAL && cluster.isUp(member.id()))
+                .filter(member -> member.state() == NodeState.NORMAL || member.state() == NodeState.JOINING)
+                .filter(member -> cluster.isUp(member.id()))
                 .filter(member -> !isExcluded(member))
                 .toList();
         return members.isEmpty() ? List.of(getLocalMember()) : members;
