@@ -57,7 +57,7 @@ final class QueryRound extends Round {
     void evaluateReplies(List<ReplicaReply> replies) {
         QuorumRule.OwnerPair pair = QuorumRule.findQueryQuorum(replies);
         if (pair != null) {
-            finish();
+            finishWithQuorum();
             operation.handleQueryResult(QueryResult.of(pair));
             return;
         }

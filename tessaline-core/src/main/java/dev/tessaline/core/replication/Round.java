@@ -44,6 +44,7 @@ abstract class Round {
     private long startNanos;
     private long retryNanos;
     private long lastResendNanos;
+    private int initialContactCount;
     private int retryCount;
     private boolean finished;
 
@@ -111,12 +112,12 @@ abstract class Round {
         }
         // All contacts are added first, because the local replica may answer during the first send.
         initialNodes.forEach(this::addContact);
-        int contactCount = contacts.size();
-        for (int index = 0; index < contactCount; index++) {
+        initialContactCount = contacts.size();
+        for (int index = 0; index < initialContactCount; index++) {
             Contact contact = contacts.get(index);
             sendRequest(contact, startNanos);
             if (index == 0 && contact.awaitingReply && isLocalReplyAwaited() && router.isLocal(contact.node)) {
-                contacts.subList(1, contactCount).clear();
+                contacts.subList(1, initialContactCount).clear();
                 deferredNodes = initialNodes;
                 return;
             }
@@ -126,6 +127,14 @@ abstract class Round {
     final void finish() {
         finished = true;
         table.removeRound(id);
+    }
+
+    /** Like {@link #finish}, for a round whose replies form a quorum. */
+    final void finishWithQuorum() {
+        finish();
+        if (contacts.size() > initialContactCount) {
+            router.recordOwners(token, QuorumRule.mergeDescriptors(replies));
+        }
     }
 
     /** Lets the {@link LagDetector}, if it is free, follow the contacts that have not executed the request. */

@@ -5,6 +5,7 @@ import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.Transport;
 import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
+import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
@@ -29,6 +30,7 @@ final class Router {
     private final PublishedRanges ranges;
     private final Replica localReplica;
     private final PeerLatencies latencies;
+    private final OwnerHints hints = new OwnerHints();
 
     Router(
             Transport transport,
@@ -59,11 +61,21 @@ final class Router {
     /** Returns the probable owners of {@code token} in rack order: by the local descriptor if this node has a role. */
     List<NodeId> guessOwners(long token) {
         ReplicaState state = ranges.getState(token);
-        if (state.role() == Role.NONE) {
-            return getTargets(cluster.getTokenMap(), token);
+        return state.role() == Role.NONE
+                ? hints.getOwners(cluster.getTokenMap(), token)
+                : getOwners(state.descriptor());
+    }
+
+    /** Improves later guesses with the {@code descriptor} that a quorum has confirmed. */
+    void recordOwners(long token, RangeDescriptor descriptor) {
+        if (ranges.getState(token).role() == Role.NONE) {
+            hints.recordOwners(cluster.getTokenMap(), token, getOwners(descriptor));
         }
+    }
+
+    private static List<NodeId> getOwners(RangeDescriptor descriptor) {
         List<NodeId> owners = new ArrayList<>(Member.RACK_COUNT);
-        for (Entry entry : state.descriptor().entries()) {
+        for (Entry entry : descriptor.entries()) {
             owners.add(entry.owner());
         }
         return owners;

@@ -63,7 +63,7 @@ final class StoreRound extends Round {
         if (QuorumRule.hasStoreQuorum(replies)
                 && (kind == Kind.WRITE_BACK
                         || QuorumRule.hasNodeMajority(replies, operation.rounds.getRouter()::isDeparted))) {
-            finish();
+            finishWithQuorum();
             sampleLag();
             operation.handleStored(value);
         } else if (kind.isRepeatable() && isRefusedByPurgeFence(replies)) {

@@ -151,6 +151,10 @@ final class RackRing {
         return nodeIndex < 0 ? 0 : ownerships[nodeIndex];
     }
 
+    long getSegmentEnd(long token) {
+        return getLastToken(tokens.findCeilingIndex(token));
+    }
+
     NodeId getTarget(long token) {
         return nodeIds[findNode(tokens.findCeilingIndex(token), targetFlags)];
     }

@@ -56,6 +56,15 @@ public final class TokenMap {
         return ring.getTarget(token);
     }
 
+    /** Returns the first token of any node at or after {@code token}, or the end of the ring. Tokens with one result move together. */
+    public long getSegmentEnd(long token) {
+        long end = Long.MAX_VALUE;
+        for (RackRing ring : racks) {
+            end = Math.min(end, ring.getSegmentEnd(token));
+        }
+        return end;
+    }
+
     /** Returns up to {@code limit} distinct nodes of {@code rack} clockwise from {@code token}, LEAVING included. */
     public List<NodeId> getClockwiseNodes(long token, int rack, int limit) {
         return racks[rack].getClockwiseNodes(token, limit);

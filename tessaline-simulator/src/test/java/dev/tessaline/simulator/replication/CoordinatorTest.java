@@ -52,6 +52,33 @@ class CoordinatorTest {
     }
 
     @Test
+    void remembersTheOwnersOfARangeThatHasNotMovedYet() {
+        List<Key> keys =
+                IntStream.range(0, 30).mapToObj(index -> Key.of("key" + index)).toList();
+        keys.forEach(key -> cluster.awaitResult(outsider.set(key, "value")));
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        NetworkRule misroutedQueries = dropRequestsToNonOwners(QUERY_TYPE);
+
+        assertThat(keys).allMatch(key -> cluster.awaitResult(outsider.get(key)).equals("value"));
+
+        assertThat(misroutedQueries.getMatchCount()).isZero();
+    }
+
+    @Test
+    void aShortStallOfAllOwnersSendsNoStoreToOtherNodes() {
+        NetworkRule misroutedStores = dropRequestsToNonOwners(STORE_TYPE);
+        cluster.awaitResult(outsider.get(KEY));
+        NetworkRule stores = network.hold(packet -> packet.type() == STORE_TYPE);
+        CompletableFuture<?> write = outsider.set(KEY, "value");
+        cluster.simulation.runFor(Duration.ofMillis(100));
+        stores.release();
+
+        cluster.awaitResult(write);
+
+        assertThat(misroutedStores.getMatchCount()).isZero();
+    }
+
+    @Test
     void laterWriteWinsDespiteASlowerClock() {
         first.host.setClockSkew(Duration.ofHours(1));
         cluster.awaitResult(first.set(KEY, "old"));
@@ -328,6 +355,11 @@ class CoordinatorTest {
             found.addAll(page.keys());
         }
         assertThat(found).isSorted().containsExactlyInAnyOrderElementsOf(expected);
+    }
+
+    private NetworkRule dropRequestsToNonOwners(int type) {
+        List<SimulatedHost> owners = List.of(first.host, second.host, third.host);
+        return network.drop(packet -> packet.type() == type && !owners.contains(packet.destination()));
     }
 
     private void raisePurgeFence(long timestampMicros) {
