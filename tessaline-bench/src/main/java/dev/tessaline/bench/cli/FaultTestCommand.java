@@ -10,6 +10,7 @@ import dev.tessaline.bench.faults.TestbedFeature;
 import dev.tessaline.bench.load.LoadGenerator;
 import dev.tessaline.bench.load.LoadReport;
 import dev.tessaline.bench.load.Pacing;
+import dev.tessaline.bench.load.RateOptions;
 import dev.tessaline.bench.load.Workload;
 import dev.tessaline.bench.load.WorkloadOptions;
 import dev.tessaline.bench.report.RunOptions;
@@ -77,8 +78,8 @@ abstract class FaultTestCommand implements Callable<Integer> {
     }
 
     void checkOptions() {
-        Arguments.checkRange("--settle-timeout", settleTimeoutSeconds, 1, MeasurementOptions.MAX_SECONDS);
-        Arguments.checkRange("--quiet-period", quietPeriodSeconds, 0, MeasurementOptions.MAX_SECONDS);
+        Arguments.checkRange("--settle-timeout", settleTimeoutSeconds, 1, RateOptions.MAX_SECONDS);
+        Arguments.checkRange("--quiet-period", quietPeriodSeconds, 0, RateOptions.MAX_SECONDS);
     }
 
     /** Called with the run's directory before the cluster starts. */

@@ -6,6 +6,7 @@ import dev.tessaline.bench.faults.Testbed;
 import dev.tessaline.bench.faults.TestbedFeature;
 import dev.tessaline.bench.load.LoadGenerator;
 import dev.tessaline.bench.load.Pacing;
+import dev.tessaline.bench.load.RateOptions;
 import dev.tessaline.bench.load.Workload;
 import dev.tessaline.bench.resp.RespDriver;
 import dev.tessaline.bench.resp.RespSettings;
@@ -74,7 +75,7 @@ final class FaultsCommand extends FaultTestCommand {
     @Override
     void checkOptions() {
         super.checkOptions();
-        Arguments.checkRange("--duration", durationSeconds, 1, MeasurementOptions.MAX_SECONDS);
+        Arguments.checkRange("--duration", durationSeconds, 1, RateOptions.MAX_SECONDS);
     }
 
     @Override

@@ -4,6 +4,7 @@ import dev.tessaline.bench.faults.Testbed;
 import dev.tessaline.bench.faults.TestbedFeature;
 import dev.tessaline.bench.load.LoadGenerator;
 import dev.tessaline.bench.load.Pacing;
+import dev.tessaline.bench.load.RateOptions;
 import dev.tessaline.bench.load.Workload;
 import dev.tessaline.bench.resp.RespDriver;
 import dev.tessaline.bench.resp.RespSettings;
@@ -54,8 +55,8 @@ final class ScenarioCommand extends FaultTestCommand {
     @Override
     void checkOptions() {
         super.checkOptions();
-        Arguments.checkRange("--hold", holdSeconds, 1, MeasurementOptions.MAX_SECONDS);
-        Arguments.checkRange("--warm-up", warmUpSeconds, 0, MeasurementOptions.MAX_SECONDS);
+        Arguments.checkRange("--hold", holdSeconds, 1, RateOptions.MAX_SECONDS);
+        Arguments.checkRange("--warm-up", warmUpSeconds, 0, RateOptions.MAX_SECONDS);
     }
 
     @Override

@@ -7,7 +7,7 @@ import dev.tessaline.bench.load.LoadGenerator;
 import dev.tessaline.bench.load.LoadReport;
 import dev.tessaline.bench.load.Pacing;
 import dev.tessaline.bench.load.PhaseResult;
-import dev.tessaline.bench.load.RateSearch;
+import dev.tessaline.bench.load.RateOptions;
 import dev.tessaline.bench.load.Workload;
 import dev.tessaline.bench.load.WorkloadOptions;
 import dev.tessaline.bench.report.RunOptions;
@@ -17,8 +17,6 @@ import dev.tessaline.core.runtime.Arguments;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -29,12 +27,12 @@ import picocli.CommandLine.Option;
 @Command(
         name = "cold-data",
         description =
-                "Compares the fleet workload without and with cold data, on nodes whose memory and page cache are limited.")
+                "Compares the fleet workload without and with cold data, on nodes whose memory and page cache are limited.",
+        footer = "Each closed loop lasts --trial seconds. --p99-limit applies to the hot keys.")
 public final class ColdDataCommand implements Callable<Integer> {
     /** Requests per second; {@code withinLimit} is 0 if no rate met the latency limit. */
     private record Rates(double peak, double withinLimit) {}
 
-    private static final int MAX_SECONDS = 3600;
     private static final Pacing CLOSED_LOOP = new Pacing.ClosedLoop(4096);
 
     @Option(
@@ -60,27 +58,8 @@ public final class ColdDataCommand implements Callable<Integer> {
     @Nullable
     Path parentCgroup;
 
-    @Option(
-            names = "--p99-limit",
-            paramLabel = "MILLIS",
-            description = "Limit for the hot keys' read p99 and write p99.")
-    double p99LimitMillis = 10;
-
-    @Option(
-            names = "--rate",
-            split = ",",
-            paramLabel = "PER_SECOND",
-            description = "Try these rates instead of a search.")
-    List<Double> rates = new ArrayList<>();
-
-    @Option(names = "--warm-up", paramLabel = "SECONDS", description = "Load before the first measurement.")
-    int warmUpSeconds = 25;
-
-    @Option(names = "--trial", paramLabel = "SECONDS", description = "Length of each closed loop and trial.")
-    int trialSeconds = 10;
-
-    @Option(names = "--duration", paramLabel = "SECONDS", description = "Length of the run that confirms a rate.")
-    int durationSeconds = 60;
+    @Mixin
+    final RateOptions rateOptions = new RateOptions(25, 60);
 
     @Mixin
     final ClusterOptions cluster = new ClusterOptions(3, 4, "2g");
@@ -120,38 +99,36 @@ public final class ColdDataCommand implements Callable<Integer> {
         Arguments.checkRange("--memory-limit", memoryLimitMebibytes, 256L, 1L << 20);
         Arguments.checkRange("--cold-ratio", coldRatio, 0.01, 100.0);
         Arguments.checkRange("--cold-traffic", coldMebibytesPerSecond, 1L, 10_000L);
-        rates.forEach(rate -> Arguments.checkRange("--rate", rate, 1.0, 1e8));
-        Arguments.checkRange("--warm-up", warmUpSeconds, 0, MAX_SECONDS);
-        Arguments.checkRange("--trial", trialSeconds, 1, MAX_SECONDS);
-        Arguments.checkRange("--duration", durationSeconds, 1, MAX_SECONDS);
+        rateOptions.checkOptions();
     }
 
     private void compareRates(LoadGenerator generator, ColdData coldData) throws InterruptedException {
         generator.preloadKeys();
-        Rates alone = measureRates(generator, warmUpSeconds);
+        Rates alone = measureRates(generator, rateOptions.getWarmUpDuration());
         coldData.preloadKeys();
         generator.preloadKeys();
         coldData.startTraffic(coldMebibytesPerSecond << 20);
-        Rates amongCold = measureRates(generator, trialSeconds);
+        Rates amongCold = measureRates(generator, rateOptions.getTrialDuration());
         coldData.stopTraffic();
         generator.readBackKeys();
         printComparison("Closed-loop peak", alone.peak(), amongCold.peak());
         printComparison(
-                "Highest rate with p99 at most %s ms".formatted(p99LimitMillis),
+                "Highest rate with p99 at most %s ms".formatted(rateOptions.getP99LimitMillis()),
                 alone.withinLimit(),
                 amongCold.withinLimit());
     }
 
-    private Rates measureRates(LoadGenerator generator, int warmUpDurationSeconds) throws InterruptedException {
-        Duration trialDuration = Duration.ofSeconds(trialSeconds);
-        generator.warmUp(CLOSED_LOOP, Duration.ofSeconds(warmUpDurationSeconds));
+    private Rates measureRates(LoadGenerator generator, Duration warmUpDuration) throws InterruptedException {
+        Duration trialDuration = rateOptions.getTrialDuration();
+        generator.warmUp(CLOSED_LOOP, warmUpDuration);
         double peak =
                 generator.runPhase("closed loop", CLOSED_LOOP, trialDuration).requestsPerSecond();
-        return new Rates(peak, rates.isEmpty() ? searchRate(generator, peak) : tryRates(generator));
+        return new Rates(peak, rateOptions.getRates().isEmpty() ? searchRate(generator, peak) : tryRates(generator));
     }
 
     private double searchRate(LoadGenerator generator, double peak) throws InterruptedException {
-        return new RateSearch(p99LimitMillis, Duration.ofSeconds(trialSeconds), Duration.ofSeconds(durationSeconds))
+        return rateOptions
+                .createSearch()
                 .findHighestRate(generator, peak)
                 .map(PhaseResult::requestsPerSecond)
                 .orElse(0.0);
@@ -159,12 +136,11 @@ public final class ColdDataCommand implements Callable<Integer> {
 
     private double tryRates(LoadGenerator generator) throws InterruptedException {
         double highestRate = 0;
-        for (double rate : rates) {
-            PhaseResult phase = generator.runPhase(
-                    "open loop at %.0f/s".formatted(rate),
-                    new Pacing.OpenLoop(rate),
-                    Duration.ofSeconds(durationSeconds));
-            if (phase.isP99Within(p99LimitMillis)) {
+        for (double rate : rateOptions.getRates()) {
+            Pacing pacing = new Pacing.OpenLoop(rate);
+            PhaseResult phase =
+                    generator.runPhase(pacing.getDescription(), pacing, rateOptions.getMeasurementDuration());
+            if (phase.isP99Within(rateOptions.getP99LimitMillis())) {
                 highestRate = Math.max(highestRate, phase.requestsPerSecond());
             }
         }

@@ -4,6 +4,13 @@ import dev.tessaline.core.runtime.Arguments;
 
 /** When requests are sent. */
 public sealed interface Pacing {
+    default String getDescription() {
+        return switch (this) {
+            case OpenLoop(double rate) -> "open loop at %.0f/s".formatted(rate);
+            case ClosedLoop(int count) -> "closed loop of " + count;
+        };
+    }
+
     /** Poisson arrivals that do not wait for replies. */
     record OpenLoop(double requestsPerSecond) implements Pacing {
         public OpenLoop {
