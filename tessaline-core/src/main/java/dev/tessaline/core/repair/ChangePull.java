@@ -107,7 +107,6 @@ final class ChangePull {
     }
 
     private void mergeChanges(List<RecordHeader> changes, Runnable onDurable) {
-
         Map<Key, RecordHeader> latestChanges = new LinkedHashMap<>();
         changes.forEach(change ->
                 latestChanges.merge(change.key(), change, (first, second) -> second.changes(first) ? second : first));

@@ -16,14 +16,18 @@ final class LargeFrameBudget {
         freeBytes = new Semaphore(Math.clamp(maxBytes, FrameCodec.MAX_FRAME_BYTES, Integer.MAX_VALUE));
     }
 
+    static boolean isLargeFrame(int frameBytes) {
+        return frameBytes >= MIN_FRAME_BYTES;
+    }
+
     /** A connection that holds {@code heldBytes} gets no more unless as much is free, so a frozen peer cannot take all. */
     boolean tryReserve(int frameBytes, long heldBytes) {
-        return frameBytes < MIN_FRAME_BYTES
+        return !isLargeFrame(frameBytes)
                 || (heldBytes + frameBytes <= freeBytes.availablePermits() && freeBytes.tryAcquire(frameBytes));
     }
 
     void release(int frameBytes) {
-        if (frameBytes >= MIN_FRAME_BYTES) {
+        if (isLargeFrame(frameBytes)) {
             freeBytes.release(frameBytes);
         }
     }

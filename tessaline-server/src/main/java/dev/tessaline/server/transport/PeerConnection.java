@@ -56,7 +56,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private boolean acknowledgementDue;
     private int unansweredChecks;
     private int idleChecks;
-    private long queuedBytes;
+    private long queuedSmallFrameBytes;
     private long queuedLargeFrameBytes;
     private int queuedFrameCount;
 
@@ -106,7 +106,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         WireWriter frame = openFrame;
         if (frame == null) {
             // Large frames have a budget of their own, so they do not displace small messages.
-            if (!pool.hasQueueCapacity(queuedBytes - queuedLargeFrameBytes)
+            if (!pool.hasQueueCapacity(queuedSmallFrameBytes)
                     || (lane == Lane.DATA && queuedFrameCount >= MAX_QUEUED_DATA_FRAMES)) {
                 network.monitor().recordDrop();
                 return;
@@ -132,9 +132,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private void finishFrame(WireWriter frame) {
         FrameCodec.finishFrame(frame);
         if (network.sendBudget().tryReserve(frame.size(), queuedLargeFrameBytes)) {
-            unsentFrames.add(
-                    ByteBufAllocator.DEFAULT.ioBuffer(frame.size()).writeBytes(frame.getBuffer(), 0, frame.size()));
-            addQueuedBytes(frame.size());
+            queueFrame(ByteBufAllocator.DEFAULT.ioBuffer(frame.size()).writeBytes(frame.getBuffer(), 0, frame.size()));
         } else {
             network.monitor().recordDrop();
         }
@@ -157,18 +155,26 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         channel.flush();
     }
 
-    private void releaseQueuedFrame(int sizeBytes) {
-        network.sendBudget().release(sizeBytes);
-        addQueuedBytes(-sizeBytes);
+    private void queueFrame(ByteBuf frame) {
+        int sizeBytes = frame.readableBytes();
+        unsentFrames.add(frame);
+        queuedFrameCount++;
+        if (LargeFrameBudget.isLargeFrame(sizeBytes)) {
+            queuedLargeFrameBytes += sizeBytes;
+        } else {
+            queuedSmallFrameBytes += sizeBytes;
+            pool.addQueuedBytes(sizeBytes);
+        }
     }
 
-    private void addQueuedBytes(long delta) {
-        queuedBytes += delta;
-        queuedFrameCount += Long.signum(delta);
-        if (Math.abs(delta) >= LargeFrameBudget.MIN_FRAME_BYTES) {
-            queuedLargeFrameBytes += delta;
+    private void releaseQueuedFrame(int sizeBytes) {
+        network.sendBudget().release(sizeBytes);
+        queuedFrameCount--;
+        if (LargeFrameBudget.isLargeFrame(sizeBytes)) {
+            queuedLargeFrameBytes -= sizeBytes;
         } else {
-            pool.addQueuedBytes(delta);
+            queuedSmallFrameBytes -= sizeBytes;
+            pool.addQueuedBytes(-sizeBytes);
         }
     }
 
@@ -176,7 +182,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     void checkActivity() {
         if ((awaitingAnswer && ++unansweredChecks > MAX_UNANSWERED_CHECKS) || ++idleChecks > MAX_IDLE_CHECKS) {
             close();
-        } else if (acknowledgementDue && openFrame == null && queuedBytes == 0) {
+        } else if (acknowledgementDue && openFrame == null && queuedFrameCount == 0) {
             beginFrame();
         }
     }
