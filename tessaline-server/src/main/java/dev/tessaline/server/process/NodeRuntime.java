@@ -24,6 +24,7 @@ import dev.tessaline.server.transport.NettyEventLoop;
 import dev.tessaline.server.transport.PeerNetwork;
 import dev.tessaline.server.transport.PeerNetworkSettings;
 import io.netty.handler.ssl.SslContext;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -80,8 +81,11 @@ final class NodeRuntime {
                 new StorageSettings(options.getStorageMemoryBytes()),
                 metrics,
                 corruption -> stopListener.accept(new StopCause.Corruption(String.valueOf(corruption.getMessage())))));
-        warmUp = resources.add(
-                new WarmUp(options.getDataDirectory().resolve("warm-up"), options.getMaxWarmUpDuration(), log));
+        warmUp = resources.add(new WarmUp(
+                options.getDataDirectory().resolve("warm-up"),
+                options.getMaxWarmUpDuration(),
+                File::getUsableSpace,
+                log));
         loops = new EventLoops(options.getDataLoopCount(), fatalErrorHandler);
         resources.add(loops::close);
         localProcess = new LocalProcess(seedSource.nextLong(), storage::getDurablePosition);

@@ -118,9 +118,13 @@ final class ScratchCluster implements Closeable {
     /** Returns an address of unprivileged ports, one of which the kernel reports as free. */
     private static NodeAddress chooseAddress() throws IOException {
         try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.ofLiteral(NodeOptions.LOOPBACK_HOST))) {
-            int lowerPort = socket.getLocalPort() - NodeAddress.HTTP_PORT_OFFSET;
-            return new NodeAddress(
-                    NodeOptions.LOOPBACK_HOST, lowerPort >= MIN_UNPRIVILEGED_PORT ? lowerPort : socket.getLocalPort());
+            return createAddress(socket.getLocalPort());
         }
+    }
+
+    /** Uses {@code freePort} as the HTTP port, or as the client port if that would otherwise be privileged. */
+    static NodeAddress createAddress(int freePort) {
+        int lowerPort = freePort - NodeAddress.HTTP_PORT_OFFSET;
+        return new NodeAddress(NodeOptions.LOOPBACK_HOST, lowerPort >= MIN_UNPRIVILEGED_PORT ? lowerPort : freePort);
     }
 }

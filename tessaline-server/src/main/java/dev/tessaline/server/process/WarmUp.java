@@ -4,6 +4,7 @@ import dev.tessaline.core.runtime.EventLog;
 import dev.tessaline.server.storage.directory.Directories;
 import dev.tessaline.server.storage.directory.ResourceScope;
 import java.io.Closeable;
+import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -13,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,14 +40,17 @@ final class WarmUp implements Closeable {
 
     private final Path directory;
     private final Duration maxDuration;
+    private final ToLongFunction<File> freeBytesReader;
     private final EventLog log;
     private @Nullable CompletableFuture<?> completion;
     private volatile boolean cancelled;
 
     /** Deletes {@code directory}, which holds the files of a warm-up that was killed. */
-    WarmUp(Path directory, Duration maxDuration, EventLog log) throws IOException {
+    WarmUp(Path directory, Duration maxDuration, ToLongFunction<File> freeBytesReader, EventLog log)
+            throws IOException {
         this.directory = directory;
         this.maxDuration = maxDuration;
+        this.freeBytesReader = freeBytesReader;
         this.log = log;
         Directories.deleteRecursively(directory);
     }
@@ -72,21 +77,26 @@ final class WarmUp implements Closeable {
 
     private synchronized CompletableFuture<?> startAfter(Duration delay, BooleanSupplier condition) {
         if (completion == null) {
-            CompletableFuture<Boolean> finished = new CompletableFuture<>();
-            completion = finished;
-            Thread.ofPlatform().daemon().name("warm-up").start(() -> {
-                LockSupport.parkNanos(Math.min(delay.toNanos(), maxDuration.toNanos()));
-                if (maxDuration.isPositive() && !cancelled && condition.getAsBoolean()) {
-                    run();
-                }
-                finished.complete(true);
-            });
+            completion = maxDuration.isPositive() && !cancelled
+                    ? startThread(delay, condition)
+                    : CompletableFuture.completedFuture(true);
         }
         return completion;
     }
 
-    private void run() {
+    private CompletableFuture<?> startThread(Duration delay, BooleanSupplier condition) {
+        CompletableFuture<Boolean> finished = new CompletableFuture<>();
+        Thread.ofPlatform().daemon().name("warm-up").start(() -> {
+            LockSupport.parkNanos(Math.min(delay.toNanos(), maxDuration.toNanos()));
+            if (!cancelled && condition.getAsBoolean()) {
+                runScratchCluster();
+            }
+            finished.complete(true);
+        });
+        return finished;
+    }
 
+    private void runScratchCluster() {
         long startNanos = System.nanoTime();
         log.info("warming up for at most %d ms".formatted(maxDuration.toMillis()));
         try (ResourceScope resources = new ResourceScope()) {
@@ -104,7 +114,8 @@ final class WarmUp implements Closeable {
     }
 
     private void checkFreeSpace() throws IOException {
-        long freeBytes = Files.createDirectories(directory).toFile().getUsableSpace();
+        long freeBytes =
+                freeBytesReader.applyAsLong(Files.createDirectories(directory).toFile());
         if (freeBytes < MIN_FREE_BYTES) {
             throw new IOException("%s must have %d bytes free, got %d".formatted(directory, MIN_FREE_BYTES, freeBytes));
         }

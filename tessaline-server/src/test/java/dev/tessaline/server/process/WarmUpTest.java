@@ -1,0 +1,61 @@
+package dev.tessaline.server.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.core.runtime.EventLog;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The conditions under which no scratch cluster starts. {@code WarmUpIT} covers a complete warm-up. */
+class WarmUpTest {
+    private static final long GIBIBYTE = 1L << 30;
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    private final List<String> events = new CopyOnWriteArrayList<>();
+    private final EventLog log = new EventLog() {
+        @Override
+        public void info(String message) {
+            events.add("INFO " + message);
+        }
+
+        @Override
+        public void warn(String message) {
+            events.add("WARN " + message);
+        }
+    };
+
+    @Test
+    void completesWithWarningIfLessThanOneGibibyteIsFree(@TempDir Path dataDirectory) throws IOException {
+        Path directory = dataDirectory.resolve("warm-up");
+        try (WarmUp warmUp = new WarmUp(directory, TIMEOUT, _ -> GIBIBYTE - 1, log)) {
+            assertThat(warmUp.start()).succeedsWithin(TIMEOUT);
+
+            assertThat(events.getLast())
+                    .startsWith("WARN warm-up failed")
+                    .endsWith("%s must have %d bytes free, got %d".formatted(directory, GIBIBYTE, GIBIBYTE - 1));
+            assertThat(dataDirectory).isEmptyDirectory();
+        }
+    }
+
+    @Test
+    void completesImmediatelyIfDisabled(@TempDir Path dataDirectory) throws IOException {
+        try (WarmUp warmUp = new WarmUp(dataDirectory.resolve("warm-up"), Duration.ZERO, _ -> GIBIBYTE, log)) {
+            assertThat(warmUp.start()).isCompleted();
+            assertThat(events).isEmpty();
+        }
+    }
+
+    @Test
+    void doesNotStartAfterClose(@TempDir Path dataDirectory) throws IOException {
+        WarmUp warmUp = new WarmUp(dataDirectory.resolve("warm-up"), TIMEOUT, _ -> GIBIBYTE, log);
+        warmUp.close();
+
+        assertThat(warmUp.start()).isCompleted();
+        assertThat(events).isEmpty();
+    }
+}
