@@ -44,6 +44,13 @@ record DataCommand(String name, List<?> arguments, List<Access> accesses) {
         return new DataCommand("RESTOREREPORT", List.of(key, eventTimeMillis, value), List.of(write));
     }
 
+    /** It is recorded as a report that never takes effect, so {@code eventTimeMillis} must precede a SET of {@code key}. */
+    static DataCommand createOutdatedReport(String key, byte[] value, long eventTimeMillis) {
+        Access report =
+                new Access(key, Access.Type.REPORT, Access.computeDigest(value), Access.NO_TIME, Access.NO_TIME);
+        return new DataCommand("SETNEWER", List.of(key, eventTimeMillis, value), List.of(report));
+    }
+
     static DataCommand createReport(String key, byte[] value, long eventTimeMillis) {
         Access report =
                 new Access(key, Access.Type.REPORT, Access.computeDigest(value), Access.NO_TIME, eventTimeMillis);

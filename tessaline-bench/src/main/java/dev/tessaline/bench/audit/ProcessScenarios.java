@@ -7,6 +7,8 @@ import dev.tessaline.bench.cluster.NodeProcess;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Scenarios that kill, restart, pause and overload processes, and set their clocks. */
 final class ProcessScenarios {
@@ -91,6 +93,7 @@ final class ProcessScenarios {
             sleepSeconds(15);
             traffic.stopClients();
         });
+        sendOutdatedReportsForLargeValues(audit);
         Traffic singleClient =
                 new Traffic(audit.recording, () -> audit.getAddresses().subList(0, 1));
         singleClient.startClients(1, Duration.ofMillis(100), mix::createLargePipeline);
@@ -104,6 +107,22 @@ final class ProcessScenarios {
                 new Traffic(audit.recording, () -> audit.getAddresses().subList(0, 1));
         deepPipelines.startClients(48, Duration.ofMillis(500), mix::createDeepPipeline);
         pauseRackUnderOverload(audit, deepPipelines);
+    }
+
+    /** Each small report makes the replicas rewrite a large value, and the values together exceed a small node's heap. */
+    private static void sendOutdatedReportsForLargeValues(AuditedCluster audit)
+            throws IOException, InterruptedException {
+        List<String> keys = IntStream.range(0, 100)
+                .mapToObj(index -> "audit:outdated:" + index)
+                .toList();
+        long eventTimeMillis = audit.recording.getTimeMicros() / 1000 - 1000;
+        Traffic traffic = new Traffic(audit.recording, audit::getAddresses);
+        for (String key : keys) {
+            traffic.runBatches(List.of(key), _ -> DataCommand.createSet(Map.of(key, CommandMix.createValue(2 << 20))));
+        }
+        traffic.runBatches(
+                keys, key -> DataCommand.createOutdatedReport(key, CommandMix.createUniqueValue(), eventTimeMillis));
+        audit.restoreCluster();
     }
 
     private static void pauseRackUnderOverload(AuditedCluster audit, Traffic overload)

@@ -51,12 +51,12 @@ final class RetiredKeys {
                 DataCommand.createGet(List.of(key)));
     }
 
-    private static List<DataCommand> appendRead(DataCommand write) {
+    static List<DataCommand> appendRead(DataCommand write) {
         return List.of(
                 write, DataCommand.createGet(List.of(write.accesses().getFirst().key())));
     }
 
-    private static DataCommand createFirstReport(String key) {
+    static DataCommand createFirstReport(String key) {
         return DataCommand.createReport(key, key.getBytes(StandardCharsets.UTF_8), EVENT_TIME_MILLIS);
     }
 

@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
@@ -16,6 +18,7 @@ final class Traffic {
     private static final int PIPELINES_PER_CONNECTION = 100;
     private static final int KEYS_PER_BATCH = 200;
     private static final Duration RECONNECT_DELAY = Duration.ofMillis(50);
+    private static final Duration MAX_RACE_DELAY = Duration.ofMillis(4);
     private static final Duration BATCH_TIMEOUT = Duration.ofSeconds(60);
 
     /** What a client does with one connection. */
@@ -38,6 +41,7 @@ final class Traffic {
     void startStandardClients(int bulkKeyCount) throws IOException, InterruptedException {
         runBatches(CommandMix.PRELOADED_KEYS, key -> CommandMix.createSet(List.of(key)));
         RetiredKeys.retireKeys(this);
+        RacedKeys.raceAndDeleteKeys(this);
         BulkKeys bulkKeys = new BulkKeys(recording, bulkKeyCount);
         runBatches(bulkKeys.getKeys(), bulkKeys::createFirstWrite);
         startClients(6, Duration.ofMillis(25), bulkKeys::createPipeline);
@@ -73,8 +77,20 @@ final class Traffic {
         }
     }
 
-    /** Reads every key that any command tried to write. */
+    /** Sends each pipeline once, after a short random delay. All their calls are recorded as concurrent. */
+    void racePipelines(List<List<DataCommand>> pipelines) throws InterruptedException {
+        Phaser callsStarted = new Phaser(pipelines.size());
+        List<Thread> senders = pipelines.stream()
+                .map(pipeline -> Thread.ofPlatform().start(() -> sendRacingPipeline(pipeline, callsStarted)))
+                .toList();
+        for (Thread sender : senders) {
+            sender.join();
+        }
+    }
+
+    /** Repeats the reports of the {@link RacedKeys}, then reads every key that any command tried to write. */
     void readBackKeys() throws IOException, InterruptedException {
+        RacedKeys.repeatHeldReports(this, recording);
         List<String> keys = recording.getCalls().stream()
                 .filter(call -> !call.isRead())
                 .map(call -> call.access().key())
@@ -95,6 +111,19 @@ final class Traffic {
                     return false;
                 }
             });
+        }
+    }
+
+    private void sendRacingPipeline(List<DataCommand> pipeline, Phaser callsStarted) {
+        try (RecordingClient client = new RecordingClient(recording, chooseAddress())) {
+            client.runPipeline(() -> {
+                callsStarted.arriveAndAwaitAdvance();
+                LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(MAX_RACE_DELAY.toNanos()));
+                return pipeline;
+            });
+        } catch (IOException exception) {
+            callsStarted.forceTermination();
+            recording.addViolation("a racing client failed: " + exception);
         }
     }
 

@@ -28,6 +28,10 @@ final class Verdict {
                 "%d calls on %d keys; %d keys have no legal order%n",
                 calls.size(), histories.size(), unexplained.size());
         unexplained.stream()
+                .collect(Collectors.groupingBy(
+                        call -> call.access().key().replaceAll("\\d+$", "*"), Collectors.counting()))
+                .forEach((pattern, keyCount) -> System.out.printf("%d of them match %s%n", keyCount, pattern));
+        unexplained.stream()
                 .limit(MAX_PRINTED_VIOLATIONS)
                 .forEach(call -> recording.addViolation("no order explains " + call));
         for (Forgery forgery : Forgery.values()) {
