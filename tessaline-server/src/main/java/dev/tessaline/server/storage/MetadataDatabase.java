@@ -42,7 +42,8 @@ final class MetadataDatabase implements Closeable {
         database = new RocksDatabase(
                 directory,
                 RocksDatabase.createOptions().setWalRecoveryMode(recoveryMode),
-                List.of(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, familyOptions)));
+                List.of(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, familyOptions)),
+                _ -> {});
         try {
             // Loading everything verifies every checksum before the node relies on any entry.
             byte[] positions = load("").get(POSITIONS_KEY);

@@ -24,6 +24,9 @@ final class RecordWriter implements AutoCloseable {
     private static final int READ_THREAD_COUNT = 8;
     private static final long RECLAIM_INTERVAL_SECONDS = 10;
 
+    /** A small record that loses its merge can make the winner inherit a report history, which rewrites a value of any size. */
+    private static final int MAX_REWRITTEN_BYTES = 2 << 20;
+
     private final ScheduledExecutorService checkpointThread = StorageThreads.createScheduler("storage-checkpoint");
     private final ThreadPoolExecutor compactionThread = StorageThreads.createPool("storage-compact", 1);
     private final ThreadPoolExecutor readThreads = StorageThreads.createPool("storage-version", READ_THREAD_COUNT);
@@ -48,11 +51,17 @@ final class RecordWriter implements AutoCloseable {
     void commit(List<Mutation.OfRecords> mutations) throws IOException {
         Map<Key, KeyState> states = stateLoader.loadStates(mutations);
         List<LogChange> changes = new ArrayList<>(states.size());
+        int rewrittenBytes = 0;
         for (Mutation.OfRecords mutation : mutations) {
             switch (mutation) {
                 case Mutation.Merge merge -> {
                     for (KeyedValue record : merge.records()) {
-                        addMerge(record, states, changes);
+                        rewrittenBytes += addMerge(record, states, changes);
+                        if (rewrittenBytes >= MAX_REWRITTEN_BYTES) {
+                            logWriter.append(changes);
+                            changes.clear();
+                            rewrittenBytes = 0;
+                        }
                     }
                 }
                 case Mutation.Purge purge -> purge.headers().forEach(header -> addPurge(header, states, changes));
@@ -85,13 +94,14 @@ final class RecordWriter implements AutoCloseable {
         readThreads.close();
     }
 
-    private void addMerge(KeyedValue record, Map<Key, KeyState> states, List<LogChange> changes) throws IOException {
+    /** Returns by how many bytes the value of the added change, if any, exceeds that of {@code record}. */
+    private int addMerge(KeyedValue record, Map<Key, KeyState> states, List<LogChange> changes) throws IOException {
         Key key = record.key();
         KeyState state = Objects.requireNonNull(states.get(key));
         RecordHeader present = state.header();
         RecordHeader header = record.getHeader();
         if (!header.changes(present)) {
-            return;
+            return 0;
         }
         VersionedValue merged = present != null && header.supersedes(present)
                 ? record.value().inheritReportHistory(present.version())
@@ -101,6 +111,7 @@ final class RecordWriter implements AutoCloseable {
                 key,
                 new KeyState(
                         new KeyedValue(key, merged).getHeader(), state.sideRows() || RowCodec.needsSideRows(merged)));
+        return Math.max(0, merged.getValueLength() - record.value().getValueLength());
     }
 
     /** Returns the record of {@code header}, which is either stored or the latest of its key in {@code changes}. */

@@ -3,23 +3,32 @@ package dev.tessaline.server.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
+import com.sun.management.ThreadMXBean;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.StorageException;
+import dev.tessaline.core.store.Version;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.server.storage.cold.ColdStore;
 import dev.tessaline.server.storage.cold.RocksDatabase;
 import dev.tessaline.server.storage.directory.CopyMarker;
 import dev.tessaline.server.storage.directory.DataDirectory;
+import dev.tessaline.server.storage.format.LogChange;
 import dev.tessaline.server.storage.log.LogFile;
 import dev.tessaline.server.storage.memory.StorageSettings;
 import dev.tessaline.server.storage.records.Checkpoint;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -163,6 +172,35 @@ class DiskFaultTest {
         }
     }
 
+    /** The first append fails, so the allocation up to that failure is what a commit holds at one time. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void outdatedReportsLoadFewLargeValuesAtATime() throws Exception {
+        var largeValue = new VersionedValue(
+                new Version(2, Version.MARKABLE_PREFIX), new byte[1 << 20], VersionedValue.NO_EXPIRY);
+        var report = new VersionedValue(new Version(1, Version.REPORT_FLAG), new byte[1], VersionedValue.NO_EXPIRY);
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        try (DataDirectory files = DataDirectory.open(directory)) {
+            RocksDatabase.loadNativeLibrary(directory);
+            try (RecordDatabase records = RecordDatabase.open(files, StorageSettings.DEFAULT);
+                    var writer = new RecordWriter(records, new StorageHealth(files, _ -> {}))) {
+                writer.commit(createMergeForAllKeys(largeValue));
+                try (var _ = new FileSizeLimit(0)) {
+                    long allocatedBytes = threads.getCurrentThreadAllocatedBytes();
+                    assertThrows(IOException.class, () -> writer.commit(createMergeForAllKeys(report)));
+                    assertThat(threads.getCurrentThreadAllocatedBytes() - allocatedBytes)
+                            .isLessThan(10L << 20);
+                }
+
+                writer.commit(createMergeForAllKeys(report));
+
+                for (KeyedValue record : RECORDS) {
+                    assertThat(records.read(record.key())).isEqualTo(largeValue.inheritReportHistory(report.version()));
+                }
+            }
+        }
+    }
+
     /** The log has stopped growing, so the write that fails is a checkpoint's. Needs root, to mount a file system. */
     @Test
     @Tag("external")
@@ -197,6 +235,34 @@ class DiskFaultTest {
         }
     }
 
+    /** The disk has space to reopen the tables, but not to flush them. Needs root, to mount a file system. */
+    @Test
+    @Tag("external")
+    void recoversFromRepeatedFlushFailuresOnANearlyFullDisk() throws Exception {
+        RocksDatabase.loadNativeLibrary(directory);
+        TestFiles.runProgram("mount", "--types=tmpfs", "--options=size=200m", "tmpfs", directory.toString());
+        try {
+            Path filler = Files.write(directory.resolve("filler"), new byte[199 << 20]);
+            List<LogChange> changes = TestStore.createRecords(0, 500, 3000).stream()
+                    .<LogChange>map(record -> new LogChange.OfKey(record.key(), record.value(), false))
+                    .toList();
+            assertTimeoutPreemptively(Duration.ofSeconds(40), () -> {
+                try (var cold = new ColdStore(directory.resolve("tables"), StorageSettings.DEFAULT)) {
+                    for (int attempt = 0; attempt < 3; attempt++) {
+                        cold.write(changes, 0);
+                        assertThatThrownBy(cold::flush).hasMessageContaining("No space left");
+                    }
+                    Files.delete(filler);
+                    cold.write(changes, 0);
+                    cold.flush();
+                    assertThat(cold.isEmpty(RangeSet.ALL)).isFalse();
+                }
+            });
+        } finally {
+            TestFiles.runProgram("umount", "--lazy", directory.toString());
+        }
+    }
+
     /** Needs root, to mount a file system. */
     @Test
     @Tag("external")
@@ -214,6 +280,12 @@ class DiskFaultTest {
         } finally {
             TestFiles.runProgram("umount", "--lazy", directory.toString());
         }
+    }
+
+    private static List<Mutation.OfRecords> createMergeForAllKeys(VersionedValue value) {
+        return List.of(new Mutation.Merge(RECORDS.stream()
+                .map(record -> new KeyedValue(record.key(), value))
+                .toList()));
     }
 
     private static void retryUntilSuccess(Consumer<Completion> mutation) throws InterruptedException {

@@ -3,7 +3,6 @@ package dev.tessaline.server.storage.cold;
 import dev.tessaline.server.storage.format.ColdFamily;
 import dev.tessaline.server.storage.memory.StorageSettings;
 import java.io.Closeable;
-import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.rocksdb.BlockBasedTableConfig;
@@ -50,19 +49,12 @@ final class ColdOptions implements Closeable {
     private static final double MAX_OBSOLETE_FILE_RATIO = 2;
 
     private final StorageSettings settings;
-    private final SstFileManager fileManager;
     private final TableWritePacer pacer = new TableWritePacer();
     private final LRUCache blockCache;
     private final BloomFilter filter = new BloomFilter(FILTER_BITS_PER_KEY);
 
-    ColdOptions(StorageSettings settings) throws IOException {
+    ColdOptions(StorageSettings settings) {
         this.settings = settings;
-        try {
-            fileManager = new SstFileManager(
-                    Env.getDefault(), null, DELETION_BYTES_PER_SECOND, MAX_OBSOLETE_FILE_RATIO, DELETION_STEP_BYTES);
-        } catch (RocksDBException e) {
-            throw new IOException(e.getMessage(), e);
-        }
         blockCache = new LRUCache(settings.getBlockCacheBytes(), AUTOMATIC_SHARD_BITS, false, INDEX_CACHE_FRACTION);
     }
 
@@ -70,9 +62,19 @@ final class ColdOptions implements Closeable {
         return pacer;
     }
 
+    /**
+     * Gives {@code options} a new file manager, which each opening needs. The thread with which a manager waits for disk space
+     * outlives its database, and the next database would wait for that thread forever if it also found the disk full.
+     */
+    static void renewFileManager(DBOptions options) throws RocksDBException {
+        try (var fileManager = new SstFileManager(
+                Env.getDefault(), null, DELETION_BYTES_PER_SECOND, MAX_OBSOLETE_FILE_RATIO, DELETION_STEP_BYTES)) {
+            options.setSstFileManager(fileManager);
+        }
+    }
+
     DBOptions createDatabaseOptions() {
         return RocksDatabase.createOptions()
-                .setSstFileManager(fileManager)
                 .setAtomicFlush(true)
                 .setAvoidFlushDuringShutdown(true)
                 .setAvoidUnnecessaryBlockingIO(true)
@@ -120,7 +122,6 @@ final class ColdOptions implements Closeable {
 
     @Override
     public void close() {
-        fileManager.close();
         pacer.close();
         filter.close();
         blockCache.close();

@@ -63,7 +63,8 @@ public final class ColdStore implements Closeable {
                     coldOptions
                             .createDatabaseOptions()
                             .setRateLimiter(getPacer().getLimiter()),
-                    coldOptions.describeFamilies());
+                    coldOptions.describeFamilies(),
+                    ColdOptions::renewFileManager);
             reader = new ColdReader(database, cache);
             resources.release();
         }

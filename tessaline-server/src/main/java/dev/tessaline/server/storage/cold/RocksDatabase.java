@@ -40,22 +40,31 @@ public final class RocksDatabase implements Closeable {
         void run(RocksDB database, List<ColumnFamilyHandle> families) throws RocksDBException;
     }
 
+    /** Changes the options before each opening. */
+    @FunctionalInterface
+    public interface OptionsUpdate {
+        void apply(DBOptions options) throws RocksDBException;
+    }
+
     private static final Logger LOGGER = LoggerFactory.getLogger(RocksDatabase.class);
 
     private final Path directory;
     private final DBOptions options;
     private final List<ColumnFamilyDescriptor> descriptors;
+    private final OptionsUpdate optionsUpdate;
     private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock();
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
     private @Nullable RocksDB database;
     private volatile boolean writeFailed;
 
     /** Opens or creates the instance, and takes ownership of {@code options} and of the descriptors' options. */
-    public RocksDatabase(Path directory, DBOptions options, List<ColumnFamilyDescriptor> descriptors)
+    public RocksDatabase(
+            Path directory, DBOptions options, List<ColumnFamilyDescriptor> descriptors, OptionsUpdate optionsUpdate)
             throws IOException {
         this.directory = directory;
         this.options = options;
         this.descriptors = descriptors;
+        this.optionsUpdate = optionsUpdate;
         try {
             DurableFiles.createDirectories(directory);
             reopen();
@@ -166,6 +175,7 @@ public final class RocksDatabase implements Closeable {
         lock.writeLock().lock();
         try {
             closeInstance();
+            optionsUpdate.apply(options);
             database = RocksDB.open(options, directory.toString(), descriptors, families);
         } catch (RocksDBException e) {
             if (writeFailed) {
