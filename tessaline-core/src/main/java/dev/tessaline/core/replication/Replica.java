@@ -15,6 +15,7 @@ import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.runtime.Metrics;
+import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Page;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.RecordStore;
@@ -103,12 +104,14 @@ public final class Replica {
             store.write(request.key(), request.value(), attempt);
             return;
         }
-        // The value must not be written, but an equal or later record on disk still satisfies the request.
+        // The value must not be written, but a record that it would not change still satisfies the request.
         store.readHeader(
                 request.key(),
                 Callback.<@Nullable RecordHeader>of(
                         header -> attempt.reply(
-                                request.value().supersedes(convertHeader(header))
+                                new KeyedValue(request.key(), request.value())
+                                                .getHeader()
+                                                .changes(header)
                                         ? ReplyBody.Status.BELOW_PURGE_FLOOR
                                         : ReplyBody.Status.STORED),
                         attempt::replyFailure));

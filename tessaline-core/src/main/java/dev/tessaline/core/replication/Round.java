@@ -205,17 +205,17 @@ abstract class Round {
         long hedgeDelayNanos = table.getLatencies().getHedgeDelayNanos();
         long backoffNanos = Math.max(hedgeDelayNanos, Math.min(nowNanos - startNanos, MAX_RETRY_DELAY_NANOS));
         retryNanos = nowNanos + Math.min(backoffNanos, deadlineNanos - nowNanos);
-        boolean resendToAll = nowNanos - lastResendNanos
-                >= Math.max(MIN_RESEND_DELAY_NANOS, 2 * hedgeDelayNanos)
-                        + RESEND_DELAY_NANOS_PER_BYTE * getValueBytes();
+        long resendDelayNanos = Math.max(MIN_RESEND_DELAY_NANOS, 2 * hedgeDelayNanos);
+        boolean resendToAll =
+                nowNanos - lastResendNanos >= resendDelayNanos + RESEND_DELAY_NANOS_PER_BYTE * getValueBytes();
         if (resendToAll) {
             lastResendNanos = nowNanos;
         }
         List.copyOf(contacts).forEach(contact -> retryContact(contact, resendToAll, nowNanos));
         retryCount++;
         askDeferredNodes();
-        // Silence is usually a short stall of all replicas, which requests to further nodes would prolong.
-        askMoreNodes(resendToAll);
+        // A short silence is usually a stall of all replicas, which requests to further nodes would prolong.
+        askMoreNodes(resendToAll || (nowNanos - startNanos >= resendDelayNanos && !hasOwnerReply()));
     }
 
     private void retryContact(Contact contact, boolean resendToAll, long nowNanos) {

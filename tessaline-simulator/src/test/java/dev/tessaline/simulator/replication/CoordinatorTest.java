@@ -10,11 +10,14 @@ import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.ReplicationSettings;
+import dev.tessaline.core.replication.Report;
 import dev.tessaline.core.replication.RequestException.Kind;
 import dev.tessaline.core.replication.ScanPage;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.environment.Packet;
@@ -76,6 +79,17 @@ class CoordinatorTest {
         cluster.awaitResult(write);
 
         assertThat(misroutedStores.getMatchCount()).isZero();
+    }
+
+    @Test
+    void findsOwnersBehindManySilentNodes() {
+        StaticCluster large = new StaticCluster(33);
+        large.nodes.stream().skip(4).forEach(node -> node.host.crash());
+
+        for (int index = 0; index < 60; index++) {
+            assertThat(large.awaitResult(large.nodes.get(3).get(Key.of("key" + index))))
+                    .isNull();
+        }
     }
 
     @Test
@@ -316,6 +330,23 @@ class CoordinatorTest {
             cluster.awaitResult(first.setNewer(KEY, eventTimeMillis, "at" + eventTimeMillis));
         }
         assertThat(cluster.awaitResult(second.get(KEY))).isEqualTo("at3000");
+    }
+
+    @Test
+    void aReadReturnsNoReportWhoseHistoryOnlyOneReplicaKeeps() {
+        third.host.crash();
+        first.host.getDisk().mergeRecord(new KeyedValue(KEY, new Report(2000, new byte[] {1}).toRecord()));
+        NetworkRule writeBacks = network.hold(packet -> packet.type() == STORE_TYPE);
+        CompletableFuture<String> read = first.get(KEY);
+        cluster.simulation.runFor(Duration.ofMillis(50));
+        assertThat(writeBacks.getMatchCount()).isPositive();
+        var version = new Version(SimulatedHost.START_WALL_TIME_MICROS, Version.MARKABLE_PREFIX);
+        second.host.getDisk().mergeRecord(new KeyedValue(KEY, VersionedValue.createTombstone(version)));
+        raisePurgeFence(version.timestampMicros() - 1);
+
+        writeBacks.release();
+
+        assertThat(cluster.awaitResult(read)).isNull();
     }
 
     @Test
