@@ -105,13 +105,12 @@ public final class Replica {
             return;
         }
         // The value must not be written, but a record that it would not change still satisfies the request.
+        RecordHeader received = new KeyedValue(request.key(), request.value()).getHeader();
         store.readHeader(
                 request.key(),
                 Callback.<@Nullable RecordHeader>of(
                         header -> attempt.reply(
-                                new KeyedValue(request.key(), request.value())
-                                                .getHeader()
-                                                .changes(header)
+                                received.changes(header)
                                         ? ReplyBody.Status.BELOW_PURGE_FLOOR
                                         : ReplyBody.Status.STORED),
                         attempt::replyFailure));

@@ -1,7 +1,7 @@
 package dev.tessaline.core.replication;
 
 import dev.tessaline.core.ownership.descriptor.Entry;
-import dev.tessaline.core.ownership.descriptor.Role;
+import dev.tessaline.core.replication.ContactTable.Contact;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.replication.protocol.ReplyBody;
 import dev.tessaline.core.replication.protocol.ReplyMessage;
@@ -9,7 +9,6 @@ import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.wire.WireFormatException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,9 +34,7 @@ abstract class Round {
     private final Router router;
     private final long token;
     private final long deadlineNanos;
-    private final List<Contact> contacts = new ArrayList<>(Member.RACK_COUNT);
-    /** The latest reply of each contact that has answered. */
-    private final List<ReplicaReply> replies = new ArrayList<>(Member.RACK_COUNT);
+    private final ContactTable contacts = new ContactTable();
 
     private List<NodeId> deferredNodes = List.of();
     private long id;
@@ -53,20 +50,6 @@ abstract class Round {
         this.router = table.getRouter();
         this.token = token;
         this.deadlineNanos = deadlineNanos;
-    }
-
-    /** A node that this round has asked. */
-    private static final class Contact {
-        final NodeId node;
-        final int rack;
-        long sentNanos;
-        boolean awaitingReply = true;
-        int replyIndex = -1;
-
-        Contact(Member member) {
-            this.node = member.id();
-            this.rack = member.rack();
-        }
     }
 
     abstract ReplicaRequest createRequest(long roundId);
@@ -114,10 +97,10 @@ abstract class Round {
         initialNodes.forEach(this::addContact);
         initialContactCount = contacts.size();
         for (int index = 0; index < initialContactCount; index++) {
-            Contact contact = contacts.get(index);
+            Contact contact = contacts.getContact(index);
             sendRequest(contact, startNanos);
-            if (index == 0 && contact.awaitingReply && isLocalReplyAwaited() && router.isLocal(contact.node)) {
-                contacts.subList(1, initialContactCount).clear();
+            if (index == 0 && contact.isAwaitingReply() && isLocalReplyAwaited() && router.isLocal(contact.node)) {
+                contacts.retainFirstContact();
                 deferredNodes = initialNodes;
                 return;
             }
@@ -133,23 +116,14 @@ abstract class Round {
     final void finishWithQuorum() {
         finish();
         if (contacts.size() > initialContactCount) {
-            router.recordOwners(token, QuorumRule.mergeDescriptors(replies));
+            router.recordOwners(token, QuorumRule.mergeDescriptors(contacts.getReplies()));
         }
     }
 
     /** Lets the {@link LagDetector}, if it is free, follow the contacts that have not executed the request. */
     final void sampleLag() {
         if (!table.getLagDetector().isSampling() && !wasRetried()) {
-            table.getLagDetector()
-                    .startSample(
-                            id,
-                            contacts.stream()
-                                    .filter(contact -> contact.replyIndex < 0
-                                            || !replies.get(contact.replyIndex)
-                                                    .body()
-                                                    .isSuccess())
-                                    .map(contact -> contact.node)
-                                    .toList());
+            table.getLagDetector().startSample(id, contacts.getNodesWithoutSuccess());
         }
     }
 
@@ -167,7 +141,7 @@ abstract class Round {
             table.getLagDetector().handleLateReply(node, message);
             return;
         }
-        Contact contact = findContact(node);
+        Contact contact = contacts.findContact(node);
         if (contact == null) {
             return;
         }
@@ -175,18 +149,18 @@ abstract class Round {
         if (body == null) {
             throw new WireFormatException("the reply of node %s does not fit its request".formatted(node));
         }
-        if (contact.awaitingReply && isLatencySample() && !router.isLocal(node)) {
-            table.getLatencies().recordRoundTrip(node, table.getTimeNanos() - contact.sentNanos);
+        if (contact.isAwaitingReply() && isLatencySample() && !router.isLocal(node)) {
+            table.getLatencies().recordRoundTrip(node, table.getTimeNanos() - contact.getSentNanos());
         }
         ReplicaReply reply =
                 new ReplicaReply(node, contact.rack, message.encodedState().state(), body);
-        recordReply(contact, reply);
-        evaluateReplies(replies);
+        contacts.recordReply(contact, reply);
+        evaluateReplies(contacts.getReplies());
         if (finished) {
             return;
         }
         askDeferredNodes();
-        if (!reply.body().isSuccess() || !isAwaitingReply()) {
+        if (!reply.body().isSuccess() || !contacts.isAwaitingReply()) {
             askMoreNodes(false);
         } else if (isSentToAllReplicas()) {
             askNamedNodes(reply);
@@ -211,42 +185,36 @@ abstract class Round {
         if (resendToAll) {
             lastResendNanos = nowNanos;
         }
-        List.copyOf(contacts).forEach(contact -> retryContact(contact, resendToAll, nowNanos));
+        // A reply of the local replica can add contacts during this loop, and those have just been asked.
+        int contactCount = contacts.size();
+        for (int index = 0; index < contactCount; index++) {
+            retryContact(contacts.getContact(index), resendToAll, nowNanos);
+        }
         retryCount++;
         askDeferredNodes();
         // A short silence is usually a stall of all replicas, which requests to further nodes would prolong.
-        askMoreNodes(resendToAll || (nowNanos - startNanos >= resendDelayNanos && !hasOwnerReply()));
+        askMoreNodes(resendToAll || (nowNanos - startNanos >= resendDelayNanos && !contacts.hasOwnerReply()));
     }
 
     private void retryContact(Contact contact, boolean resendToAll, long nowNanos) {
         // One slow read from the local disk is no reason to avoid the local replica, which answers most from memory.
-        if (contact.awaitingReply && !wasRetried() && isLatencySample() && !router.isLocal(contact.node)) {
+        if (contact.isAwaitingReply() && !wasRetried() && isLatencySample() && !router.isLocal(contact.node)) {
             table.getLatencies().recordTimeout(contact.node, nowNanos);
         }
-        if (resendToAll || (!contact.awaitingReply && !isUsable(replies.get(contact.replyIndex)))) {
+        if (resendToAll || contacts.hasUnusableReply(contact)) {
             sendRequest(contact, nowNanos);
-        }
-    }
-
-    private void recordReply(Contact contact, ReplicaReply reply) {
-        contact.awaitingReply = false;
-        if (contact.replyIndex < 0) {
-            contact.replyIndex = replies.size();
-            replies.add(reply);
-        } else {
-            replies.set(contact.replyIndex, reply);
         }
     }
 
     /** An owner's descriptor names the other owners, so without {@code forceWalk} one such reply ends the walk. */
     private void askMoreNodes(boolean forceWalk) {
         router.guessOwners(token).forEach(this::askNode);
-        List.copyOf(replies).forEach(this::askNamedNodes);
-        if (!forceWalk && hasOwnerReply()) {
+        List.copyOf(contacts.getReplies()).forEach(this::askNamedNodes);
+        if (!forceWalk && contacts.hasOwnerReply()) {
             return;
         }
         for (int rack = 0; rack < Member.RACK_COUNT; rack++) {
-            if (forceWalk ? !hasUsableVote(rack) : !isAwaitingReply(rack)) {
+            if (forceWalk ? !contacts.hasUsableVote(rack) : !contacts.isAwaitingReply(rack)) {
                 askNextClockwiseNode(rack);
             }
         }
@@ -273,7 +241,7 @@ abstract class Round {
 
     private void askNextClockwiseNode(int rack) {
         router.getClockwiseNodes(token, rack, CLOCKWISE_NODES_PER_ATTEMPT * (retryCount + 1)).stream()
-                .filter(node -> findContact(node) == null)
+                .filter(node -> contacts.findContact(node) == null)
                 .findFirst()
                 .ifPresent(this::askNode);
     }
@@ -287,54 +255,15 @@ abstract class Round {
 
     /** Returns null if {@code node} is a contact already or is not an active member. */
     private @Nullable Contact addContact(NodeId node) {
-        Member member = findContact(node) == null ? router.findActiveMember(node) : null;
-        if (member == null) {
-            return null;
-        }
-        contacts.add(new Contact(member));
-        return contacts.getLast();
+        Member member = contacts.findContact(node) == null ? router.findActiveMember(node) : null;
+        return member == null ? null : contacts.addContact(member);
     }
 
     private void sendRequest(Contact contact, long nowNanos) {
         Member member = router.findActiveMember(contact.node);
         if (!finished && member != null) {
-            contact.sentNanos = nowNanos;
-            contact.awaitingReply = true;
+            contact.recordRequest(nowNanos);
             router.sendRequest(member, createRequest(id), reply -> handleReply(contact.node, reply));
         }
-    }
-
-    private @Nullable Contact findContact(NodeId node) {
-        for (Contact contact : contacts) {
-            if (contact.node.equals(node)) {
-                return contact;
-            }
-        }
-        return null;
-    }
-
-    private boolean isAwaitingReply() {
-        for (Contact contact : contacts) {
-            if (contact.awaitingReply) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private boolean isAwaitingReply(int rack) {
-        return contacts.stream().anyMatch(contact -> contact.rack == rack && contact.awaitingReply);
-    }
-
-    private boolean hasOwnerReply() {
-        return replies.stream().anyMatch(reply -> reply.state().role() == Role.OWNER);
-    }
-
-    private boolean hasUsableVote(int rack) {
-        return replies.stream().anyMatch(reply -> reply.rack() == rack && reply.isVote() && isUsable(reply));
-    }
-
-    private boolean isUsable(ReplicaReply reply) {
-        return reply.body().isSuccess() && replies.stream().noneMatch(reply::isOutdatedBy);
     }
 }
