@@ -12,8 +12,10 @@
         <include>bin/lib/*</include>
         <include>docs/**</include>
         <include>examples/**</include>
+        <include>journal/**</include>
         <include>README.md</include>
         <include>CHANGELOG.md</include>
+        <include>CONTRIBUTING.md</include>
       </includes>
     </fileSet>
     <fileSet>
