@@ -8,7 +8,11 @@ import dev.tessaline.core.ownership.persistence.Stage;
 import dev.tessaline.core.ownership.status.MoveKind;
 import dev.tessaline.core.ownership.status.OwnershipEvent;
 import dev.tessaline.core.ownership.status.WaitCause;
+import dev.tessaline.core.ring.Member;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
 
 /** The old owner's side of a handoff: steps 1 and 3, the abort, and the wait for the new owner's confirmation. */
 final class HandoffSender implements RangeProcedure {
@@ -16,6 +20,7 @@ final class HandoffSender implements RangeProcedure {
     private final RangeClient client;
     private final OwnerLocator locator;
     private int runningCount;
+    private boolean startingHandoffs;
 
     HandoffSender(OwnershipContext context, RangeClient client, OwnerLocator locator) {
         this.context = context;
@@ -30,8 +35,31 @@ final class HandoffSender implements RangeProcedure {
                 .count();
     }
 
-    boolean hasCapacity() {
-        return runningCount < context.settings().maxConcurrentHandoffs();
+    /**
+     * Passes the {@code ranges} that wait for their turn to {@code reconciler}, while there is capacity. Each rack begins at
+     * another third of the ring: the writes of a range that moves in two racks at once must wait until a pending node takes them.
+     */
+    void startQueuedHandoffs(Collection<LocalRange> ranges, Consumer<LocalRange> reconciler) {
+        long rackOffset = Long.divideUnsigned(-1L, Member.RACK_COUNT) * context.rack();
+        startingHandoffs = true;
+        List<LocalRange> queued = ranges.stream()
+                .filter(range -> canStartHandoff() && isQueued(range))
+                .sorted(Comparator.comparingLong(range -> range.getTokens().first() - rackOffset))
+                .toList();
+        for (LocalRange range : queued) {
+            if (canStartHandoff()) {
+                reconciler.accept(range);
+            }
+        }
+        startingHandoffs = false;
+    }
+
+    private static boolean isQueued(LocalRange range) {
+        return !range.isIdle() && range.getWork().awaitsHandoffCapacity;
+    }
+
+    private boolean canStartHandoff() {
+        return startingHandoffs && runningCount < context.settings().maxConcurrentHandoffs();
     }
 
     @Override
@@ -59,8 +87,8 @@ final class HandoffSender implements RangeProcedure {
             work.waitFor(MoveKind.HANDOFF_OUT, WaitCause.TARGET, range.target);
         } else if (range.isFenced()) {
             work.waitFor(MoveKind.HANDOFF_OUT, WaitCause.TAKEOVER, range.target);
-        } else if (!delayExpired || !hasCapacity() || range.getStage() != Stage.RECORDED) {
-            work.awaitsHandoffCapacity = delayExpired && !hasCapacity();
+        } else if (!delayExpired || !canStartHandoff() || range.getStage() != Stage.RECORDED) {
+            work.awaitsHandoffCapacity = delayExpired && !canStartHandoff();
             work.waitFor(MoveKind.HANDOFF_OUT, WaitCause.HANDOFF_QUEUE, range.target);
         } else {
             runningCount++;

@@ -85,11 +85,7 @@ final class RangeReconciler {
                 reconcileRange(range, nowNanos);
             }
         }
-        for (LocalRange range : table.getActiveRanges()) {
-            if (handoffSender.hasCapacity() && !range.isIdle() && range.getWork().awaitsHandoffCapacity) {
-                reconcileRange(range, nowNanos);
-            }
-        }
+        handoffSender.startQueuedHandoffs(table.getActiveRanges(), range -> reconcileRange(range, nowNanos));
         restartAdmission.countBusyWitnesses(table.getActiveRanges());
         for (LocalRange range : table.getActiveRanges()) {
             if (restartAdmission.isDue(range)) {
