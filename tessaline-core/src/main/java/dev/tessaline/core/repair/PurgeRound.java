@@ -51,7 +51,8 @@ final class PurgeRound {
     /** Returns whether {@code header} is a tombstone or an expired value that is old enough at {@code wallTimeMicros}. */
     static boolean isPurgeable(RecordHeader header, long wallTimeMicros, RepairSettings.Purging settings) {
         if (header.version().isSealed()) {
-            return true;
+            // Release 0.2.0 seals a tombstone that has inherited a report history. Its rounds would always be refused.
+            return !header.isPermanentTombstone();
         }
         long cutoffMillis = wallTimeMicros / 1000 - settings.minimumAge().toMillis();
         return !header.isPermanentTombstone()

@@ -104,16 +104,25 @@ public final class Replica {
             store.write(request.key(), request.value(), attempt);
             return;
         }
-        // The value must not be written, but a record that it would not change still satisfies the request.
-        RecordHeader received = new KeyedValue(request.key(), request.value()).getHeader();
         store.readHeader(
                 request.key(),
                 Callback.<@Nullable RecordHeader>of(
                         header -> attempt.reply(
-                                received.changes(header)
+                                needsWrite(request, header)
                                         ? ReplyBody.Status.BELOW_PURGE_FLOOR
                                         : ReplyBody.Status.STORED),
                         attempt::replyFailure));
+    }
+
+    /**
+     * Returns false if {@code present} satisfies {@code request}. It must have the report history of a record that a client may
+     * get, whereas a new report that it supersedes is just ignored.
+     */
+    private static boolean needsWrite(ReplicaRequest.Store request, @Nullable RecordHeader present) {
+        RecordHeader received = new KeyedValue(request.key(), request.value()).getHeader();
+        return request.sourceHorizon() == ReplicaRequest.Store.NEW_REPORT
+                ? received.supersedes(present)
+                : received.changes(present);
     }
 
     private void serveScan(ReplicaRequest.Scan scan, Attempt attempt) {

@@ -1,5 +1,6 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.store.VersionedValue;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +37,7 @@ final class SetNewerOperation extends Operation {
 
     @Override
     void start() {
-        new StoreRound(this, StoreRound.Kind.EVENT, newest, 0)
+        new StoreRound(this, StoreRound.Kind.EVENT, newest, ReplicaRequest.Store.NEW_REPORT)
                 .start(rounds.getRouter().guessOwners(batch.getKey().getToken()));
     }
 

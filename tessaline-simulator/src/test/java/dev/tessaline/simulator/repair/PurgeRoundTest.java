@@ -151,6 +151,27 @@ class PurgeRoundTest {
                                 replica.getRecords().get(key).version().hasReportHistory()));
     }
 
+    /** Release 0.2.0 seals a marked tombstone, which a newer replica refuses to do. */
+    @Test
+    void permanentTombstonesThatWereSealedDuringAnUpgradeBlockNoRound() {
+        cluster.simulation.getNetwork().drop(packet -> packet.requestType() != PURGE_STEP_TYPE);
+        Version marked = new Version(2, Version.MARKABLE_PREFIX + 1);
+        List<Replica> replicas = List.of(first, second, third);
+        for (int index = 0; index < replicas.size(); index++) {
+            Key key = createKey(1000 + index);
+            RepairOnlyCluster.writeRecord(key, VersionedValue.createTombstone(marked.toSealed()), replicas.get(index));
+            RepairOnlyCluster.writeRecord(
+                    key, VersionedValue.createTombstone(marked), replicas.get((index + 1) % replicas.size()));
+        }
+        Key deletedKey = createKey(2000);
+        RepairOnlyCluster.writeRecord(
+                deletedKey, VersionedValue.createTombstone(new Version(2, 1)), first, second, third);
+
+        cluster.simulation.runFor(Duration.ofMinutes(2));
+
+        assertThat(replicas).noneMatch(replica -> replica.getRecords().containsKey(deletedKey));
+    }
+
     @Test
     void aCopyFromBeforeThePurgeCannotSupplyDeletedKeys() {
         deleteKeys();

@@ -350,6 +350,15 @@ class CoordinatorTest {
     }
 
     @Test
+    void anOutdatedReportBelowThePurgeFloorNeedsNoQuery() {
+        cluster.awaitResult(first.set(KEY, "value"));
+        raisePurgeFence(SimulatedHost.START_WALL_TIME_MICROS);
+        network.drop(packet -> packet.type() == QUERY_TYPE);
+
+        assertThat(cluster.awaitResult(first.setNewer(KEY, 2000, "outdated"))).isNotNull();
+    }
+
+    @Test
     void storeDelayedPastAPurgeIsRefused() {
         NetworkRule delayed = network.hold(packet -> packet.type() == STORE_TYPE);
         assertThat(cluster.awaitFailure(outsider.set(KEY, "late"))).isEqualTo(Kind.UNCERTAIN);

@@ -51,10 +51,13 @@ public sealed interface ReplicaRequest extends Message {
     /**
      * Merges one record durably. Layout: {@code roundId:8 key value sourceHorizon:varint}.
      *
-     * @param sourceHorizon the {@code PurgeFence} horizon under which {@code value} was read, or 0 for a new value
+     * @param sourceHorizon the {@code PurgeFence} horizon under which {@code value} was read; 0 for a SET or DEL, or {@link #NEW_REPORT}
      */
     record Store(long roundId, Key key, VersionedValue value, long sourceHorizon) implements ReplicaRequest {
         public static final int TYPE = 81;
+
+        /** The {@code sourceHorizon} of a report that follows no query. */
+        public static final long NEW_REPORT = -1;
 
         public static Store decode(WireReader reader) {
             return new Store(
