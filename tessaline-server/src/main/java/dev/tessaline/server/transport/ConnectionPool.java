@@ -54,7 +54,6 @@ final class ConnectionPool {
     private final TurnPacer pacer = new TurnPacer();
     private Cancellable activityTimer = () -> {};
     private long queuedBytes;
-    private boolean turnEndScheduled;
 
     private record Route(Lane lane, NodeAddress destination) {}
 
@@ -202,15 +201,7 @@ final class ConnectionPool {
         while (!unflushedConnections.isEmpty()) {
             unflushedConnections.remove().flush();
         }
-        if (!turnEndScheduled) {
-            turnEndScheduled = true;
-            loop.executeAfterTurn(this::finishTurn);
-        }
-    }
-
-    private void finishTurn() {
-        turnEndScheduled = false;
-        pacer.finishTurn();
+        loop.execute(pacer::finishTurn);
     }
 
     /** Dispatches the messages of a received frame and returns their count. */

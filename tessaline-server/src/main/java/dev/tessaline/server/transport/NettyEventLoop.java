@@ -2,7 +2,6 @@ package dev.tessaline.server.transport;
 
 import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.runtime.EventLoop;
-import io.netty.channel.SingleThreadEventLoop;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.time.Duration;
 import java.util.concurrent.RejectedExecutionException;
@@ -33,13 +32,6 @@ public final class NettyEventLoop implements EventLoop {
             nettyLoop.execute(() -> runTask(task));
         } catch (RejectedExecutionException _) {
             // The loop has stopped with its node, so nothing waits for the task.
-        }
-    }
-
-    /** Runs {@code task} once no other task is left, just before the loop polls its sockets again. For the loop's thread. */
-    void executeAfterTurn(Runnable task) {
-        if (!nettyLoop.isShuttingDown()) {
-            ((SingleThreadEventLoop) nettyLoop).executeAfterEventLoopIteration(() -> runTask(task));
         }
     }
 
