@@ -112,16 +112,20 @@ final class ProcessScenarios {
     /** Each small report makes the replicas rewrite a large value, and the values together exceed a small node's heap. */
     private static void sendOutdatedReportsForLargeValues(AuditedCluster audit)
             throws IOException, InterruptedException {
-        List<String> keys = IntStream.range(0, 100)
+        List<String> keys = IntStream.range(0, 200)
                 .mapToObj(index -> "audit:outdated:" + index)
                 .toList();
         long eventTimeMillis = audit.recording.getTimeMicros() / 1000 - 1000;
         Traffic traffic = new Traffic(audit.recording, audit::getAddresses);
         for (String key : keys) {
-            traffic.runBatches(List.of(key), _ -> DataCommand.createSet(Map.of(key, CommandMix.createValue(2 << 20))));
+            traffic.runBatches(List.of(key), _ -> DataCommand.createSet(Map.of(key, CommandMix.createValue(4 << 20))));
         }
         traffic.runBatches(
                 keys, key -> DataCommand.createOutdatedReport(key, CommandMix.createUniqueValue(), eventTimeMillis));
+        for (String key : keys) {
+            traffic.runBatches(List.of(key), _ -> DataCommand.createGet(List.of(key)));
+        }
+        traffic.runBatches(keys, key -> DataCommand.createDelete(List.of(key)));
         audit.restoreCluster();
     }
 
