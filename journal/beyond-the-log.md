@@ -85,3 +85,17 @@ Not built:
 Phases of 15 s hid a limit: at 183,000/s for 60 s the cluster fell behind, with a median of 5.7 ms and a p99 of 1.7 s. That run has
 no profile. At 130,000/s on a busy host, one node's data loops took 1.4 cores, cold reads 0.6, flushes and compactions 0.3-0.6,
 commits 0.3 and checkpoints 0.15. The compactions' share grew toward the end of the run.
+
+A later profile found the cause: the kernel's first touch of new page cache pages took 0.76 cores per node, and the compactions' own
+work a small part of that. The likely reason is that this machine's host takes back the pages of deleted files. So the result follows the host:
+
+| Code, at 160,000/s for 60 s | Steal time in the run | p99, ms |
+|---|---|---|
+| 0.2.0 | 0.6 s | 11.2 and 20.4 |
+| 0.2.0 | 7.8 s | 48 |
+| 0.3.0 with the [dropped pacing](overload.md#tried-and-dropped), compactions at nice 12 | 0.6 s | 11.8 |
+| 0.3.0 with that pacing | 31 s; 42 s | 1,176 and 2,296; fell behind |
+| 0.3.0 | 2.5 s | 14.7, and 9.4 at 130,000/s |
+
+Deleting a file also blocked synced writes on this file system, which discards at once: 12-16 ms for 64 MiB, 50-70 ms for 512 MiB.
+RocksDB's file manager now deletes 4 MiB at a time. The runs above are too noisy to show its gain.

@@ -50,6 +50,21 @@ report, and a mark that reaches one replica during a round recreates the tombsto
 The first version stored tombstones again in the second pass even if it had found them sealed. With a sweep interval below
 the floor delay, the three replicas then undid each other's erasures forever; random schedules found it in 2,000 seeds.
 
+### A write that is concurrent with the first report
+
+A write took the mark from its query, so one that raced with the first report lost it (finding 14 of the [audit](promise-audit.md)).
+
+| Option | Outcome |
+|---|---|
+| The coordinator stores again if a replica says that it replaced a report | Not exact: the coordinator can die in between, and repair merges the two records without any coordinator. |
+| Every report beats every unmarked record | Simplest, but a late first report would undo a `SET`, against the released rules. |
+| A marker record under a hidden key | A second namespace for scans, exports and purges to know. |
+| The winner of a merge inherits the mark (chosen) | The mark is the lowest bit of the write id, so no version lies between the two forms of a write, and 0.2.0 orders them correctly. `VersionedValueTest` checks that merges still commute. |
+
+Both objections on paper had an answer. A replica refuses to seal a tombstone that it knows as permanent, so no other erases it. And
+only a `SET` or `DEL` needs the extra lookup, and only in tables that have ever held a report history. A write whose version is above
+all others had skipped that lookup. Writes of earlier releases have no free bit, and cannot be marked.
+
 ### Repeating a report with a relative expiry
 
 The version hashed the absolute expiry, so each repeat was another report and won half of the time.

@@ -63,7 +63,7 @@ windows. The stalls remained under Reno; the zero windows were their effect.
 Alternated with e5d5481 twice, on three nodes of 4 cores with 500,000 keys, the closed-loop peak fell from 458,000 and 492,000 to
 434,000 and 417,000 requests/s. We did not attribute that to one change.
 
-## What is left
+## What was left in 0.2.0
 
 **Five joins with two leaves.** p99 fell from 582 to 117 ms, against a goal of 15. While the moves run, C2 takes 30-65% of a core
 on each old member, and the control loop up to 20%. These were single runs on a busy host:
@@ -79,3 +79,41 @@ on each old member, and the control loop up to 20%. These were single runs on a 
 16 MiB had blocked the others' syncs for 30-70 ms; reads of 1 MiB took a rolling restart's p99.9 from 50-98 ms to mostly 15-22 ms,
 together with the last change to the warm-up. Five phases of 28 still had a spike of 31-223 ms on a quiet host, none in both runs,
 and we have no timeline of them.
+
+## Joins and leaves in 0.3.0
+
+The compiler was the wrong suspect. On machines of their own, nodes of 4 cores had a p99 of hundreds of milliseconds with more than a
+core idle, and compiling without speculation changed nothing (261 against 265 ms). Logging each round that waited for its timer, and CPU
+time per node, found three other causes.
+
+| Cause | Fix | Its own gain |
+|---|---|---|
+| A coordinator without a role asked the token map's targets, which own nothing yet, on every request | `OwnerHints` | p99 from 1,963 to 262 ms (2 cores, 110,000/s, one run each) |
+| Slot hints named neither joiners nor leavers, so four founders coordinated for eleven nodes. The scenario never sent a request to a joiner, even a NORMAL one. | Hints name joiners, and the scenario follows them | Not measured alone. Before, founders' loops took 88% of a core and joiners' 36%. |
+| All racks moved their ranges in token order, so a range was often pending in two. Its writes then wait until a pending node accepts stores, about 90 ms, and so does the pipeline behind them. | Racks start a third of the ring apart | From 136 such waits to 20 (25,000/s, one run each). No gain in p99 beyond the noise. |
+
+On eleven virtual machines at 100,000/s, whose tunnels give a steady p99 of 55 ms, these runs followed each other. Each figure is the
+worst p99 of two generators over 65 s (75 s in the first run).
+
+| Run | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|---|---|---|---|---|---|---|---|
+| Code | First two fixes | The same without speculation | 0.2.0 | 0.2.0 | All three, joiners named after 10 s | 0.2.0 | All three | All three |
+| p99, ms | 265 | 261 | 825 | 747 | 586 | 1,035 | 289 | 622 |
+| Failed requests | 0 | 0 | 0 | 12 | 0 | 9 | 0 | 0 |
+
+The new builds also had the pacing change that [overload.md](overload.md) describes as dropped. We did not find what remains there; the streams
+share the tunnels.
+
+On one machine with 2 cores per node, the host decides. With 1-4 virtual CPUs withheld, five runs with the new scenario had a p99 of
+0.8-3 s and 512 to 23,796 failed requests, even at 25,000/s. In the two that we examined, all failures were at joiners, which
+are now exposed to clients while they compile and touch new memory. A delay of 10 s before naming them did not prevent that, and was dropped.
+Minutes later the same build had a p99 of 23 ms and no failure.
+
+| Further attempt (2 cores, 110,000/s, old scenario, one run each) | p99, ms |
+|---|---|
+| None | 362 |
+| No speculative compilation | 211 |
+| And nice 12 for the compiler, the control loop and storage's background threads | 55. Not built: a starved control loop delays heartbeats and safepoints. Without the control loop, a run on a busy host gained nothing. |
+| No speculation, and one data loop | 760 and 1,255 |
+
+The machine's disk stalls for 22 ms every 10 s, also with no node running. That alone puts p99.9 near 20 ms.
