@@ -22,7 +22,9 @@ import java.util.concurrent.Future;
  */
 final class ParallelPipelines implements AutoCloseable {
     private static final int BATCH_BYTES = 256 << 10;
-    private static final int BATCH_COMMAND_COUNT = 512;
+
+    /** The default eight connections then use half of the requests that a congested data loop admits, and clients keep the rest. */
+    private static final int BATCH_COMMAND_COUNT = 128;
 
     private final List<Worker> workers = new ArrayList<>();
     private final ReplyHandler handler;
