@@ -8,13 +8,16 @@ import dev.tessaline.simulator.check.CheckFailure;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The optional last phase of a run. It damages two or three racks at once, which exceeds the product's limits, and
- * requires that {@code recover} brings every range back, with each record that an undamaged rack held.
+ * requires that {@code recover} brings every range back, with each record that an undamaged rack held or a later one
+ * from a restored copy.
  */
 final class DisasterRecovery {
     private static final Duration RECOVER_INTERVAL = Duration.ofSeconds(15);
@@ -23,6 +26,9 @@ final class DisasterRecovery {
     private final FaultContext context;
     private final SimulatedCluster cluster;
     private final DiskDamage disks;
+
+    /** The records of restored copies that supersede those of the spared rack, such as an uncertain write that one node had. */
+    private final Map<Key, List<VersionedValue>> laterRecords = new TreeMap<>();
 
     DisasterRecovery(FaultContext context, DiskDamage disks) {
         this.context = context;
@@ -46,6 +52,11 @@ final class DisasterRecovery {
         cluster.acceptDataLoss();
         for (SimulatedNode node : damagedNodes) {
             damageDisk(node, !sparedNodes.isEmpty(), wipeProbability);
+            node.getDisk().getImage().getRecords().forEach((key, value) -> {
+                if (value.supersedes(sparedRecords.get(key))) {
+                    laterRecords.computeIfAbsent(key, _ -> new ArrayList<>()).add(value);
+                }
+            });
             node.start();
         }
         context.scheduler.schedule(context.random.drawMillis(500, 15_000), this::repeatRecover);
@@ -90,7 +101,9 @@ final class DisasterRecovery {
     }
 
     private void checkRecordSurvives(Key key, VersionedValue value) {
-        if (context.nodes.getRunningMembers().stream().noneMatch(node -> holdsRecord(node, key, value))) {
+        if (Stream.concat(Stream.of(value), laterRecords.getOrDefault(key, List.of()).stream())
+                .noneMatch(record ->
+                        context.nodes.getRunningMembers().stream().anyMatch(node -> holdsRecord(node, key, record)))) {
             throw new CheckFailure(
                     Check.P1_DURABLE_WRITE,
                     "the recovery lost %s of key %s, which an undamaged rack held".formatted(value, key));
