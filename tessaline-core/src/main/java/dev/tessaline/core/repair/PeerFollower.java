@@ -24,6 +24,9 @@ final class PeerFollower {
     /** A comparison pauses after this many polling intervals, so that the cursors it has created do not expire. */
     private static final int COMPARISON_SLICE_INTERVALS = 10;
 
+    /** A slice also lasts this many times its longest wait for a reply, since the next one repeats its unfinished comparison. */
+    private static final int MIN_REPLIES_PER_SLICE = 4;
+
     private final RepairContext context;
     private final NodeId peer;
     private final BooleanSupplier comparisonAllowed;
@@ -125,26 +128,31 @@ final class PeerFollower {
     private final class ComparisonSlice implements RangePull.Listener {
         private final PeerSession session;
         private final ChangeCursor head;
-        private final long deadlineNanos;
+        private final long startNanos = context.getTimeNanos();
+        private long lastReplyNanos = startNanos;
+        private long durationNanos;
         private RangeSet remainingRanges;
 
         ComparisonSlice(PeerSession session, RangeSet ranges, ChangeCursor head) {
             this.remainingRanges = ranges;
             this.session = session;
             this.head = head;
-            this.deadlineNanos = context.getTimeNanos()
-                    + COMPARISON_SLICE_INTERVALS
-                            * context.settings().polling().interval().toNanos();
+            this.durationNanos = COMPARISON_SLICE_INTERVALS
+                    * context.settings().polling().interval().toNanos();
         }
 
         @Override
-        public void checkSource(List<Interval<CopyState>> states) {}
+        public void checkSource(List<Interval<CopyState>> states) {
+            long nowNanos = context.getTimeNanos();
+            durationNanos = Math.max(durationNanos, MIN_REPLIES_PER_SLICE * (nowNanos - lastReplyNanos));
+            lastReplyNanos = nowNanos;
+        }
 
         @Override
         public void onPulled(RangeSet ranges) {
             context.cursors().putCursor(peer, ranges, head);
             remainingRanges = remainingRanges.subtract(ranges);
-            if (remainingRanges.isEmpty() || context.getTimeNanos() - deadlineNanos >= 0) {
+            if (remainingRanges.isEmpty() || context.getTimeNanos() - startNanos >= durationNanos) {
                 finishPoll(session);
             }
         }

@@ -39,6 +39,12 @@ class RandomScheduleTest {
     }
 
     @ParameterizedTest
+    @ValueSource(longs = 930_079_725)
+    void throttledComparisonsReachTheRangesThatDiffer(long seed) {
+        assertThat(new SeedRun(seed).execute().failure()).isNull();
+    }
+
+    @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4})
     void oneSeedGivesOneTrace(long seed) {
         List<String> firstTrace = new ArrayList<>();
