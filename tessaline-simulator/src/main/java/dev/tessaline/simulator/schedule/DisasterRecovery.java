@@ -63,7 +63,12 @@ final class DisasterRecovery {
         cluster.awaitSettled();
         cluster.getLiveness().awaitReplicasConverged();
         sparedRecords.forEach(this::checkRecordSurvives);
-        if (!cluster.set(damagedNodes.getFirst().getName(), NEW_KEY).isSuccessful()) {
+        // A node whose restored copy dates from a leave has left by now.
+        SimulatedNode coordinator = damagedNodes.stream()
+                .filter(node -> !node.isRetired())
+                .findFirst()
+                .orElseThrow();
+        if (!cluster.set(coordinator.getName(), NEW_KEY).isSuccessful()) {
             throw new CheckFailure(Check.AVAILABILITY, "a write failed after the recovery");
         }
         cluster.verifyFinalState();
