@@ -1,13 +1,130 @@
 # Audit of the promises
 
-These are model-performed audits, one per release. Neither auditor had written any of the system. The first wrote a client,
-workload and checker of its own, [`bench audit`](../docs/fault-testing.md#the-independent-audit). The second read the changes
-since 0.1.0 to the core, storage, transport and command handling, extended that check, and wrote the fixes of findings 11 to 13
-and 15, which nobody else has reviewed.
+These are model-performed audits, one per release. No auditor had written any of the system. The first wrote a client,
+workload and checker of its own, [`bench audit`](../docs/fault-testing.md#the-independent-audit). Each later one read the changes
+since the last release, extended that check, and wrote the fixes of its findings (except 14), which nobody else has reviewed.
 
 A **call** is one key of one command. A complete `SCAN` or `export` counts as a read of each of 10,000 preloaded keys.
 
-## Runs for 0.2.0
+## Runs for 0.3.0
+
+Each scenario ran on a virtual machine of 8 vCPUs, with `--memory 128m` unless stated. Runs with 2g use ZGC and the warm-up,
+and had 200,000 to 1,000,000 bulk keys.
+
+| Pass | Commit | Runs | Calls | Keys with no legal order |
+|---|---|---|---|---|
+| First | 1f82699 | Eleven scenarios, and four again with 2g. `moves` failed (finding 21). A fifth with 2g was stopped before its verdict. | 15,360,019 | 0 |
+| First power loss | 1f82699 | Nine virtual machines of 2 vCPUs | 769,477 | 0 |
+| Final | 7190099 | Eleven scenarios, a second `moves`, and `crashes`, `restarts`, `overload`, `moves` and `table-loads` with 2g; all passed | 19,676,144 | 0 |
+| Final, with the optimizing compiler | 7190099 | `restarts` and `overload` with 2g, through a launcher that drops the scenarios' `TieredStopAtLevel=1`; all passed | 3,669,089 | 0 |
+| Final power loss | 7190099 | Nine virtual machines of 2 vCPUs | 848,172 | 0 |
+| Rolling upgrade from 0.2.0, with 256m | 7190099 | One rack stayed old for over 80 s, and an old and a new node joined. 194 calls met a restarting node; none got `NOQUORUM`, `TRYAGAIN` or `UNCERTAIN`. The racks ended with equal values. | 1,573,485 | 275 |
+
+All 275 keys are first reports that raced a write before the upgrade, which is finding 14. With two of six nodes upgraded at the
+time of the races (bafaa63) there were 220. So the changelog is right to promise that fix only for later writes.
+
+The simulator ran 100,000 new seeds in each pass. At 1f82699 two failed: 930079725 is finding 22, and 930078852 an error of the
+test. At 7190099 one failed, 931065512, by another error of that test; only 300 seeds around it ran again after the correction.
+
+| Control | Result |
+|---|---|
+| Doctored copies of the final records, in five ways | 17,000 of 17,000 rejected |
+| The server of 0.2.0, in `clock-jumps` | 266 of 1,206 raced reports brought their keys back; with bafaa63, 0 of 1,372 |
+| The server before the fix of finding 16, in `overload` | All six nodes ended with `OutOfMemoryError` |
+| The mutations `inherit-report-history`, `seal-despite-report-history` and `purge-report-tombstones` | Caught by `DeletedKeyScenariosTest`, `PurgeRoundTest` and seed 12 |
+
+## Promises and evidence
+
+Counts are from the final pass for 0.3.0, and in the second row from the final power loss. Each of these promises held.
+
+| Promise | Evidence |
+|---|---|
+| P1: an acknowledged write survives a node's loss, a join or a leave | 7,944,872 acknowledged writes; every key read back with one rack killed |
+| P1: also a power loss | One node, three joiners, and four times all nodes, during 305,881 acknowledged writes. Two losses found every joiner with 18 to 23 unfinished files. All 37 restarts were intact, and each rack ended with the same 136,810 values, not counting the keys that expire. A preloaded library cleared `O_DIRECT`, because the injected loss keeps such writes. |
+| P2, P6: no stale read; each key is linearizable | 9,349,848 successful reads, also with clocks 10 hours apart |
+| P3: without a majority, an error by the deadline | 2,873 of 2,873 calls, the slowest after 1,854 ms against a timeout of 1,800 ms |
+| `NOQUORUM`, `TRYAGAIN` and `CLUSTERDOWN` mean not applied | 608,314 refused writes, none with a visible effect |
+| P4: a restarted node is not its earlier self | The generation rose in 150 of 150 comparisons. A wiped, copied or rolled-back node stayed unready with one witness. |
+| P5: one token map within 30 s of healing | At most 399 ms in five partitions, at 6 nodes |
+| S2: no flapping in pauses of 2 s | No DOWN verdict in six pauses per run; a pause of 25 s caused one |
+| S3: five join while two leave | `moves`: every call served, and equal digests afterwards |
+| Served with a node or rack down, paused, cut off, restarting, rebuilding or full | 2,921,097 of 2,921,097 calls in 68 windows |
+| A table load equals a merge; replicas converge; a former owner keeps no copy | 1,505,563 keys had exactly three equal copies after `moves` and `table-loads` |
+| Pipeline order on one key; multi-key commands are atomic per key | Constraints of every search, also for writes of 256 KiB, which need admission |
+| `SETNEWER` keeps the latest event time; a later `SET` or `DEL` takes effect | 4,211,226 acknowledged reports |
+| No late or repeated report undoes a `DEL` or an expiry, or extends one | 2,000 keys in every run, and 21,720 first reports that were read while a `SET` or `DEL` raced them |
+| `RESTOREREPORT` undoes a `DEL` | 24,481 acknowledged calls |
+| A key expires within the clock error, and stays expired | 169,468 expiring writes |
+| `SCAN` and `export` return each lasting key once | 148 scans and 23 exports, also during moves |
+| A deleted key does not return | `purges` and `clock-jumps` |
+| Values of 0 bytes to 8 MiB; overload is refused and passes | `overload`, with both memory sizes |
+| A corrupt disk is rebuilt; a full one acknowledges nothing | Eight kinds of damage; 100,461 storage failures with two racks full |
+
+Only the authors' tests cover the other promises. Of those, the audit ran the random schedules, `DeletedKeyScenariosTest`,
+`CatchUpTest` and `DiskFaultTest`.
+
+| Promise | Check |
+|---|---|
+| P1: which disks hold a write when it is acknowledged; S3: no write skips a new owner | The simulator's random schedules |
+| S1, and P5, S2 and S3 at scale; liveness never moves data; the datagram limit | `ThousandNodeTest`, `FailureDetectionTest`, [scaling.md](../docs/scaling.md) |
+| A first report survives a tombstone that is being erased | `DeletedKeyScenariosTest` |
+| Catch-up costs what was missed; a cursor from before a load is refused | `CatchUpTest` |
+| `recover` keeps the newest surviving record | `RandomDisasterTest` |
+| Directories of 0.1.0 open; the scrub; a start on a full disk; a failed sync | `StoredFormatIT`, `ScrubberTest`, `DiskFaultTest`, `FailedSyncIT` |
+| The warm-up | `WarmUpIT`; the final pass also ran through warm-ups |
+| Replies match Redis; limits; stock clients, slot hints and `MOVED` | `RedisDifferentialIT`, `RespServerTest`, `StockClientsIT`, `RedirectPolicyTest` |
+| Credentials and TLS; metrics; `import`; settings | `SecurityIT`, `MonitoringIT`, `AdministrationIT`, `StartSettingsTest` |
+
+## Findings in 0.3.0
+
+Findings 16 to 20 came from reading the changes, and were never released. Each of their tests failed before its fix. The causes
+of 21 and 22 are also in 0.2.0.
+
+| | Symptom | Cause | Resolution |
+|---|---|---|---|
+| 16 | One pipeline of 200 small reports ended every node. | An outdated report marks the value that a `SET` wrote, which rewrites it. A commit group was bounded by its requests' size, and held all those values. | A commit appends after each 2 MiB of rewritten values. `DiskFaultTest`, `overload` |
+| 17 | On a nearly full disk a flush never returned. | The `SstFileManager` was shared by all openings. Probably its recovery thread outlived the failed database, and the next failure waited for that thread; only the Java stack was seen. | One manager per opening. `DiskFaultTest` |
+| 18 | `NOQUORUM` with all three owners up, behind 29 dead nodes that the token map named. | The walk took one step per resend, about six before the deadline. | After the first resend delay without an owner's reply, it takes one per retry. `CoordinatorTest` |
+| 19 | A read returned a report whose history only one replica kept. | Below its purge floor, a replica confirmed the write-back because it had a later tombstone, but did not mark that. | It refuses, and the read starts again. `CoordinatorTest` |
+| 20 | After an upgrade, a node's purge rounds could be refused forever. | 0.2.0 seals a marked tombstone, and a newer replica refuses every round that lists it. | Rounds skip it. `PurgeRoundTest` |
+| 21 | In `moves`, 3 of 49,070 calls got `TRYAGAIN`, at the node that served an export. | Inferred from the limits: an export has up to 4,096 reads in progress, and a congested loop admits 2,048. | Batches of 128 instead of 512. Five exports took 16.3 to 18.8 s before and 16.6 to 22.1 s after, on other machines. Only `moves` tests it. |
+| 22 | At 5,000 bytes/s, replicas still differed after 30 simulated minutes. | A slice of a comparison spent its time waiting for the throttle, and ended before it had streamed the differences. | A slice lasts four times its longest wait. Switched on in the same state of that seed, the record reached all replicas in 28 s. `RandomScheduleTest` keeps the seed. |
+
+Read without a finding:
+
+- The write queue's count limit refuses a store earlier than the byte limit did. The coordinator repeats it until the deadline,
+  so only a write whose disk recovers within its last retry delay can newly fail.
+- A stale owner hint costs a round trip or a hedge delay. Quorums depend on descriptors only.
+- A joining node serves clients as soon as it is a member, so slot hints may name it.
+
+| Change to a test since 0.2.0 | Verdict |
+|---|---|
+| `ReportChecker` no longer exempts a `DEL` that began before the first read | Stricter |
+| `churn` also sends load to the joiners | Stricter for the joiners, which must fail no request. The founders coordinate less, so its latencies are not comparable with earlier ones. |
+| `SpaceReclaimerTest` waits up to 30 s for the size | The same size limit, now on an open database. It no longer requires an immediate deletion, which the product gave up. |
+| `RespServerTest` expects a joining node in the hints | As strict: still an exact list |
+| `StoreModel` has reports and uses `mergeInto` | Stricter. It shares that method with the product, which `VersionedValueTest` checks separately. |
+| `DisasterRecovery` accepts a later record that a restored copy held, and writes through a node that has not left | The auditor's changes. Another model judged the first as strict; the second has had no review. |
+
+This auditor's mistakes:
+
+- The first fix of finding 19 made every outdated report below the floor read the key's value. `CoordinatorTest` now forbids that.
+- The first control of finding 16 passed, because 100 MiB per node fitted in the heap.
+- The fix of finding 22 changed what its seed does, so the seed's passing proved nothing until the fix was switched on mid-run.
+
+## Not checked
+
+- Anything beyond 11 nodes. Pending ranges were compared once moves had settled, not while they ran.
+- Torn sectors, disks that ignore a sync, and a missing directory sync: the injected power loss keeps every create and
+  rename that precedes any sync. Its control was last run for 0.2.0.
+- The scrub under load, since it starts after 10 minutes; nodes above 2g; moves with the optimizing compiler.
+- A full disk during a move, outside the test of finding 11.
+- `--require-both-witnesses`, credentials, TLS, RESP3 and cluster clients under faults, and the performance figures.
+- The counts of `DEL` and `EXISTS`, and the replies of `TTL` and `RESTOREREPORT`, under faults.
+- Faults in a cluster of mixed versions. By reading, 0.2.0 orders a marked value above the unmarked tombstone of its expiry. So
+  during the upgrade, an expired `SET` that met an earlier report could be read again through a node whose clock is behind.
+
+## The audit of 0.2.0
 
 Scenarios ran on 18 shared vCPUs or on virtual machines of 8, with `--memory 128m` unless stated. Runs with 576m use ZGC and
 the warm-up, and all but `overload` had `--bulk-keys 300000`. The server is the same in 7bbe6ef and 89eeb56.
@@ -23,10 +140,9 @@ the warm-up, and all but `overload` had `--bulk-keys 300000`. The server is the 
 All 1,557 keys of the upgrade are deleted or expired reports that a late or repeated one brought back. Old nodes still purge
 those tombstones, and the changelog promises that fix only once every node is upgraded. Clients used upgraded nodes only.
 
-Eight runs of the final pass first ended before any call (finding 15). [testing.md](../docs/testing.md#results) has the
-simulator's 100,000 new seeds.
+Eight runs of the final pass first ended before any call (finding 15). No simulator seed of 100,000 failed.
 
-## The check can fail
+### The check can fail
 
 The workload now has 70,000 more keys, so that ranges fill chunks and reads reach the caches, and 2,000 retired reports.
 The controls show that it reaches the new code.
@@ -39,49 +155,7 @@ The controls show that it reaches the new code.
 | The server of 0.1.0, which purges reports' tombstones, in `clock-jumps` | 1,761 keys |
 | Power loss of six nodes whose syncs and `O_DSYNC` were disabled | 2,996 keys |
 
-## Promises and evidence
-
-Counts are from the final pass, and in the second row from the final power loss. Each of these promises held.
-
-| Promise | Evidence |
-|---|---|
-| P1: an acknowledged write survives a node's loss, a join or a leave | 4,528,513 acknowledged writes; every key read back with one rack killed |
-| P1: also a power loss | One node, three joiners, and five times all nodes, during 309,789 acknowledged writes. Four losses found every joiner with 81 to 549 ingested files and 5 to 23 unfinished ones. All 46 restarts were intact, and each rack ended with the same 141,927 records. A preloaded library cleared `O_DIRECT`, because the injected loss keeps such writes. |
-| P2, P6: no stale read; each key is linearizable | 6,949,720 successful reads, also with clocks 10 hours apart |
-| P3: without a majority, an error by the deadline | 2,837 of 2,837 calls, the slowest after 1,803 ms against a timeout of 1,800 ms |
-| `NOQUORUM`, `TRYAGAIN` and `CLUSTERDOWN` mean not applied | 734,981 refused writes, none with a visible effect |
-| P4: a restarted node is not its earlier self | The generation rose in 124 of 124 comparisons. A wiped, copied or rolled-back node stayed unready with one witness. |
-| P5: one token map within 30 s of healing | At most 1,370 ms in five partitions, at 6 nodes |
-| S2: no flapping in pauses of 2 s | No DOWN verdict in six pauses; a pause of 25 s caused one |
-| S3: five join while two leave | `moves`: every call served, and equal digests afterwards |
-| Served with a node or rack down, paused, cut off, restarting, rebuilding or full | 2,014,723 of 2,014,723 calls in 51 windows |
-| A table load equals a merge; replicas converge; a former owner keeps no copy | 438,435 keys had exactly three equal copies after `moves` and `table-loads` |
-| Pipeline order on one key; multi-key commands are atomic per key | Constraints of every search, also for writes of 256 KiB, which need admission |
-| `SETNEWER` keeps the latest event time; a later `SET` or `DEL` takes effect | 1,953,930 acknowledged reports |
-| No late or repeated report undoes a `DEL` or an expiry, or extends one | 2,000 keys in every run; but see finding 14 |
-| `RESTOREREPORT` undoes a `DEL` | 15,882 acknowledged calls |
-| A key expires within the clock error, and stays expired | 108,483 expiring writes |
-| `SCAN` and `export` return each lasting key once | 131 scans and 16 exports, also during moves |
-| A deleted key does not return | `purges` and `clock-jumps` |
-| Values of 0 bytes to 8 MiB; overload is refused and passes | `overload`, with both memory sizes |
-| A corrupt disk is rebuilt; a full one acknowledges nothing | Eight kinds of damage; 208,114 storage failures with two racks full |
-
-Only the authors' tests cover the other promises. The audit did not run them, apart from the random schedules and
-`DiskFaultTest`.
-
-| Promise | Check |
-|---|---|
-| P1: which disks hold a write when it is acknowledged; S3: no write skips a new owner | The simulator's random schedules |
-| S1, and P5, S2 and S3 at scale; liveness never moves data; the datagram limit | `ThousandNodeTest`, `FailureDetectionTest`, [scaling.md](../docs/scaling.md) |
-| A first report survives a tombstone that is being erased | `DeletedKeyScenariosTest` |
-| Catch-up costs what was missed; a cursor from before a load is refused | `CatchUpTest` |
-| `recover` keeps the newest surviving record | `RandomDisasterTest` |
-| Directories of 0.1.0 open; the scrub; a start on a full disk; a failed sync | `StoredFormatIT`, `ScrubberTest`, `DiskFaultTest`, `FailedSyncIT` |
-| The warm-up | `WarmUpIT`; the final pass also ran through warm-ups |
-| Replies match Redis; limits; stock clients, slot hints and `MOVED` | `RedisDifferentialIT`, `RespServerTest`, `StockClientsIT`, `RedirectPolicyTest` |
-| Credentials and TLS; metrics; `import`; settings | `SecurityIT`, `MonitoringIT`, `AdministrationIT`, `StartSettingsTest` |
-
-## Findings in 0.2.0
+### Findings in 0.2.0
 
 Findings 11 to 14 came from reading the code. No scenario reached them.
 
@@ -90,10 +164,10 @@ Findings 11 to 14 came from reading the code. No scenario reached them.
 | 11 | A replica acknowledged records without storing them. | A checkpoint cached versions, its flush failed, and the reopened tables lacked the rows. An erasure invalidates only ranges that have rows, so when the range arrived again, its records looked present. | A reopening empties the caches. `DiskFaultTest` failed before that. |
 | 12 | The warm-up ended the node with exit code 70. | It subtracted 2000 from an ephemeral port, which can be as low as 1024, and caught only I/O errors. | Fixed; checked with a script in a network namespace, and by no kept test |
 | 13 | The warm-up filled a disk of 40 MiB, as it would the space that `RESERVE` frees. The structure review suspected this. | No check of the free space | Skipped below 1 GiB; checked with a script, and by no kept test |
-| 14 | Not reproduced: a repeated report can bring back a deleted key that has held a report. | A `SET` takes the report history from its query. One that is concurrent with the first report replaces it without that mark, as did every `SET` of 0.1.0. A later tombstone is then purged. | Not fixed; `docs/commands.md` now states it. A fix must carry the mark through merges. |
+| 14 | Not reproduced: a repeated report can bring back a deleted key that has held a report. | A `SET` takes the report history from its query. One that is concurrent with the first report replaces it without that mark, as did every `SET` of 0.1.0. A later tombstone is then purged. | Fixed in 0.3.0; see [setnewer-and-expiry.md](setnewer-and-expiry.md) |
 | 15 | On some machines no scenario could reach its nodes. | The test's namespaces inherited `arp_ignore=1`. | They reset it. |
 
-## Changes to existing tests
+### Changes to existing tests
 
 | Change since 0.1.0 | Verdict |
 |---|---|
@@ -107,21 +181,10 @@ Findings 11 to 14 came from reading the code. No scenario reached them.
 | `StorageModelTest` adds loads | Stricter, though it skips the change log across a load. |
 | All others | New assertions, new cases, changed signatures or shared fixtures |
 
-## The auditor's own mistakes
+### The auditor's own mistakes
 
 - The first library cleared `O_DIRECT` only in `open`, but the JVM also sets it with `fcntl`. The descriptor's flags showed that.
 - The first `table-loads` took a killed process's files for a new load, so its second kill came too early.
-
-## Not checked
-
-- Anything beyond 11 nodes. Pending ranges were compared once moves had settled, not while they ran.
-- Torn sectors, disks that ignore a sync, and a missing directory sync: the injected power loss keeps every create and
-  rename that precedes any sync.
-- The scrub under load, since it starts after 10 minutes; nodes above 576m; code from the optimizing compiler, which the
-  scenarios turn off.
-- A full disk during a move, outside the test of finding 11.
-- `--require-both-witnesses`, credentials, TLS, RESP3 and cluster clients under faults, and the performance figures.
-- The counts of `DEL` and `EXISTS`, and the replies of `TTL` and `RESTOREREPORT`, under faults.
 
 ## The audit of 0.1.0
 
