@@ -16,7 +16,7 @@ and had 200,000 to 1,000,000 bulk keys.
 | First | 1f82699 | Eleven scenarios, and four again with 2g. `moves` failed (finding 21). A fifth with 2g was stopped before its verdict. | 15,360,019 | 0 |
 | First power loss | 1f82699 | Nine virtual machines of 2 vCPUs | 769,477 | 0 |
 | Final | 7190099 | Eleven scenarios, a second `moves`, and `crashes`, `restarts`, `overload`, `moves` and `table-loads` with 2g; all passed | 19,676,144 | 0 |
-| Final, with the optimizing compiler | 7190099 | `restarts` and `overload` with 2g, through a launcher that drops the scenarios' `TieredStopAtLevel=1`; all passed | 3,669,089 | 0 |
+| Final, with the optimizing compiler | 7190099 | `crashes`, `restarts` and `overload` with 2g, through a launcher that drops the scenarios' `TieredStopAtLevel=1`; all passed | 5,480,182 | 0 |
 | Final power loss | 7190099 | Nine virtual machines of 2 vCPUs | 848,172 | 0 |
 | Rolling upgrade from 0.2.0, with 256m | 7190099 | One rack stayed old for over 80 s, and an old and a new node joined. 194 calls met a restarting node; none got `NOQUORUM`, `TRYAGAIN` or `UNCERTAIN`. The racks ended with equal values. | 1,573,485 | 275 |
 
