@@ -47,7 +47,22 @@ confirmations above came after more than three minutes of load.
 
 ## Alternated trials
 
-The durable row of [performance.md](../docs/performance.md) is from commit 5188244, alternated with Tessaline after 45 s of
+The three separate durable trials of [performance.md](../docs/performance.md) are from commit 5188244, alternated with Tessaline after 45 s of
 warm-up. Cassandra's peak matched the trials above. Its rate was 13% lower, one step of the search: about 17,600/s failed the 60 s
 confirmation three times, with a write p99 of 28-57 ms. Tessaline's rate rose from 390,000/s at e5d5481, which was not
 alternated with these trials.
+
+Version 0.2.0 reached 413,000, 477,000 and 479,000/s in those trials, with peaks of 601,000-681,000.
+
+## Version 0.3.0
+
+Its trials had higher peaks but lower rates, and the third found none. The first two ran on 7e930d2, which lacks two later fixes to
+export and repair. The last step of the third overlapped a build. To tell the code from the host, we alternated the two releases on a
+separate machine, at 400,000/s for 8 s on 300,000 keys:
+
+| Release | Write p99, ms | CPU per request, µs | Failed before that phase, in the founders' cold start |
+|---|---|---|---|
+| 0.2.0 | 67.5, 8.7, 20.2 | 20.5, 17.0, 18.9 | 2,195, 468, 1,097 |
+| 0.3.0 | 12.7, 8.8, 21.2 | 18.5, 17.1, 18.8 | 1,423, 300, 513 |
+
+So we saw no regression, and no gain, in steady state.

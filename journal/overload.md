@@ -23,6 +23,8 @@ One run each, two clusters side by side.
 | And at most 10,240 queued writes (chosen) | 5.1 s | Caught up 9 s after the disturbance; no request failed |
 | The same with G1, a young generation of 200 MiB and huge pages | 3.7 s | Caught up after 3 s, with pauses of up to 52 ms |
 
+The cold-data run then served its 335,000/s for 60 s, which 0.2.0 had failed twice, on a busier host.
+
 A refused store is retried if its round needs it, and otherwise left to repair. We tried no other limit.
 
 ## The collector again

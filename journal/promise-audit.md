@@ -104,7 +104,7 @@ Read without a finding:
 | `SpaceReclaimerTest` waits up to 30 s for the size | The same size limit, now on an open database. It no longer requires an immediate deletion, which the product gave up. |
 | `RespServerTest` expects a joining node in the hints | As strict: still an exact list |
 | `StoreModel` has reports and uses `mergeInto` | Stricter. It shares that method with the product, which `VersionedValueTest` checks separately. |
-| `DisasterRecovery` accepts a later record that a restored copy held, and writes through a node that has not left | The auditor's changes. Another model judged the first as strict; the second has had no review. |
+| `DisasterRecovery` accepts a later record that a restored copy held, and writes through a node that has not left | The auditor's changes. Another model judged both as strict. |
 
 This auditor's mistakes:
 
