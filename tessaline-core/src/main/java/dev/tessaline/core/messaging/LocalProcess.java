@@ -8,6 +8,7 @@ public final class LocalProcess {
     private final long processId;
     private final LongSupplier durablePosition;
     private volatile ProcessStamp identity;
+    private volatile FeatureLevel featureLevel = FeatureLevel.LATEST;
 
     public LocalProcess(long processId, LongSupplier durablePosition) {
         this.processId = processId;
@@ -30,6 +31,16 @@ public final class LocalProcess {
 
     public NodeId getNodeId() {
         return identity.nodeId();
+    }
+
+    /** Returns the cluster's feature level, as far as this process knows it. */
+    public FeatureLevel getFeatureLevel() {
+        return featureLevel;
+    }
+
+    /** Returns whether this process may write the formats of {@code level}, because every member reads them. */
+    public boolean isActive(FeatureLevel level) {
+        return featureLevel.isAtLeast(level);
     }
 
     /** Returns the stamp for a message that is sent now. */
