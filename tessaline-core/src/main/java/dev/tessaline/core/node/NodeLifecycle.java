@@ -11,14 +11,12 @@ import dev.tessaline.core.ownership.persistence.StartMode;
 import dev.tessaline.core.ring.ClusterIdentity;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeState;
-import dev.tessaline.core.ring.TokenMap;
 import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.DiskInspection;
 import dev.tessaline.core.store.MetadataBatch;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a generation is durable before any message contains it, and the verdict on the directory is durable
  * with it. Otherwise a second restart would find the new generation ahead of every peer, and trust a stale directory.
  */
-final class NodeLifecycle {
+final class NodeLifecycle implements ClusterJoin.Lifecycle {
     private static final Duration PROGRESS_PERSIST_INTERVAL = Duration.ofSeconds(10);
 
     private final ControlContext context;
@@ -41,10 +39,9 @@ final class NodeLifecycle {
     private final PeerProgressTable peerProgress;
     private final DiskInspection disk;
     private final NodeListener listener;
-    private final Discovery discovery;
+    private final ClusterJoin join;
     private final PredecessorCheck predecessorCheck;
     private final long initialDurablePosition;
-    private @Nullable ClusterRoster genesis;
     private @Nullable IdentityRecord identity;
     private boolean stopped;
     private volatile boolean started;
@@ -63,15 +60,14 @@ final class NodeLifecycle {
         this.listener = listener;
         this.initialDurablePosition = context.localProcess().createStamp().durablePosition();
         this.identity = IdentityRecord.load(context.metadata());
-        this.discovery = new Discovery(context, this::getRoster, this::enterCluster);
+        this.join = new ClusterJoin(context, listener, this);
         this.predecessorCheck = new PredecessorCheck(context, peerProgress, membership);
     }
 
     void start() {
         NodeSettings settings = context.settings();
         if (identity == null) {
-            context.getLog().info("data directory is blank; waiting for init, or for a seed that belongs to a cluster");
-            discovery.start();
+            join.start();
         } else if (identity.member().name().equals(settings.name())) {
             Member known = PredecessorCheck.selectLatest(
                     identity.member(), membership.getMember(identity.member().id()));
@@ -86,7 +82,7 @@ final class NodeLifecycle {
     }
 
     Discovery getDiscovery() {
-        return discovery;
+        return join.getDiscovery();
     }
 
     /** Returns whether the process has started as a member. Any thread may call this method. */
@@ -99,42 +95,24 @@ final class NodeLifecycle {
         return Objects.requireNonNull(identity).cluster();
     }
 
-    private @Nullable ClusterRoster getRoster(long processId) {
-        if (genesis != null && genesis.findFounder(processId) != null) {
-            return genesis;
-        }
+    @Override
+    public @Nullable ClusterRoster getRoster() {
         return started ? new ClusterRoster(getCluster(), membership.getMembers(), false) : null;
     }
 
-    private void enterCluster(ClusterRoster roster) {
-        Member founder = roster.findFounder(context.localProcess().getProcessId());
-        List<Member> sameName = roster.members().stream()
-                .filter(member -> member.name().equals(context.settings().name()))
-                .toList();
-        Optional<Member> existing =
-                sameName.stream().filter(member -> !member.state().isDeparted()).findAny();
-        if (founder != null) {
-            genesis = roster;
-            persistAndStart(roster, founder, StartMode.FOUNDER);
-        } else if (existing.isPresent()) {
-            continueMember(roster, existing.get(), Progress.NONE);
-        } else if (!roster.cluster().rackNames().contains(context.settings().rackName())) {
-            stop(
-                    StopReason.REJECTED,
-                    "a cluster has exactly three racks; --rack must be one of %s, got %s"
-                            .formatted(
-                                    roster.cluster().rackNames(),
-                                    context.settings().rackName()));
-        } else {
-            listener.scheduleJoin(() -> joinAsNewMember(roster, sameName.size()));
-        }
+    @Override
+    public void startFounder(ClusterRoster genesis, Member founder) {
+        persistAndStart(genesis, founder, StartMode.FOUNDER);
     }
 
-    private void joinAsNewMember(ClusterRoster roster, int departedNameCount) {
-        Member member = context.createCandidate(false)
-                .createMember(roster.cluster(), TokenMap.of(roster.members()), departedNameCount, NodeState.JOINING);
-        // The seed's roster may be outdated, so other members are asked whether this node existed before.
-        continueMember(roster, createLocalState(member, 0), Progress.NONE);
+    @Override
+    public void startBlankMember(ClusterRoster roster, Member member) {
+        continueMember(roster, member, Progress.NONE);
+    }
+
+    @Override
+    public void rejectSettings(String message) {
+        stop(StopReason.REJECTED, message);
     }
 
     private void continueMember(ClusterRoster roster, Member known, Progress local) {
