@@ -1,5 +1,7 @@
 # Purging tombstones by rounds of all three replicas
 
+The journal's *horizon* and *floor* are now `replicatedRound` and `purgedRound` in the code.
+
 ## Problem
 
 A tombstone does two jobs. It beats older values that are still about, and it makes the next write choose a higher

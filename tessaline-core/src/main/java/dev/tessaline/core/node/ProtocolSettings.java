@@ -2,7 +2,7 @@ package dev.tessaline.core.node;
 
 import dev.tessaline.core.liveness.MembershipSettings;
 import dev.tessaline.core.ownership.OwnershipSettings;
-import dev.tessaline.core.repair.RepairSettings;
+import dev.tessaline.core.repair.settings.RepairSettings;
 import dev.tessaline.core.replication.ReplicationSettings;
 
 /** The settings of all protocol components. */

@@ -98,7 +98,7 @@ final class Recovery implements RangeProcedure {
             work.resetPulls(MoveKind.RECOVERY);
             range.dirty = true;
         } else if (puller.awaitPulls(range, MoveKind.RECOVERY)) {
-            // One copy at a time: concurrent transfers from copies with different purge floors would undo each other.
+            // One copy at a time: concurrent transfers from copies with different purged rounds would undo each other.
             search.copyHolders().stream()
                     .filter(holder ->
                             pulls.stream().noneMatch(pull -> pull.source().equals(holder)))
@@ -115,7 +115,7 @@ final class Recovery implements RangeProcedure {
             for (NodeId node : locator.listCandidates(range, rack, SEARCHED_NODES_PER_RACK)) {
                 RangeReport report = client.askPeer(range, node, request);
                 if (report != null && report.record().holdsData()) {
-                    // Voting copies go first, since merging a copy with a higher purge floor erases what was merged
+                    // Voting copies go first, since merging a copy with a higher purged round erases what was merged
                     // before.
                     search.copyHolders()
                             .add(report.voting() ? 0 : search.copyHolders().size(), node);

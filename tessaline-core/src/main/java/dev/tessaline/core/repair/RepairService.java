@@ -4,11 +4,19 @@ import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.Rpc;
 import dev.tessaline.core.ownership.RangeTransfer;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
+import dev.tessaline.core.repair.continuous.ContinuousRepair;
+import dev.tessaline.core.repair.copy.LocalCopy;
+import dev.tessaline.core.repair.copy.SharedRanges;
 import dev.tessaline.core.repair.pacing.StreamingRate;
 import dev.tessaline.core.repair.pacing.Throttle;
-import dev.tessaline.core.repair.persistence.ChangeLogGaps;
-import dev.tessaline.core.repair.persistence.CursorTable;
-import dev.tessaline.core.repair.persistence.PurgeBoundsTable;
+import dev.tessaline.core.repair.protocol.PeerRpc;
+import dev.tessaline.core.repair.pull.PullContext;
+import dev.tessaline.core.repair.purge.PurgeContext;
+import dev.tessaline.core.repair.purge.PurgeParticipant;
+import dev.tessaline.core.repair.purge.TombstoneSweeper;
+import dev.tessaline.core.repair.settings.RepairSettings;
+import dev.tessaline.core.repair.source.RecordSource;
+import dev.tessaline.core.repair.transfer.TransferManager;
 import dev.tessaline.core.replication.PurgeFence;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.runtime.Environment;
@@ -21,7 +29,12 @@ import java.util.function.BooleanSupplier;
 
 /** Assembles streaming, continuous repair and tombstone purging for one node. Confined to the control loop. */
 public final class RepairService {
-    private final RepairContext context;
+    private final RepairSettings settings;
+    private final Environment environment;
+    private final PeerRpc peers;
+    private final LocalCopy copy;
+    private final PullContext pulls;
+    private final Throttle sendThrottle;
     private final DataPlaneBarrier barrier;
     private final StreamingRate rate;
     private final SharedRanges sharedRanges;
@@ -45,52 +58,38 @@ public final class RepairService {
             PublishedRanges publishedRanges,
             Storage storage,
             BooleanSupplier clientActivity) {
-        RepairMetrics metrics = RepairMetrics.register(environment.metrics());
-        PurgeBoundsTable bounds = new PurgeBoundsTable(storage.metadata);
-        CursorTable cursors = new CursorTable(storage.metadata);
-        ChangeLogGaps gaps = new ChangeLogGaps(storage.metadata);
-        ChangeFeed feed = new ChangeFeed(storage.records, gaps, environment.clock(), settings);
-        LocalCopy localCopy = new LocalCopy(storage.records, bounds, cursors, gaps, feed, metrics);
-        localCopy.forgetUnreliableState(storage.condition);
-        this.rate = new StreamingRate(
-                environment,
-                storage.barrier,
-                clientActivity,
-                settings.streaming().bytesPerSecond());
-        int maxChunkCount = settings.streaming().maxConcurrentChunks();
-        this.context = new RepairContext(
-                settings,
-                environment,
-                rpc,
-                cluster,
-                publishedRanges,
-                storage.records,
-                metrics,
-                bounds,
-                cursors,
-                feed,
-                localCopy,
-                new RangeLoads(storage.records, gaps, environment.clock()),
-                rate,
-                new Throttle(environment, maxChunkCount, rate, () -> false),
-                new Throttle(environment, maxChunkCount, rate, storage.records::isBacklogged),
-                new Throttle(environment, maxChunkCount, rate, () -> false));
+        this.settings = settings;
+        this.environment = environment;
         this.barrier = storage.barrier;
+        this.peers = new PeerRpc(rpc, cluster);
+        this.copy = new LocalCopy(settings, environment, storage.records, storage.metadata, publishedRanges);
+        copy.forgetUnreliableState(storage.condition);
+        RepairSettings.Streaming streaming = settings.streaming();
+        this.rate = new StreamingRate(environment, barrier, clientActivity, streaming.bytesPerSecond());
+        this.sendThrottle = new Throttle(environment, streaming.maxConcurrentChunks(), rate, () -> false);
+        this.pulls = PullContext.create(streaming, environment, peers, copy, rate);
         this.sharedRanges = new SharedRanges(localProcess, publishedRanges);
-        this.transfers = new TransferManager(context);
+        this.transfers = new TransferManager(pulls, sendThrottle);
     }
 
     /** Starts to serve peers, to follow them, and to purge. */
     public void start() {
-
-        new RecordSource(context, sharedRanges, transfers).registerHandlers();
-        new PurgeParticipant(context, barrier).registerHandler();
-        context.feed().detectEmptyStore();
-        new ContinuousRepair(context, sharedRanges, transfers).start();
-        new TombstoneSweeper(context).scheduleSweep();
-        Metrics metrics = context.environment().metrics();
-        metrics.registerGauge(
-                "streaming_transfers", "Snapshot transfers that this node is receiving", transfers::getTransferCount);
+        Metrics metrics = environment.metrics();
+        var purging = new PurgeContext(
+                settings, environment, peers, copy.getPublishedRanges(), copy.getStore(), copy.getBounds());
+        new RecordSource(
+                        settings.streaming(),
+                        metrics,
+                        peers.rpc(),
+                        copy,
+                        sharedRanges,
+                        sendThrottle,
+                        transfers::isTransferring)
+                .registerHandlers();
+        new PurgeParticipant(purging, barrier).registerHandler();
+        copy.getFeed().detectEmptyStore();
+        new ContinuousRepair(pulls, settings.polling().interval(), sharedRanges, transfers::isTransferring).start();
+        new TombstoneSweeper(purging).scheduleSweep();
         metrics.registerGauge(
                 "streaming_limit_bytes_per_second",
                 "The streaming rate that client latency allows",
@@ -103,6 +102,6 @@ public final class RepairService {
 
     /** Returns the fence, which any thread may read. */
     public PurgeFence getPurgeFence() {
-        return context.bounds();
+        return copy.getBounds();
     }
 }

@@ -9,14 +9,14 @@ import org.jspecify.annotations.Nullable;
  * What a query quorum holds for one key.
  *
  * @param latest the highest record, or null if no replica of the quorum has one
- * @param sourceHorizon the purge horizon of a reply that held {@code latest}; without a record, the lowest horizon
- * @param highestTimestampMicros the highest version timestamp or purge horizon in the quorum
+ * @param sourceReplicatedRound the replicated round of a reply that held {@code latest}; without a record, the lowest replicated round
+ * @param highestTimestampMicros the highest version timestamp or replicated round in the quorum
  * @param storedByQuorum whether the replies prove that every later query returns {@code latest} or a later record
  * @param descriptor the merged descriptor of the quorum, which routes the store phase
  */
 record QueryResult(
         @Nullable VersionedValue latest,
-        long sourceHorizon,
+        long sourceReplicatedRound,
         long highestTimestampMicros,
         boolean storedByQuorum,
         RangeDescriptor descriptor) {
@@ -26,17 +26,22 @@ record QueryResult(
         ReplyBody.Found second = (ReplyBody.Found) pair.second().body();
         RangeDescriptor descriptor =
                 pair.first().getDescriptor().merge(pair.second().getDescriptor());
-        long highestHorizon = Math.max(first.horizon(), second.horizon());
+        long highestReplicatedRound = Math.max(first.replicatedRound(), second.replicatedRound());
         ReplyBody.Found source = isLater(second, first) ? second : first;
         VersionedValue latest = source.value();
         if (latest == null) {
-            return new QueryResult(null, Math.min(first.horizon(), second.horizon()), highestHorizon, true, descriptor);
+            return new QueryResult(
+                    null,
+                    Math.min(first.replicatedRound(), second.replicatedRound()),
+                    highestReplicatedRound,
+                    true,
+                    descriptor);
         }
         boolean equal = !isLater(first, second) && !isLater(second, first);
         return new QueryResult(
                 latest,
-                equal ? highestHorizon : source.horizon(),
-                Math.max(highestHorizon, latest.version().timestampMicros()),
+                equal ? highestReplicatedRound : source.replicatedRound(),
+                Math.max(highestReplicatedRound, latest.version().timestampMicros()),
                 equal && !pair.hasPendingNode(),
                 descriptor);
     }

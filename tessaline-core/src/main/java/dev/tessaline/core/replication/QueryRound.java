@@ -49,7 +49,7 @@ final class QueryRound extends Round {
             return found;
         }
         return body instanceof ReplyBody.Matched matched && knownValue != null
-                ? new ReplyBody.Found(matched.horizon(), matched.floor(), knownValue)
+                ? new ReplyBody.Found(matched.replicatedRound(), matched.purgedRound(), knownValue)
                 : null;
     }
 

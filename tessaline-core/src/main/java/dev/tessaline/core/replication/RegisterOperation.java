@@ -54,7 +54,8 @@ final class RegisterOperation extends Operation {
             new StoreRound(this, StoreRound.Kind.WRITE, value, 0).start(result.descriptor());
         } else if (latest != null && (expired || !result.storedByQuorum())) {
             VersionedValue value = expired ? VersionedValue.createTombstone(latest.version()) : latest;
-            new StoreRound(this, StoreRound.Kind.WRITE_BACK, value, result.sourceHorizon()).start(result.descriptor());
+            new StoreRound(this, StoreRound.Kind.WRITE_BACK, value, result.sourceReplicatedRound())
+                    .start(result.descriptor());
         } else {
             batch.complete(request -> ((ClientRequest.Get) request).callback().onSuccess(current));
         }

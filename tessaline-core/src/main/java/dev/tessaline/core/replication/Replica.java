@@ -99,8 +99,9 @@ public final class Replica {
             attempt.replyNotOwner();
             return;
         }
-        long floor = purgeFence.getFloor(attempt.token);
-        if (request.value().version().timestampMicros() > floor || request.sourceHorizon() >= floor) {
+        long purgedRound = purgeFence.getPurgedRound(attempt.token);
+        if (request.value().version().timestampMicros() > purgedRound
+                || request.sourceReplicatedRound() >= purgedRound) {
             store.write(request.key(), request.value(), attempt);
             return;
         }
@@ -109,7 +110,7 @@ public final class Replica {
                 Callback.<@Nullable RecordHeader>of(
                         header -> attempt.reply(
                                 needsWrite(request, header)
-                                        ? ReplyBody.Status.BELOW_PURGE_FLOOR
+                                        ? ReplyBody.Status.BELOW_PURGED_ROUND
                                         : ReplyBody.Status.STORED),
                         attempt::replyFailure));
     }
@@ -120,7 +121,7 @@ public final class Replica {
      */
     private static boolean needsWrite(ReplicaRequest.Store request, @Nullable RecordHeader present) {
         RecordHeader received = new KeyedValue(request.key(), request.value()).getHeader();
-        return request.sourceHorizon() == ReplicaRequest.Store.NEW_REPORT
+        return request.sourceReplicatedRound() == ReplicaRequest.Store.NEW_REPORT
                 ? received.supersedes(present)
                 : received.changes(present);
     }
@@ -214,12 +215,12 @@ public final class Replica {
     /** Reads only the record's header unless the coordinator needs the value. */
     private final class QueryAttempt extends Attempt implements Callback<@Nullable RecordHeader> {
         private final ReplicaRequest.Query query;
-        private final long horizon;
+        private final long replicatedRound;
 
         QueryAttempt(ReplicaRequest.Query query, Consumer<ReplyMessage> destination) {
             super(query, query.key().getToken(), destination);
             this.query = query;
-            this.horizon = purgeFence.getHorizon(token);
+            this.replicatedRound = purgeFence.getReplicatedRound(token);
         }
 
         void start() {
@@ -239,7 +240,7 @@ public final class Replica {
             } else if (header.version()
                     .combineWithExpiry(header.expiresAtMillis())
                     .equals(query.knownVersion())) {
-                replyUnderHorizon(new ReplyBody.Matched(horizon, purgeFence.getFloor(token)));
+                replyUnderReplicatedRound(new ReplyBody.Matched(replicatedRound, purgeFence.getPurgedRound(token)));
             } else {
                 readValue();
             }
@@ -258,13 +259,14 @@ public final class Replica {
             if (value != null && value.getValueLength() > query.maxValueBytes()) {
                 reply(new ReplyBody.TooLarge(value.getValueLength()));
             } else {
-                replyUnderHorizon(new ReplyBody.Found(horizon, purgeFence.getFloor(token), value));
+                replyUnderReplicatedRound(
+                        new ReplyBody.Found(replicatedRound, purgeFence.getPurgedRound(token), value));
             }
         }
 
-        /** Like the range state, the horizon in a reply is the one that held while the record was read. */
-        private void replyUnderHorizon(ReplyBody body) {
-            if (horizon == purgeFence.getHorizon(token)) {
+        /** Like the range state, the replicated round in a reply is the one that held while the record was read. */
+        private void replyUnderReplicatedRound(ReplyBody body) {
+            if (replicatedRound == purgeFence.getReplicatedRound(token)) {
                 reply(body);
             } else {
                 repeatRequest();

@@ -30,6 +30,6 @@ record ReplicaReply(NodeId node, int rack, ReplicaState state, ReplyBody body) {
     private boolean predatesPurgeOf(ReplicaReply other) {
         return body instanceof ReplyBody.Found found
                 && other.body instanceof ReplyBody.Found otherFound
-                && found.horizon() < otherFound.floor();
+                && found.replicatedRound() < otherFound.purgedRound();
     }
 }

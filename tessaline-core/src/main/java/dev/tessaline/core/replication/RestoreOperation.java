@@ -35,7 +35,7 @@ final class RestoreOperation extends Operation {
             restored = new VersionedValue(chooseVersion(result.latest()), report.value(), report.expiresAtMillis());
         }
         VersionedValue value = SetNewerOperation.selectLater(restored, result.latest());
-        new StoreRound(this, StoreRound.Kind.EVENT, value, result.sourceHorizon()).start(result.descriptor());
+        new StoreRound(this, StoreRound.Kind.EVENT, value, result.sourceReplicatedRound()).start(result.descriptor());
     }
 
     private Version chooseVersion(@Nullable VersionedValue found) {

@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
  * Runs a batch of SETNEWER requests by storing the one with the highest version. Replicas keep the highest version
  * anyway, so this needs no query.
  *
- * <p>The exception is an event time at or below a replica's purge floor. The replica cannot tell such a store from one
+ * <p>The exception is an event time at or below a replica's purged round. The replica cannot tell such a store from one
  * that was delayed since before a DEL, and refuses it. The operation then queries, and stores the later of its own
- * record and the one that it found, under the horizon of that query.
+ * record and the one that it found, under the replicated round of that query.
  */
 final class SetNewerOperation extends Operation {
     private VersionedValue newest;
@@ -44,7 +44,7 @@ final class SetNewerOperation extends Operation {
     @Override
     void handleQueryResult(QueryResult result) {
         VersionedValue value = selectLater(newest, result.latest());
-        new StoreRound(this, StoreRound.Kind.EVENT, value, result.sourceHorizon()).start(result.descriptor());
+        new StoreRound(this, StoreRound.Kind.EVENT, value, result.sourceReplicatedRound()).start(result.descriptor());
     }
 
     /** A store has been sent, so the batch cannot wait for the window and then fail as "not applied". */
@@ -59,7 +59,7 @@ final class SetNewerOperation extends Operation {
 
     @Override
     void handleQueryTimeout() {
-        // A replica with a lower floor may have accepted the first store.
+        // A replica with a lower purged round may have accepted the first store.
         batch.failAfterStore();
     }
 

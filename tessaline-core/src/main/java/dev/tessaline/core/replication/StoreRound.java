@@ -31,14 +31,14 @@ final class StoreRound extends Round {
     private final Operation operation;
     private final Kind kind;
     private final VersionedValue value;
-    private final long sourceHorizon;
+    private final long sourceReplicatedRound;
 
-    StoreRound(Operation operation, Kind kind, VersionedValue value, long sourceHorizon) {
+    StoreRound(Operation operation, Kind kind, VersionedValue value, long sourceReplicatedRound) {
         super(operation.rounds, operation.batch.getKey().getToken(), operation.batch.getDeadlineNanos());
         this.operation = operation;
         this.kind = kind;
         this.value = value;
-        this.sourceHorizon = sourceHorizon;
+        this.sourceReplicatedRound = sourceReplicatedRound;
     }
 
     /** Starts with the owners and pending nodes of {@code descriptor}. */
@@ -55,7 +55,7 @@ final class StoreRound extends Round {
 
     @Override
     ReplicaRequest createRequest(long roundId) {
-        return new ReplicaRequest.Store(roundId, operation.batch.getKey(), value, sourceHorizon);
+        return new ReplicaRequest.Store(roundId, operation.batch.getKey(), value, sourceReplicatedRound);
     }
 
     @Override
@@ -76,7 +76,7 @@ final class StoreRound extends Round {
     private boolean isRefusedByPurgeFence(List<ReplicaReply> replies) {
         int refusalCount = 0;
         for (ReplicaReply reply : replies) {
-            refusalCount += reply.body() == ReplyBody.Status.BELOW_PURGE_FLOOR ? 1 : 0;
+            refusalCount += reply.body() == ReplyBody.Status.BELOW_PURGED_ROUND ? 1 : 0;
         }
         return refusalCount > (wasRetried() ? 0 : 1);
     }

@@ -138,10 +138,10 @@ class QuorumRuleTest {
     }
 
     @Test
-    void writeBackCarriesTheHorizonOfTheReplyThatHeldTheValue() {
+    void writeBackCarriesTheReplicatedRoundOfTheReplyThatHeldTheValue() {
         VersionedValue value = new VersionedValue(new Version(5, 1), new byte[1], 0);
         QueryResult result = combine(GENESIS, new ReplyBody.Found(90, 0, null), new ReplyBody.Found(2, 0, value));
-        assertThat(result.sourceHorizon()).isEqualTo(2);
+        assertThat(result.sourceReplicatedRound()).isEqualTo(2);
         assertThat(result.highestTimestampMicros()).isEqualTo(90);
     }
 

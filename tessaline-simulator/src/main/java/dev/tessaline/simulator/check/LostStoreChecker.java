@@ -23,7 +23,7 @@ import java.util.List;
  * acknowledged write, so every query quorum must hold at least one of them.
  */
 public final class LostStoreChecker implements NodeObserver {
-    /** Above every purge floor, as the version of a store that the replicas accept is. */
+    /** Above every purged round, as the version of a store that the replicas accept is. */
     private static final Version MARKER_VERSION = new Version(2 * SimulatedHost.START_WALL_TIME_MICROS, 0);
 
     private final NodeRegistry nodes;

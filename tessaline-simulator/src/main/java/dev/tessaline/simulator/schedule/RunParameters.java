@@ -3,7 +3,7 @@ package dev.tessaline.simulator.schedule;
 import dev.tessaline.core.liveness.MembershipSettings;
 import dev.tessaline.core.node.ProtocolSettings;
 import dev.tessaline.core.ownership.OwnershipSettings;
-import dev.tessaline.core.repair.RepairSettings;
+import dev.tessaline.core.repair.settings.RepairSettings;
 import dev.tessaline.core.replication.ReplicationSettings;
 import dev.tessaline.simulator.client.WorkloadSettings;
 import dev.tessaline.simulator.client.WorkloadSettings.RequestKind;

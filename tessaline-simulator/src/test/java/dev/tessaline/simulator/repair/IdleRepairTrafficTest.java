@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.Transport;
-import dev.tessaline.core.repair.RepairSettings;
+import dev.tessaline.core.repair.settings.RepairSettings;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.simulator.environment.Packet;
 import dev.tessaline.simulator.repair.RepairOnlyCluster.Replica;

@@ -68,27 +68,28 @@ class PurgeRoundTest {
     }
 
     @Test
-    void aRoundDeliversItsTombstonesAndItsFloorSurvivesACrashOfAllReplicas() {
+    void aRoundDeliversItsTombstonesAndItsPurgedRoundSurvivesACrashOfAllReplicas() {
         cluster.simulation.getNetwork().drop(packet -> packet.requestType() != PURGE_STEP_TYPE);
         deleteKeys();
         waitForPurge();
 
         for (Replica replica : List.of(first, second, third)) {
             replica.restart();
-            assertThat(replica.service.getPurgeFence().getFloor(0)).isPositive();
+            assertThat(replica.service.getPurgeFence().getPurgedRound(0)).isPositive();
         }
     }
 
     @Test
-    void aCopyMadeBetweenTwoStepsInheritsTheHorizon() {
+    void aCopyMadeBetweenTwoStepsInheritsTheReplicatedRound() {
         deleteKeys();
         cluster.waitUntil(
-                "the horizon is raised", () -> first.service.getPurgeFence().getHorizon(0) > 0);
+                "the replicatedRound is raised",
+                () -> first.service.getPurgeFence().getReplicatedRound(0) > 0);
 
         spare.mergeSnapshot(first);
 
-        assertThat(spare.service.getPurgeFence().getFloor(0)).isZero();
-        assertThat(spare.service.getPurgeFence().getHorizon(0)).isPositive();
+        assertThat(spare.service.getPurgeFence().getPurgedRound(0)).isZero();
+        assertThat(spare.service.getPurgeFence().getReplicatedRound(0)).isPositive();
     }
 
     @Test
@@ -135,7 +136,8 @@ class PurgeRoundTest {
         RepairOnlyCluster.writeRecord(
                 key, VersionedValue.createTombstone(new Version(2, Version.MARKABLE_PREFIX)), first, second, third);
         cluster.waitUntil(
-                "the horizon is raised", () -> third.service.getPurgeFence().getHorizon(0) > 0);
+                "the replicatedRound is raised",
+                () -> third.service.getPurgeFence().getReplicatedRound(0) > 0);
 
         RepairOnlyCluster.writeRecord(
                 key, new VersionedValue(new Version(1, Version.REPORT_FLAG), new byte[1], 0), third);
@@ -193,13 +195,13 @@ class PurgeRoundTest {
         spare.restart();
 
         assertThat(spare.getRecords()).isEqualTo(first.getRecords());
-        assertThat(spare.service.getPurgeFence().getFloor(0))
+        assertThat(spare.service.getPurgeFence().getPurgedRound(0))
                 .isPositive()
-                .isEqualTo(first.service.getPurgeFence().getFloor(0));
+                .isEqualTo(first.service.getPurgeFence().getPurgedRound(0));
     }
 
     @Test
-    void aPreparedCopyHasTheFloorBeforeAnyChunk() {
+    void aPreparedCopyHasThePurgedRoundBeforeAnyChunk() {
         deleteKeys();
         waitForPurge();
 
@@ -210,7 +212,7 @@ class PurgeRoundTest {
         cluster.simulation.runFor(Duration.ofMillis(100));
 
         assertThat(spare.getRecords()).isEmpty();
-        assertThat(spare.service.getPurgeFence().getFloor(0)).isPositive();
+        assertThat(spare.service.getPurgeFence().getPurgedRound(0)).isPositive();
     }
 
     @Test

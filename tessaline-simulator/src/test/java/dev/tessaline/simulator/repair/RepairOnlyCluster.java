@@ -10,7 +10,7 @@ import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.repair.RepairService;
-import dev.tessaline.core.repair.RepairSettings;
+import dev.tessaline.core.repair.settings.RepairSettings;
 import dev.tessaline.core.ring.IntervalMap;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.NodeState;

@@ -323,7 +323,7 @@ class CoordinatorTest {
     }
 
     @Test
-    void reportsBelowThePurgeFloorStayOrderedWithOneReplicaDown() {
+    void reportsBelowThePurgedRoundStayOrderedWithOneReplicaDown() {
         raisePurgeFence(SimulatedHost.START_WALL_TIME_MICROS);
         third.host.crash();
         for (long eventTimeMillis : new long[] {2000, 3000, 1000}) {
@@ -350,7 +350,7 @@ class CoordinatorTest {
     }
 
     @Test
-    void anOutdatedReportBelowThePurgeFloorNeedsNoQuery() {
+    void anOutdatedReportBelowThePurgedRoundNeedsNoQuery() {
         cluster.awaitResult(first.set(KEY, "value"));
         raisePurgeFence(SimulatedHost.START_WALL_TIME_MICROS);
         network.drop(packet -> packet.type() == QUERY_TYPE);
@@ -367,7 +367,7 @@ class CoordinatorTest {
         cluster.simulation.runFor(Duration.ofSeconds(1));
         assertThat(cluster.awaitResult(first.get(KEY))).isNull();
         assertThat(cluster.awaitResult(first.set(KEY, "new")).version().timestampMicros())
-                .isGreaterThan(first.purgeFloor);
+                .isGreaterThan(first.purgedRound);
     }
 
     @Test
@@ -404,8 +404,8 @@ class CoordinatorTest {
 
     private void raisePurgeFence(long timestampMicros) {
         for (TestNode node : cluster.nodes) {
-            node.purgeHorizon = timestampMicros;
-            node.purgeFloor = timestampMicros;
+            node.replicatedRound = timestampMicros;
+            node.purgedRound = timestampMicros;
         }
     }
 }

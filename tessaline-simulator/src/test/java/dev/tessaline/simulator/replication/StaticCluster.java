@@ -96,8 +96,8 @@ final class StaticCluster {
         final SimulatedHost host;
         final Member member;
         final Coordinator coordinator;
-        long purgeHorizon;
-        long purgeFloor;
+        long replicatedRound;
+        long purgedRound;
         private final PublishedRanges ranges = new PublishedRanges();
         private final IntervalMap<ReplicaState> states = new IntervalMap<>(ReplicaState.NONE);
 
@@ -167,13 +167,13 @@ final class StaticCluster {
         }
 
         @Override
-        public long getHorizon(long token) {
-            return purgeHorizon;
+        public long getReplicatedRound(long token) {
+            return replicatedRound;
         }
 
         @Override
-        public long getFloor(long token) {
-            return purgeFloor;
+        public long getPurgedRound(long token) {
+            return purgedRound;
         }
     }
 }

@@ -18,12 +18,12 @@ public final class PurgeBoundsTable extends DurableIntervalMap<PurgeBounds> impl
     }
 
     @Override
-    public long getHorizon(long token) {
-        return getSnapshot().get(token).horizon();
+    public long getReplicatedRound(long token) {
+        return getSnapshot().get(token).replicatedRound();
     }
 
     @Override
-    public long getFloor(long token) {
-        return getSnapshot().get(token).floor();
+    public long getPurgedRound(long token) {
+        return getSnapshot().get(token).purgedRound();
     }
 }

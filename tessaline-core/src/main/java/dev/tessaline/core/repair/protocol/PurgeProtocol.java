@@ -23,8 +23,8 @@ public final class PurgeProtocol {
         INSPECT,
         /** Stores the tombstones, then raises the promise. Refused if the key of a sealed one has a report history. */
         PREPARE,
-        RAISE_HORIZON,
-        /** Raises the floor, then erases the tombstones. */
+        RAISE_REPLICATED_ROUND,
+        /** Raises the purged round, then erases the tombstones. */
         PURGE
     }
 

@@ -13,42 +13,42 @@ import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
- * Records on their way to another replica. Each has the purge horizon that its source had before it read the record.
+ * Records on their way to another replica. Each has the replicated round that its source had before it read the record.
  *
- * <p>Layout: {@code count:varint (horizonDelta:varlong record)* crc32c:4}, where a delta is the XOR with the previous
- * horizon.
+ * <p>Layout: {@code count:varint (replicatedRoundDelta:varlong record)* crc32c:4}, where a delta is the XOR with the previous
+ * replicated round.
  */
 public final class RecordBatch implements Encodable {
     public static final RecordBatch EMPTY = new RecordBatch(List.of(), new long[0]);
 
     private final List<KeyedValue> records;
-    private final long[] sourceHorizons;
+    private final long[] sourceReplicatedRounds;
     private final long sizeBytes;
 
-    private RecordBatch(List<KeyedValue> records, long[] sourceHorizons) {
+    private RecordBatch(List<KeyedValue> records, long[] sourceReplicatedRounds) {
         this.records = records;
-        this.sourceHorizons = sourceHorizons;
+        this.sourceReplicatedRounds = sourceReplicatedRounds;
         this.sizeBytes = records.stream().mapToLong(KeyedValue::getSizeBytes).sum();
     }
 
     public static RecordBatch of(List<KeyedValue> records, IntervalSnapshot<PurgeBounds> boundsBeforeRead) {
-        long[] horizons = new long[records.size()];
+        long[] replicatedRounds = new long[records.size()];
         Arrays.setAll(
-                horizons,
+                replicatedRounds,
                 index -> boundsBeforeRead
                         .get(records.get(index).key().getToken())
-                        .horizon());
-        return new RecordBatch(records, horizons);
+                        .replicatedRound());
+        return new RecordBatch(records, replicatedRounds);
     }
 
     static RecordBatch decode(WireReader reader) {
         int startOffset = reader.skip(0);
-        long[] horizons = new long[reader.readVarInt(reader.getRemainingBytes() / Long.BYTES)];
-        List<KeyedValue> records = new ArrayList<>(horizons.length);
-        long horizon = 0;
-        for (int index = 0; index < horizons.length; index++) {
-            horizon ^= reader.readVarLong();
-            horizons[index] = horizon;
+        long[] replicatedRounds = new long[reader.readVarInt(reader.getRemainingBytes() / Long.BYTES)];
+        List<KeyedValue> records = new ArrayList<>(replicatedRounds.length);
+        long replicatedRound = 0;
+        for (int index = 0; index < replicatedRounds.length; index++) {
+            replicatedRound ^= reader.readVarLong();
+            replicatedRounds[index] = replicatedRound;
             records.add(KeyedValue.decode(reader));
         }
         int actualChecksum = computeChecksum(reader.getBuffer(), startOffset, reader.skip(0));
@@ -57,7 +57,7 @@ public final class RecordBatch implements Encodable {
             throw new WireFormatException(
                     "record batch has checksum %08x, expected %08x".formatted(actualChecksum, expectedChecksum));
         }
-        return new RecordBatch(records, horizons);
+        return new RecordBatch(records, replicatedRounds);
     }
 
     public List<KeyedValue> getRecords() {
@@ -71,10 +71,11 @@ public final class RecordBatch implements Encodable {
     /** Returns the records that cannot be older than a tombstone that the owner of {@code fence} has erased. */
     public List<KeyedValue> selectAdmissibleRecords(PurgeFence fence) {
         List<KeyedValue> admissible = new ArrayList<>(records.size());
-        for (int index = 0; index < sourceHorizons.length; index++) {
+        for (int index = 0; index < sourceReplicatedRounds.length; index++) {
             KeyedValue record = records.get(index);
-            long floor = fence.getFloor(record.key().getToken());
-            if (sourceHorizons[index] >= floor || record.value().version().timestampMicros() > floor) {
+            long purgedRound = fence.getPurgedRound(record.key().getToken());
+            if (sourceReplicatedRounds[index] >= purgedRound
+                    || record.value().version().timestampMicros() > purgedRound) {
                 admissible.add(record);
             }
         }
@@ -85,10 +86,10 @@ public final class RecordBatch implements Encodable {
     public void encode(WireWriter writer) {
         int startOffset = writer.size();
         writer.writeVarInt(records.size());
-        long previousHorizon = 0;
-        for (int index = 0; index < sourceHorizons.length; index++) {
-            writer.writeVarLong(sourceHorizons[index] ^ previousHorizon);
-            previousHorizon = sourceHorizons[index];
+        long previousReplicatedRound = 0;
+        for (int index = 0; index < sourceReplicatedRounds.length; index++) {
+            writer.writeVarLong(sourceReplicatedRounds[index] ^ previousReplicatedRound);
+            previousReplicatedRound = sourceReplicatedRounds[index];
             records.get(index).encode(writer);
         }
         writer.writeInt(computeChecksum(writer.getBuffer(), startOffset, writer.size()));

@@ -49,14 +49,14 @@ public sealed interface ReplicaRequest extends Message {
     }
 
     /**
-     * Merges one record durably. Layout: {@code roundId:8 key value sourceHorizon:varint}.
+     * Merges one record durably. Layout: {@code roundId:8 key value sourceReplicatedRound:varint}.
      *
-     * @param sourceHorizon the {@code PurgeFence} horizon under which {@code value} was read; 0 for a SET or DEL, or {@link #NEW_REPORT}
+     * @param sourceReplicatedRound the {@code PurgeFence} replicated round under which {@code value} was read; 0 for a SET or DEL, or {@link #NEW_REPORT}
      */
-    record Store(long roundId, Key key, VersionedValue value, long sourceHorizon) implements ReplicaRequest {
+    record Store(long roundId, Key key, VersionedValue value, long sourceReplicatedRound) implements ReplicaRequest {
         public static final int TYPE = 81;
 
-        /** The {@code sourceHorizon} of a report that follows no query. */
+        /** The {@code sourceReplicatedRound} of a report that follows no query. */
         public static final long NEW_REPORT = -1;
 
         public static Store decode(WireReader reader) {
@@ -74,7 +74,7 @@ public sealed interface ReplicaRequest extends Message {
             writer.writeLong(roundId);
             key.encode(writer);
             value.encode(writer);
-            writer.writeVarLong(sourceHorizon);
+            writer.writeVarLong(sourceReplicatedRound);
         }
     }
 

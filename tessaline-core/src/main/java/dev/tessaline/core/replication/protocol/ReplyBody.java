@@ -35,31 +35,34 @@ public sealed interface ReplyBody extends Encodable {
     /**
      * Answers a query.
      *
-     * @param horizon the purge horizon while the record was read
-     * @param floor the purge floor after the record was read
+     * @param replicatedRound the replicated round while the record was read
+     * @param purgedRound the purged round after the record was read
      * @param value null if the key has no record; its bytes are empty if the query did not ask for them
      */
-    record Found(long horizon, long floor, @Nullable VersionedValue value) implements ReplyBody {
+    record Found(
+            long replicatedRound,
+            long purgedRound,
+            @Nullable VersionedValue value) implements ReplyBody {
         private static final int TAG = 0;
 
         @Override
         public void encode(WireWriter writer) {
             writer.writeByte(TAG);
-            writer.writeVarLong(horizon);
-            writer.writeVarLong(floor);
+            writer.writeVarLong(replicatedRound);
+            writer.writeVarLong(purgedRound);
             writer.writeNullable(value);
         }
     }
 
     /** Short for a {@link Found} with the value that the query named as known. */
-    record Matched(long horizon, long floor) implements ReplyBody {
+    record Matched(long replicatedRound, long purgedRound) implements ReplyBody {
         private static final int TAG = 4;
 
         @Override
         public void encode(WireWriter writer) {
             writer.writeByte(TAG);
-            writer.writeVarLong(horizon);
-            writer.writeVarLong(floor);
+            writer.writeVarLong(replicatedRound);
+            writer.writeVarLong(purgedRound);
         }
     }
 
@@ -79,7 +82,7 @@ public sealed interface ReplyBody extends Encodable {
         /** The version, or a later one, is on disk. */
         STORED,
         /** The store was refused because it might revive a key whose tombstone was purged. */
-        BELOW_PURGE_FLOOR,
+        BELOW_PURGED_ROUND,
         /** The storage engine reported an error. A store may or may not take effect. */
         STORAGE_FAILED;
 

@@ -46,7 +46,7 @@ class ReplicationCodecTest {
                         new ReplyBody.Found(0, 0, null),
                         new ReplyBody.Matched(9, 8),
                         new ReplyBody.TooLarge(1000),
-                        ReplyBody.Status.BELOW_PURGE_FLOOR,
+                        ReplyBody.Status.BELOW_PURGED_ROUND,
                         new ReplyBody.NotOwner(List.of(new NodeId(8))),
                         new ReplyBody.Scanned(6, List.of(new KeyedValue(KEY, VALUE).getHeader())))
                 .map(body -> new Sample(

@@ -1,5 +1,6 @@
-package dev.tessaline.core.repair;
+package dev.tessaline.core.repair.pull;
 
+import dev.tessaline.core.repair.copy.KeyLookup;
 import dev.tessaline.core.repair.protocol.CopyProtocol;
 import dev.tessaline.core.repair.protocol.CopyProtocol.ChangesReply;
 import dev.tessaline.core.repair.protocol.CopyProtocol.ChangesRequest;
@@ -25,11 +26,11 @@ import org.jspecify.annotations.Nullable;
  * Advances a peer's cursors: reads its change log, looks up each write here, and fetches the records that are missing.
  * A cursor that the peer refuses is removed, which leaves its ranges to a full comparison.
  */
-final class ChangePull {
+public final class ChangePull {
     /** The time that another pull gets to store a record that it has requested. */
     private static final Duration REPETITION_DELAY = Duration.ofMillis(100);
 
-    private final RepairContext context;
+    private final PullContext context;
     private final PeerSession session;
     private final Iterator<RangeCursor> segments;
     private final @Nullable ChangeCursor target;
@@ -45,8 +46,8 @@ final class ChangePull {
      * @param target the cursor to reach at least, or null to accept what the peer has buffered
      * @param onFinished receives the ranges whose cursor was not refused
      */
-    ChangePull(
-            RepairContext context,
+    public ChangePull(
+            PullContext context,
             PeerSession session,
             List<RangeCursor> segments,
             @Nullable ChangeCursor target,
@@ -59,7 +60,7 @@ final class ChangePull {
         this.onFinished = onFinished;
     }
 
-    void pullNextSegment() {
+    public void pullNextSegment() {
         if (segments.hasNext()) {
             RangeCursor segment = segments.next();
             requestPage(segment.ranges(), segment.cursor());
@@ -71,7 +72,7 @@ final class ChangePull {
     private void requestPage(RangeSet ranges, ChangeCursor cursor) {
         ChangesRequest request = new ChangesRequest(cursor, ranges, target == null, fingerprintsOnly);
         session.call(CopyProtocol.READ_CHANGES, request, reply -> {
-            FingerprintCache localWrites = context.feed().getLocalWrites(ranges);
+            FingerprintCache localWrites = context.copy().getFeed().getLocalWrites(ranges);
             if (!reply.changes().omitsHeaders()) {
                 mergePage(ranges, reply, reply.changes().decodeUnknownHeaders(localWrites));
             } else if (localWrites.containsAll(reply.changes().getFingerprints())) {
@@ -87,7 +88,7 @@ final class ChangePull {
         ChangeCursor next = reply.next();
         if (next == null) {
             context.metrics().refusedCursors().increment();
-            context.cursors().removeCursors(session.getPeer(), ranges);
+            context.copy().getCursors().removeCursors(session.getPeer(), ranges);
             pullNextSegment();
             return;
         }
@@ -95,10 +96,10 @@ final class ChangePull {
                 || (target != null && next.epochId() == target.epochId() && next.position() >= target.position());
         context.metrics().checkedChanges().add(reply.changes().countEntries());
         mergeChanges(unknownChanges, () -> {
-            context.cursors().putCursor(session.getPeer(), ranges, next);
+            context.copy().getCursors().putCursor(session.getPeer(), ranges, next);
             if (lastPage) {
                 pulledRanges = pulledRanges.union(ranges);
-                context.cursors().coalesceSegments(session.getPeer(), pulledRanges);
+                context.copy().getCursors().coalesceSegments(session.getPeer(), pulledRanges);
                 pullNextSegment();
             } else {
                 requestPage(ranges, next);
@@ -127,8 +128,7 @@ final class ChangePull {
     private void fetchOnce(List<RecordHeader> changes, Runnable onDurable) {
         List<RecordHeader> firstRequests = new ArrayList<>();
         List<RecordHeader> repetitions = new ArrayList<>();
-        changes.forEach(
-                change -> (context.localCopy().markRequested(change) ? firstRequests : repetitions).add(change));
+        changes.forEach(change -> (context.copy().markRequested(change) ? firstRequests : repetitions).add(change));
         Runnable fetchRepetitions = () -> findMissingChanges(repetitions, missing -> fetchChanges(missing, onDurable));
         fetchChanges(
                 firstRequests,
@@ -152,7 +152,7 @@ final class ChangePull {
         List<RecordHeader> missing = new ArrayList<>();
         Completion onLookup = Completions.joinAll(changes.size(), _ -> onMissing.accept(missing));
         for (RecordHeader change : changes) {
-            context.store().readHeader(change.key(), session.<@Nullable RecordHeader>createCallback(local -> {
+            context.copy().getStore().readHeader(change.key(), session.<@Nullable RecordHeader>createCallback(local -> {
                 if (change.changes(local)) {
                     missing.add(change);
                 }

@@ -1,8 +1,10 @@
-package dev.tessaline.core.repair;
+package dev.tessaline.core.repair.transfer;
 
 import dev.tessaline.core.ownership.RangeTransfer;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.repair.protocol.Priority;
+import dev.tessaline.core.repair.pull.PeerSession;
+import dev.tessaline.core.repair.pull.PullContext;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
@@ -23,7 +25,7 @@ final class SnapshotTransfer implements RangeTransfer.Transfer, RangeTransfer.Li
     /** After a failure, the next attempt starts after this fraction of the request timeout. */
     private static final int RETRY_DELAY_DIVISOR = 30;
 
-    private final RepairContext context;
+    private final PullContext context;
     private final TransferManager manager;
     private final NodeId source;
     private final RangeTransfer.Listener listener;
@@ -37,7 +39,7 @@ final class SnapshotTransfer implements RangeTransfer.Transfer, RangeTransfer.Li
     private boolean cancelled;
 
     SnapshotTransfer(
-            RepairContext context,
+            PullContext context,
             TransferManager manager,
             NodeId source,
             RangeSet ranges,
@@ -82,7 +84,7 @@ final class SnapshotTransfer implements RangeTransfer.Transfer, RangeTransfer.Li
         PeerSession attemptSession =
                 new PeerSession(context, source, unmergedRanges, Priority.TRANSFER, failureCount, this::handleOutcome);
         session = attemptSession;
-        if (!context.localCopy().addWriter(attemptSession)) {
+        if (!context.copy().addWriter(attemptSession)) {
             context.environment().loop().schedule(getRetryDelay(), this::finishAttempt);
             return;
         }
@@ -131,10 +133,12 @@ final class SnapshotTransfer implements RangeTransfer.Transfer, RangeTransfer.Li
         }
         RangeSet ranges = RangeSet.of(wholeRanges);
         Completion onSaved = failure -> context.environment().loop().execute(() -> finishReport(ranges, failure));
-        context.loads()
+        context.copy()
+                .getLoads()
                 .recordGap(
-                        ranges.subtract(context.findOwnedRanges(ranges)),
-                        Completions.continueWith(onSaved, () -> context.bounds().save(onSaved)));
+                        ranges.subtract(context.copy().findOwnedRanges(ranges)),
+                        Completions.continueWith(
+                                onSaved, () -> context.copy().getBounds().save(onSaved)));
     }
 
     private void finishReport(RangeSet ranges, @Nullable Exception saveFailure) {
@@ -162,7 +166,7 @@ final class SnapshotTransfer implements RangeTransfer.Transfer, RangeTransfer.Li
             return;
         }
         failureCount++;
-        context.metrics().transferRetries().increment();
+        manager.countRetry();
         context.environment().loop().schedule(getRetryDelay(), this::finishAttempt);
     }
 
@@ -174,6 +178,6 @@ final class SnapshotTransfer implements RangeTransfer.Transfer, RangeTransfer.Li
     }
 
     private Duration getRetryDelay() {
-        return context.settings().streaming().requestTimeout().dividedBy(RETRY_DELAY_DIVISOR);
+        return context.settings().requestTimeout().dividedBy(RETRY_DELAY_DIVISOR);
     }
 }

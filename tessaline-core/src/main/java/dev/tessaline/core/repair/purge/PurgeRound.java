@@ -1,27 +1,32 @@
-package dev.tessaline.core.repair;
+package dev.tessaline.core.repair.purge;
 
+import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.repair.protocol.Intervals;
-import dev.tessaline.core.repair.protocol.Priority;
 import dev.tessaline.core.repair.protocol.PurgeBounds;
 import dev.tessaline.core.repair.protocol.PurgeProtocol;
 import dev.tessaline.core.repair.protocol.PurgeProtocol.Reply;
 import dev.tessaline.core.repair.protocol.PurgeProtocol.Request;
 import dev.tessaline.core.repair.protocol.PurgeProtocol.Step;
 import dev.tessaline.core.repair.protocol.RecordBatch;
+import dev.tessaline.core.repair.protocol.RepairException;
+import dev.tessaline.core.repair.settings.RepairSettings;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.IntervalSnapshot;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.Completions;
+import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -34,15 +39,21 @@ import java.util.function.Consumer;
  * as the first of a new key.
  */
 final class PurgeRound {
-    private final RepairContext context;
+    private final PurgeContext context;
+    private final Metrics.Counter abortedRounds;
     private final List<NodeId> owners;
     private final RangeSet ranges;
     private final long descriptorsHash;
     private List<KeyedValue> erasableTombstones = List.of();
     private long round;
 
-    PurgeRound(RepairContext context, List<NodeId> owners, List<Interval<ReplicaState>> states) {
+    PurgeRound(
+            PurgeContext context,
+            Metrics.Counter abortedRounds,
+            List<NodeId> owners,
+            List<Interval<ReplicaState>> states) {
         this.context = context;
+        this.abortedRounds = abortedRounds;
         this.owners = owners;
         this.ranges = Intervals.getRanges(states);
         this.descriptorsHash = PurgeProtocol.hashDescriptors(states);
@@ -115,7 +126,7 @@ final class PurgeRound {
         return erasableTombstones.stream().mapToLong(KeyedValue::getSizeBytes).sum();
     }
 
-    /** A sealed tombstone supersedes nothing that is still valid, so it may be sent under any horizon. */
+    /** A sealed tombstone supersedes nothing that is still valid, so it may be sent under any replicated round. */
     private RecordBatch createSealedBatch(List<KeyedValue> tombstones) {
         List<KeyedValue> sealed = tombstones.stream()
                 .map(tombstone -> createTombstone(
@@ -137,7 +148,7 @@ final class PurgeRound {
             if (erasableTombstones.isEmpty()) {
                 outcome.onComplete(new RepairException("all tombstones of round %d are permanent".formatted(round)));
             } else {
-                runStep(Step.RAISE_HORIZON, RecordBatch.EMPTY, outcome, _ -> outcome.onComplete(null));
+                runStep(Step.RAISE_REPLICATED_ROUND, RecordBatch.EMPTY, outcome, _ -> outcome.onComplete(null));
             }
         });
     }
@@ -148,20 +159,21 @@ final class PurgeRound {
             if (failure == null) {
                 onAccepted.accept(replies);
             } else {
-                context.metrics().abortedPurgeRounds().increment();
+                abortedRounds.increment();
                 outcome.onComplete(failure);
             }
         });
         Request request = new Request(step, round, ranges, descriptorsHash, batch);
+        Duration timeout = context.settings().streaming().requestTimeout();
         for (NodeId owner : owners) {
-            new PeerSession(context, owner, ranges, Priority.BACKGROUND, 0, onAnswer::onComplete)
-                    .call(PurgeProtocol.RUN_STEP, request, reply -> {
-                        replies.add(reply);
-                        onAnswer.onComplete(
-                                reply.accepted()
-                                        ? null
-                                        : new RepairException("node %s refused step %s".formatted(owner, step)));
-                    });
+            BiConsumer<ProcessStamp, Reply> onReply = (_, reply) -> {
+                replies.add(reply);
+                onAnswer.onComplete(
+                        reply.accepted()
+                                ? null
+                                : new RepairException("node %s refused step %s".formatted(owner, step)));
+            };
+            context.peers().call(PurgeProtocol.RUN_STEP, owner, request, timeout, onReply, onAnswer::onComplete);
         }
     }
 }

@@ -1,4 +1,4 @@
-package dev.tessaline.core.repair;
+package dev.tessaline.core.repair.pull;
 
 import dev.tessaline.core.repair.pacing.Throttle;
 import dev.tessaline.core.repair.protocol.CopyProtocol;
@@ -21,7 +21,7 @@ final class StreamStep {
     /** Bounds the work that an interruption repeats, and the time in which the store's log could wrap. */
     private static final Duration MAX_LOAD_DURATION = Duration.ofSeconds(3);
 
-    private final RepairContext context;
+    private final PullContext context;
     private final PeerSession session;
     private final RangePull.Listener listener;
     private final boolean loadAllowed;
@@ -32,7 +32,7 @@ final class StreamStep {
 
     /** @param onDurable receives the position before which every record is durable */
     StreamStep(
-            RepairContext context,
+            PullContext context,
             PeerSession session,
             RangePull.Listener listener,
             boolean loadAllowed,
@@ -49,7 +49,7 @@ final class StreamStep {
                 Intervals.getFirstRanges(position.ranges(), loader == null ? CopyProtocol.MAX_RANGES_PER_REQUEST : 1);
         ChunkRequest request = new ChunkRequest(
                 new ScanPosition(requested, position.afterKey()),
-                context.settings().streaming().chunkBytes());
+                context.settings().chunkBytes());
         session.runThrottled(permit -> session.callUntilServed(CopyProtocol.READ_CHUNK, request, chunk -> {
             listener.checkSource(chunk.states());
             if (session.isOpen()) {
@@ -64,7 +64,7 @@ final class StreamStep {
                 && loader == null
                 && !chunk.complete()
                 && range.contains(chunk.batch().getRecords().getLast().key().getToken())
-                && context.findOwnedRanges(RangeSet.of(range)).isEmpty()) {
+                && context.copy().findOwnedRanges(RangeSet.of(range)).isEmpty()) {
             loader = session.tryOpenLoader(range);
             loadStartNanos = context.getTimeNanos();
         }
@@ -73,7 +73,8 @@ final class StreamStep {
     private void storeChunk(Chunk chunk, Throttle.Permit permit, ScanPosition next) {
         RecordLoader openLoader = loader;
         if (openLoader == null) {
-            session.mergeRecords(chunk.batch(), context.store()::writeAll, permit, () -> onDurable.accept(next));
+            session.mergeRecords(
+                    chunk.batch(), context.copy().getStore()::writeAll, permit, () -> onDurable.accept(next));
             return;
         }
         loadedBytes += chunk.batch().getSizeBytes();
@@ -87,7 +88,7 @@ final class StreamStep {
     }
 
     private boolean isCommitDue() {
-        return loadedBytes >= context.settings().streaming().loadBytes()
+        return loadedBytes >= context.settings().loadBytes()
                 || context.getTimeNanos() - loadStartNanos >= MAX_LOAD_DURATION.toNanos();
     }
 

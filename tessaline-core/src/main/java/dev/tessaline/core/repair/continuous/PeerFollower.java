@@ -1,4 +1,4 @@
-package dev.tessaline.core.repair;
+package dev.tessaline.core.repair.continuous;
 
 import dev.tessaline.core.repair.protocol.CopyProtocol;
 import dev.tessaline.core.repair.protocol.CopyProtocol.Probe;
@@ -7,17 +7,22 @@ import dev.tessaline.core.repair.protocol.CopyState;
 import dev.tessaline.core.repair.protocol.Fingerprints;
 import dev.tessaline.core.repair.protocol.Priority;
 import dev.tessaline.core.repair.protocol.RangeCursor;
+import dev.tessaline.core.repair.pull.ChangePull;
+import dev.tessaline.core.repair.pull.PeerSession;
+import dev.tessaline.core.repair.pull.PullContext;
+import dev.tessaline.core.repair.pull.RangePull;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.store.ChangeCursor;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Brings the ranges shared with one peer up to date, by the cheapest means that works: a datagram probe, then the change
- * log, then a full comparison. The peer's role is irrelevant, because merging a record that the floor admits is always
+ * log, then a full comparison. The peer's role is irrelevant, because merging a record that the purged round admits is always
  * safe, and a cursor only speaks of what the peer holds.
  */
 final class PeerFollower {
@@ -27,7 +32,8 @@ final class PeerFollower {
     /** A slice also lasts this many times its longest wait for a reply, since the next one repeats its unfinished comparison. */
     private static final int MIN_REPLIES_PER_SLICE = 4;
 
-    private final RepairContext context;
+    private final PullContext context;
+    private final Duration pollInterval;
     private final NodeId peer;
     private final BooleanSupplier comparisonAllowed;
     private @Nullable PeerSession currentSession;
@@ -36,8 +42,9 @@ final class PeerFollower {
     private long pollStartNanos;
     private long upToDateNanos;
 
-    PeerFollower(RepairContext context, NodeId peer, BooleanSupplier comparisonAllowed) {
+    PeerFollower(PullContext context, Duration pollInterval, NodeId peer, BooleanSupplier comparisonAllowed) {
         this.context = context;
+        this.pollInterval = pollInterval;
         this.peer = peer;
         this.comparisonAllowed = comparisonAllowed;
         this.upToDateNanos = context.getTimeNanos();
@@ -58,13 +65,13 @@ final class PeerFollower {
     void poll(RangeSet ranges) {
         PeerSession session =
                 new PeerSession(context, peer, ranges, Priority.BACKGROUND, failureCount, _ -> failureCount++);
-        if (!context.localCopy().addWriter(session)) {
+        if (!context.copy().addWriter(session)) {
             return;
         }
         currentSession = session;
         comparing = false;
         pollStartNanos = context.getTimeNanos();
-        List<RangeCursor> segments = context.cursors().getSegments(peer, ranges);
+        List<RangeCursor> segments = context.copy().getCursors().getSegments(peer, ranges);
         // After a failure the probe is skipped, in case only datagrams are lost.
         if (failureCount > 0
                 || segments.stream().anyMatch(segment -> !segment.ranges().equals(ranges))) {
@@ -79,11 +86,11 @@ final class PeerFollower {
     private void handleProbeReply(PeerSession session, ProbeReply reply) {
         if (reply.next() == null
                 || !reply.fingerprints().stream()
-                        .allMatch(context.feed().getLocalWrites(session.getRanges())::contains)) {
+                        .allMatch(context.copy().getFeed().getLocalWrites(session.getRanges())::contains)) {
             pullChanges(session);
             return;
         }
-        context.cursors().putCursor(peer, session.getRanges(), reply.next());
+        context.copy().getCursors().putCursor(peer, session.getRanges(), reply.next());
         if (reply.complete()) {
             finishPoll(session);
         } else {
@@ -92,7 +99,7 @@ final class PeerFollower {
     }
 
     private void pullChanges(PeerSession session) {
-        List<RangeCursor> segments = context.cursors().getSegments(peer, session.getRanges());
+        List<RangeCursor> segments = context.copy().getCursors().getSegments(peer, session.getRanges());
         new ChangePull(context, session, segments, null, _ -> compareUncoveredRanges(session)).pullNextSegment();
     }
 
@@ -114,7 +121,7 @@ final class PeerFollower {
     }
 
     private RangeSet findUncoveredRanges(PeerSession session) {
-        return context.cursors().findUncoveredRanges(peer, session.getRanges());
+        return context.copy().getCursors().findUncoveredRanges(peer, session.getRanges());
     }
 
     private void finishPoll(PeerSession session) {
@@ -137,8 +144,7 @@ final class PeerFollower {
             this.remainingRanges = ranges;
             this.session = session;
             this.head = head;
-            this.durationNanos = COMPARISON_SLICE_INTERVALS
-                    * context.settings().polling().interval().toNanos();
+            this.durationNanos = COMPARISON_SLICE_INTERVALS * pollInterval.toNanos();
         }
 
         @Override
@@ -150,7 +156,7 @@ final class PeerFollower {
 
         @Override
         public void onPulled(RangeSet ranges) {
-            context.cursors().putCursor(peer, ranges, head);
+            context.copy().getCursors().putCursor(peer, ranges, head);
             remainingRanges = remainingRanges.subtract(ranges);
             if (remainingRanges.isEmpty() || context.getTimeNanos() - startNanos >= durationNanos) {
                 finishPoll(session);

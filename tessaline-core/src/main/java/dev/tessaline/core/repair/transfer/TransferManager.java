@@ -1,21 +1,32 @@
-package dev.tessaline.core.repair;
+package dev.tessaline.core.repair.transfer;
 
 import dev.tessaline.core.ownership.RangeTransfer;
+import dev.tessaline.core.repair.pacing.Throttle;
 import dev.tessaline.core.repair.protocol.Priority;
+import dev.tessaline.core.repair.protocol.RepairException;
+import dev.tessaline.core.repair.pull.PeerSession;
+import dev.tessaline.core.repair.pull.PullContext;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.runtime.Metrics;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The transfers and erasures that the ownership protocol has asked for. */
-final class TransferManager implements RangeTransfer {
-    private final RepairContext context;
+public final class TransferManager implements RangeTransfer {
+    private final PullContext context;
+    private final Throttle sendThrottle;
+    private final Metrics.Counter retries;
     private final List<SnapshotTransfer> transfers = new ArrayList<>();
     private final List<PeerSession> preparations = new ArrayList<>();
 
-    TransferManager(RepairContext context) {
+    public TransferManager(PullContext context, Throttle sendThrottle) {
         this.context = context;
+        this.sendThrottle = sendThrottle;
+        Metrics metrics = context.environment().metrics();
+        this.retries = metrics.registerCounter("streaming_retries", "Times that a transfer resumed after a failure");
+        metrics.registerGauge("streaming_transfers", "Snapshot transfers that this node is receiving", transfers::size);
     }
 
     @Override
@@ -32,7 +43,7 @@ final class TransferManager implements RangeTransfer {
     @Override
     public void discardCopy(RangeSet ranges, Completion onDurable) {
         transfers.forEach(transfer -> transfer.rejectErasedRanges(ranges));
-        context.localCopy().eraseRanges(ranges, onDurable);
+        context.copy().eraseRanges(ranges, onDurable);
     }
 
     @Override
@@ -46,26 +57,25 @@ final class TransferManager implements RangeTransfer {
             }
             session.requestDescription(ranges, description -> {
                 session.close();
-                context.localCopy().adoptFloors(description.states(), onDurable);
+                context.copy().adoptPurgedRounds(description.states(), onDurable);
             });
         });
     }
 
     /** Returns whether this node sends a transfer, or receives one whose source answers. */
-    boolean isTransferring() {
-        return context.sendThrottle().isServingTransfer()
-                || transfers.stream().anyMatch(SnapshotTransfer::isSourceAnswering);
+    public boolean isTransferring() {
+        return sendThrottle.isServingTransfer() || transfers.stream().anyMatch(SnapshotTransfer::isSourceAnswering);
     }
 
-    int getTransferCount() {
-        return transfers.size();
+    void countRetry() {
+        retries.increment();
     }
 
     void removeTransfer(SnapshotTransfer transfer) {
         transfers.remove(transfer);
     }
 
-    /** Only an empty copy may take over a floor, so a preparation ends when records may arrive. */
+    /** Only an empty copy may take over a purged round, so a preparation ends when records may arrive. */
     private void abortPreparations(RangeSet ranges) {
         for (PeerSession preparation : List.copyOf(preparations)) {
             if (!preparation.getRanges().intersect(ranges).isEmpty()) {

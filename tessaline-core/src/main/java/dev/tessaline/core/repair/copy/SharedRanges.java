@@ -1,4 +1,4 @@
-package dev.tessaline.core.repair;
+package dev.tessaline.core.repair.copy;
 
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.ownership.descriptor.Entry;
@@ -17,30 +17,30 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** For each peer, the ranges that this node votes on and that its descriptors say the peer owns. Computed on demand. */
-final class SharedRanges {
+public final class SharedRanges {
     private final LocalProcess localProcess;
     private final PublishedRanges publishedRanges;
     private final NavigableMap<NodeId, RangeSet> rangesByPeer = new TreeMap<>();
     private RangeSet votingRanges = RangeSet.EMPTY;
     private boolean outdated = true;
 
-    SharedRanges(LocalProcess localProcess, PublishedRanges publishedRanges) {
+    public SharedRanges(LocalProcess localProcess, PublishedRanges publishedRanges) {
         this.localProcess = localProcess;
         this.publishedRanges = publishedRanges;
         publishedRanges.addListener(() -> outdated = true);
     }
 
-    NavigableMap<NodeId, RangeSet> getRangesByPeer() {
+    public NavigableMap<NodeId, RangeSet> getRangesByPeer() {
         refreshIfOutdated();
         return Collections.unmodifiableNavigableMap(rangesByPeer);
     }
 
-    RangeSet getRanges(NodeId peer) {
+    public RangeSet getRanges(NodeId peer) {
         refreshIfOutdated();
         return rangesByPeer.getOrDefault(peer, RangeSet.EMPTY);
     }
 
-    RangeSet getVotingRanges() {
+    public RangeSet getVotingRanges() {
         refreshIfOutdated();
         return votingRanges;
     }

@@ -1,6 +1,7 @@
-package dev.tessaline.core.repair;
+package dev.tessaline.core.repair.copy;
 
 import dev.tessaline.core.repair.persistence.ChangeLogGaps;
+import dev.tessaline.core.repair.protocol.RepairException;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Clock;
@@ -15,7 +16,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the {@link RecordLoader}s of a node where their contract allows, and records the gaps that they leave. */
-final class RangeLoads {
+public final class RangeLoads {
     /** A load fails if the store's log wraps during it, which may recur, so ordinary writes take over for this long. */
     private static final Duration FAILURE_BACKOFF = Duration.ofSeconds(10);
 
@@ -33,8 +34,7 @@ final class RangeLoads {
     }
 
     /** Returns null if {@code range} cannot be loaded now. This node must not own it. */
-    @Nullable
-    RecordLoader tryOpenLoader(TokenRange range) {
+    public @Nullable RecordLoader tryOpenLoader(TokenRange range) {
         if (clock.getTimeNanos() - backoffEndNanos < 0 || isLoading(RangeSet.of(range))) {
             return null;
         }
@@ -43,7 +43,7 @@ final class RangeLoads {
     }
 
     /** Durably invalidates the cursors that peers hold for {@code ranges}. Fails while a part of them is being loaded. */
-    void recordGap(RangeSet ranges, Completion onDurable) {
+    public void recordGap(RangeSet ranges, Completion onDurable) {
         if (ranges.isEmpty()) {
             onDurable.onComplete(null);
         } else if (isLoading(ranges)) {

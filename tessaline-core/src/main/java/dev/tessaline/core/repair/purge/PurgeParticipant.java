@@ -1,4 +1,4 @@
-package dev.tessaline.core.repair;
+package dev.tessaline.core.repair.purge;
 
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.repair.protocol.Intervals;
@@ -6,10 +6,12 @@ import dev.tessaline.core.repair.protocol.PurgeBounds;
 import dev.tessaline.core.repair.protocol.PurgeProtocol;
 import dev.tessaline.core.repair.protocol.PurgeProtocol.Reply;
 import dev.tessaline.core.repair.protocol.PurgeProtocol.Request;
+import dev.tessaline.core.repair.protocol.RepairException;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.Completions;
+import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.DataPlaneBarrier;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.RecordHeader;
@@ -25,17 +27,22 @@ import org.jspecify.annotations.Nullable;
  * restart, handoff or takeover changes those first, so a round never spans two copies of one rack, and every later copy
  * inherits its result. A refused, lost or repeated step only leaves the tombstones to a later round.
  */
-final class PurgeParticipant {
-    private final RepairContext context;
+public final class PurgeParticipant {
+    private final PurgeContext context;
     private final DataPlaneBarrier barrier;
+    private final Metrics.Counter purgedTombstones;
 
-    PurgeParticipant(RepairContext context, DataPlaneBarrier barrier) {
+    public PurgeParticipant(PurgeContext context, DataPlaneBarrier barrier) {
         this.context = context;
         this.barrier = barrier;
+        this.purgedTombstones = context.environment()
+                .metrics()
+                .registerCounter("purged_tombstones", "Tombstones erased from the local copy");
     }
 
-    void registerHandler() {
-        context.rpc()
+    public void registerHandler() {
+        context.peers()
+                .rpc()
                 .register(
                         PurgeProtocol.RUN_STEP,
                         (_, request, reply) ->
@@ -49,14 +56,18 @@ final class PurgeParticipant {
             case PREPARE ->
                 runIfAllowed(
                         request, bounds -> bounds.promise() < round, outcome, () -> storeTombstones(request, outcome));
-            case RAISE_HORIZON ->
+            case RAISE_REPLICATED_ROUND ->
                 runIfAllowed(
                         request,
                         bounds -> bounds.promise() >= round,
                         outcome,
-                        () -> saveBounds(request, bounds -> bounds.raiseHorizon(round), outcome));
+                        () -> saveBounds(request, bounds -> bounds.raiseReplicatedRound(round), outcome));
             case PURGE ->
-                runIfAllowed(request, bounds -> bounds.horizon() >= round, outcome, () -> raiseFloor(request, outcome));
+                runIfAllowed(
+                        request,
+                        bounds -> bounds.replicatedRound() >= round,
+                        outcome,
+                        () -> raisePurgedRound(request, outcome));
         }
     }
 
@@ -115,11 +126,11 @@ final class PurgeParticipant {
         }
     }
 
-    /** A store that the old floor admitted must meet the tombstone, so the barrier precedes the erasure. */
-    private void raiseFloor(Request request, Completion outcome) {
+    /** A store that the old purged round admitted must meet the tombstone, so the barrier precedes the erasure. */
+    private void raisePurgedRound(Request request, Completion outcome) {
         saveBounds(
                 request,
-                bounds -> bounds.raiseFloor(request.round()),
+                bounds -> bounds.raisePurgedRound(request.round()),
                 Completions.continueWith(
                         outcome, () -> barrier.runAfterPendingWrites(() -> eraseTombstones(request, outcome))));
     }
@@ -130,10 +141,10 @@ final class PurgeParticipant {
                 .toList();
         runIfAllowed(
                 request,
-                bounds -> bounds.floor() >= request.round(),
+                bounds -> bounds.purgedRound() >= request.round(),
                 outcome,
                 () -> context.store().purge(headers, Completions.continueWith(outcome, () -> {
-                    context.metrics().purgedTombstones().add(headers.size());
+                    purgedTombstones.add(headers.size());
                     outcome.onComplete(null);
                 })));
     }

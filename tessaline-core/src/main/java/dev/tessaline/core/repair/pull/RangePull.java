@@ -1,5 +1,6 @@
-package dev.tessaline.core.repair;
+package dev.tessaline.core.repair.pull;
 
+import dev.tessaline.core.repair.copy.RangeScan;
 import dev.tessaline.core.repair.pacing.Throttle;
 import dev.tessaline.core.repair.protocol.BlockHashes;
 import dev.tessaline.core.repair.protocol.CopyProtocol;
@@ -25,19 +26,19 @@ import org.jspecify.annotations.Nullable;
  * Merges whole ranges from a peer without a cursor. Where the local copy has records, it compares block hashes and
  * fetches only the records that differ. Work that does not fit in one request is halved until every slot is busy.
  */
-final class RangePull {
+public final class RangePull {
 
     /** No range waits for a comparison of continuous repair, so each of its pages first leaves the CPU to clients. */
     private static final Duration BACKGROUND_PAGE_DELAY = Duration.ofMillis(30);
 
-    private final RepairContext context;
+    private final PullContext context;
     private final PeerSession session;
     private final int maxRunningCount;
     private final Listener listener;
     private final ArrayDeque<Runnable> waitingSteps = new ArrayDeque<>();
     private int runningCount;
 
-    interface Listener {
+    public interface Listener {
         /** Receives the states under which the source read a reply. Aborting the session discards that reply. */
         void checkSource(List<Interval<CopyState>> states);
 
@@ -45,7 +46,7 @@ final class RangePull {
         void onPulled(RangeSet ranges);
     }
 
-    RangePull(RepairContext context, PeerSession session, int maxRunningCount, Listener listener) {
+    public RangePull(PullContext context, PeerSession session, int maxRunningCount, Listener listener) {
         this.context = context;
         this.session = session;
         this.maxRunningCount = maxRunningCount;
@@ -53,7 +54,7 @@ final class RangePull {
     }
 
     /** Pulls both sets. {@code emptyRanges} are known to hold next to nothing here, so comparing them would not pay. */
-    void start(RangeSet comparedRanges, RangeSet emptyRanges) {
+    public void start(RangeSet comparedRanges, RangeSet emptyRanges) {
         addComparison(comparedRanges);
         addLoad(emptyRanges, null);
         startSteps();
@@ -128,9 +129,9 @@ final class RangePull {
             }
         };
         RangeScan.scanHeaders(
-                context.store(),
+                context.copy().getStore(),
                 scanned,
-                context.settings().streaming().pageHeaderCount(),
+                context.settings().pageHeaderCount(),
                 session.createCallback(onPage));
     }
 

@@ -1,9 +1,10 @@
-package dev.tessaline.core.repair;
+package dev.tessaline.core.repair.purge;
 
 import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.repair.protocol.PurgeBounds;
 import dev.tessaline.core.repair.protocol.PurgeProtocol;
+import dev.tessaline.core.repair.settings.RepairSettings;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.IntervalSnapshot;
 import dev.tessaline.core.ring.NodeId;
@@ -12,6 +13,7 @@ import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.Completions;
 import dev.tessaline.core.runtime.EventLoop;
+import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.Page;
 import dev.tessaline.core.store.RecordHeader;
@@ -31,16 +33,18 @@ import org.jspecify.annotations.Nullable;
  * Walks the local tombstones and expiring values in key order, and runs a {@link PurgeRound} per set of owners. Confined to
  * the control loop. It starts one pass at a time, because concurrent passes over one range refuse each other's numbers.
  */
-final class TombstoneSweeper {
+public final class TombstoneSweeper {
     /** Each record that was examined in vain delays the next sweep, so that a store full of expiring values stays cheap. */
     private static final Duration DELAY_PER_RETAINED_RECORD = Duration.ofNanos(100_000);
 
-    /** The rounds that wait out their two floor delays hold at most this many chunks of tombstones. */
+    /** The rounds that wait out their two purge delays hold at most this many chunks of tombstones. */
     private static final int MAX_WAITING_CHUNKS = 8;
 
-    private final RepairContext context;
+    private final PurgeContext context;
     private final RepairSettings.Purging settings;
     private final EventLoop loop;
+    private final Metrics.Counter abortedRounds;
+
     /** The first element is running. */
     private final Queue<Runnable> passStarts = new ArrayDeque<>();
 
@@ -50,14 +54,17 @@ final class TombstoneSweeper {
     /** The purgeable records of one page that have the same three owners, and the intervals that hold them. */
     private record Group(List<NodeId> owners, List<Interval<ReplicaState>> states, List<RecordHeader> candidates) {}
 
-    TombstoneSweeper(RepairContext context) {
+    public TombstoneSweeper(PurgeContext context) {
         this.context = context;
         this.settings = context.settings().purging();
         this.loop = context.environment().loop();
+        this.abortedRounds = context.environment()
+                .metrics()
+                .registerCounter("purge_aborted_rounds", "Purge rounds that a replica refused or missed");
     }
 
     /** The delay is random, so that the three replicas seldom run rounds for the same tombstones. */
-    void scheduleSweep() {
+    public void scheduleSweep() {
         double jitter = 0.5 + context.environment().random().nextDouble();
         Duration delay = Duration.ofNanos(
                         (long) (jitter * (double) settings.sweepInterval().toNanos()))
@@ -110,7 +117,8 @@ final class TombstoneSweeper {
     }
 
     private boolean canRunRound(ReplicaState state) {
-        return PurgeProtocol.isStable(state) && getOwners(state).stream().allMatch(context.cluster()::isUp);
+        return PurgeProtocol.isStable(state)
+                && getOwners(state).stream().allMatch(context.peers().cluster()::isUp);
     }
 
     private static List<NodeId> getOwners(ReplicaState state) {
@@ -124,7 +132,7 @@ final class TombstoneSweeper {
             return;
         }
         Group group = groups.next();
-        PurgeRound round = new PurgeRound(context, group.owners, group.states);
+        PurgeRound round = new PurgeRound(context, abortedRounds, group.owners, group.states);
         enqueuePassStart(outcome -> round.prepare(group.candidates, boundsBeforeRead, outcome), failure -> {
             if (failure == null) {
                 finishRound(round);
@@ -137,8 +145,8 @@ final class TombstoneSweeper {
         waitingBytes += round.getSizeBytes();
         Completion onFinished = _ -> waitingBytes -= round.getSizeBytes();
         Completion onSealed = Completions.continueWith(
-                onFinished, () -> loop.schedule(settings.floorDelay(), () -> round.eraseTombstones(onFinished)));
-        loop.schedule(settings.floorDelay(), () -> enqueuePassStart(round::sealTombstones, onSealed));
+                onFinished, () -> loop.schedule(settings.purgeDelay(), () -> round.eraseTombstones(onFinished)));
+        loop.schedule(settings.purgeDelay(), () -> enqueuePassStart(round::sealTombstones, onSealed));
     }
 
     private void enqueuePassStart(Consumer<Completion> passStart, Completion outcome) {

@@ -1,7 +1,10 @@
-package dev.tessaline.core.repair;
+package dev.tessaline.core.repair.copy;
 
 import static dev.tessaline.core.runtime.Completions.continueWith;
 
+import dev.tessaline.core.ownership.descriptor.PublishedRanges;
+import dev.tessaline.core.ownership.descriptor.ReplicaState;
+import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.repair.persistence.ChangeLogGaps;
 import dev.tessaline.core.repair.persistence.CursorTable;
 import dev.tessaline.core.repair.persistence.PurgeBoundsTable;
@@ -11,22 +14,28 @@ import dev.tessaline.core.repair.protocol.Fingerprints;
 import dev.tessaline.core.repair.protocol.Intervals;
 import dev.tessaline.core.repair.protocol.PurgeBounds;
 import dev.tessaline.core.repair.protocol.RecordBatch;
+import dev.tessaline.core.repair.protocol.RepairException;
+import dev.tessaline.core.repair.settings.RepairSettings;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.Completions;
+import dev.tessaline.core.runtime.Environment;
+import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.MetadataStore;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.RecordStore;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Changes the local records together with what describes them: the cursors, the purge bounds and the gaps. */
-final class LocalCopy {
+public final class LocalCopy {
     private static final int REQUEST_CACHE_BYTES = 256 << 10;
 
     private final RecordStore store;
@@ -34,7 +43,10 @@ final class LocalCopy {
     private final CursorTable cursors;
     private final ChangeLogGaps gaps;
     private final ChangeFeed feed;
-    private final RepairMetrics metrics;
+    private final RangeLoads loads;
+    private final PublishedRanges publishedRanges;
+    private final Metrics.Counter receivedBytes;
+    private final Metrics.Counter receivedRecords;
     private final Set<Writer> writers = new LinkedHashSet<>();
     private final List<RangeSet> pendingErasures = new ArrayList<>();
     private RangeSet rangesWithLoadedCursors;
@@ -42,7 +54,7 @@ final class LocalCopy {
     private long mergeCount;
 
     /** An activity whose progress is void once a part of its ranges is erased. */
-    interface Writer {
+    public interface Writer {
         RangeSet getRanges();
 
         void abort(Exception cause);
@@ -50,31 +62,70 @@ final class LocalCopy {
 
     /** {@link RecordStore#writeAll} or {@link RecordLoader#append}. */
     @FunctionalInterface
-    interface RecordSink {
+    public interface RecordSink {
         void storeRecords(List<KeyedValue> records, Completion completion);
     }
 
-    LocalCopy(
+    public LocalCopy(
+            RepairSettings settings,
+            Environment environment,
             RecordStore store,
-            PurgeBoundsTable bounds,
-            CursorTable cursors,
-            ChangeLogGaps gaps,
-            ChangeFeed feed,
-            RepairMetrics metrics) {
+            MetadataStore metadata,
+            PublishedRanges publishedRanges) {
         this.store = store;
-        this.bounds = bounds;
-        this.cursors = cursors;
+        this.publishedRanges = publishedRanges;
+        this.bounds = new PurgeBoundsTable(metadata);
+        this.cursors = new CursorTable(metadata);
         this.rangesWithLoadedCursors = cursors.getCoveredRanges();
-        this.gaps = gaps;
-        this.feed = feed;
-        this.metrics = metrics;
+        this.gaps = new ChangeLogGaps(metadata);
+        this.feed = new ChangeFeed(store, gaps, environment.clock(), settings);
+        this.loads = new RangeLoads(store, gaps, environment.clock());
+        Metrics metrics = environment.metrics();
+        this.receivedBytes =
+                metrics.registerCounter("streaming_received_bytes", "Record bytes received by transfers and repair");
+        this.receivedRecords =
+                metrics.registerCounter("streaming_received_records", "Records received by transfers and repair");
+    }
+
+    public RecordStore getStore() {
+        return store;
+    }
+
+    public PublishedRanges getPublishedRanges() {
+        return publishedRanges;
+    }
+
+    public PurgeBoundsTable getBounds() {
+        return bounds;
+    }
+
+    public CursorTable getCursors() {
+        return cursors;
+    }
+
+    public ChangeFeed getFeed() {
+        return feed;
+    }
+
+    public RangeLoads getLoads() {
+        return loads;
+    }
+
+    /** Returns the part of {@code ranges} whose local state satisfies {@code predicate}. */
+    public RangeSet findRanges(RangeSet ranges, Predicate<ReplicaState> predicate) {
+        return Intervals.findRanges(
+                Intervals.select(publishedRanges.getSnapshot(), ranges), interval -> predicate.test(interval.value()));
+    }
+
+    public RangeSet findOwnedRanges(RangeSet ranges) {
+        return findRanges(ranges, state -> state.role() == Role.OWNER);
     }
 
     /**
      * Forgets what may claim more than the records hold: a copy need not have been taken at one instant, and corruption
      * loses records. The writes precede those of the ownership protocol, and a failed one is repeated by the next save.
      */
-    void forgetUnreliableState(DiskCondition condition) {
+    public void forgetUnreliableState(DiskCondition condition) {
         if (condition != DiskCondition.INTACT) {
             cursors.removeCursorsOfAllPeers((_, covered) -> covered);
             cursors.save(_ -> {});
@@ -88,20 +139,20 @@ final class LocalCopy {
     }
 
     /** Registers {@code writer}, or returns false while a part of its ranges is being erased. */
-    boolean addWriter(Writer writer) {
+    public boolean addWriter(Writer writer) {
         return pendingErasures.stream()
                         .allMatch(ranges -> ranges.intersect(writer.getRanges()).isEmpty())
                 && writers.add(writer);
     }
 
-    void removeWriter(Writer writer) {
+    public void removeWriter(Writer writer) {
         writers.remove(writer);
     }
 
-    /** Passes the records of {@code batch} that the floor admits to {@code sink}. A later purge takes effect after that. */
-    void mergeRecords(RecordBatch batch, RecordSink sink, Completion onStored) {
-        metrics.receivedBytes().add(batch.getSizeBytes());
-        metrics.receivedRecords().add(batch.getRecords().size());
+    /** Passes the records of {@code batch} that the purged round admits to {@code sink}. A later purge takes effect after that. */
+    public void mergeRecords(RecordBatch batch, RecordSink sink, Completion onStored) {
+        receivedBytes.add(batch.getSizeBytes());
+        receivedRecords.add(batch.getRecords().size());
         List<KeyedValue> records = batch.selectAdmissibleRecords(bounds);
         if (records.isEmpty()) {
             onStored.onComplete(null);
@@ -112,7 +163,7 @@ final class LocalCopy {
     }
 
     /** Notes that {@code change} is being fetched, and returns false if that was noted recently. */
-    boolean markRequested(RecordHeader change) {
+    public boolean markRequested(RecordHeader change) {
         if (requestedWrites == null) {
             requestedWrites = new FingerprintCache(REQUEST_CACHE_BYTES);
         }
@@ -125,16 +176,16 @@ final class LocalCopy {
     }
 
     /** Returns the ranges whose cursors may stem from an earlier process. */
-    RangeSet getRangesWithLoadedCursors() {
+    public RangeSet getRangesWithLoadedCursors() {
         return rangesWithLoadedCursors;
     }
 
-    long getMergeCount() {
+    public long getMergeCount() {
         return mergeCount;
     }
 
     /** Erases the records, cursors and bounds of {@code ranges}, and aborts the writers that overlap them. */
-    void eraseRanges(RangeSet ranges, Completion onDurable) {
+    public void eraseRanges(RangeSet ranges, Completion onDurable) {
         pendingErasures.add(ranges);
         abortWriters(ranges);
         rangesWithLoadedCursors = rangesWithLoadedCursors.subtract(ranges);
@@ -159,17 +210,17 @@ final class LocalCopy {
         }
     }
 
-    /** Erases the local copy of the intervals of {@code source}, and takes over their floors. */
-    void resetRanges(List<Interval<CopyState>> source, Completion onDurable) {
-        eraseRanges(Intervals.getRanges(source), continueWith(onDurable, () -> adoptFloors(source, onDurable)));
+    /** Erases the local copy of the intervals of {@code source}, and takes over their purged rounds. */
+    public void resetRanges(List<Interval<CopyState>> source, Completion onDurable) {
+        eraseRanges(Intervals.getRanges(source), continueWith(onDurable, () -> adoptPurgedRounds(source, onDurable)));
     }
 
-    /** Takes over the floors of {@code source}. The local copy of its intervals must be empty. */
-    void adoptFloors(List<Interval<CopyState>> source, Completion onDurable) {
+    /** Takes over the purged rounds of {@code source}. The local copy of its intervals must be empty. */
+    public void adoptPurgedRounds(List<Interval<CopyState>> source, Completion onDurable) {
         bounds.combine(
                 source,
                 (local, state) -> PurgeBounds.createForEmptyCopy(
-                        Math.max(local.floor(), state.bounds().floor())));
+                        Math.max(local.purgedRound(), state.bounds().purgedRound())));
         bounds.save(onDurable);
     }
 }

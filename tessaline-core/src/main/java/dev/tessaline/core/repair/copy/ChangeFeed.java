@@ -1,4 +1,4 @@
-package dev.tessaline.core.repair;
+package dev.tessaline.core.repair.copy;
 
 import dev.tessaline.core.repair.persistence.ChangeLogGaps;
 import dev.tessaline.core.repair.protocol.ChangeList;
@@ -6,6 +6,7 @@ import dev.tessaline.core.repair.protocol.CopyProtocol.ChangesReply;
 import dev.tessaline.core.repair.protocol.CopyProtocol.ChangesRequest;
 import dev.tessaline.core.repair.protocol.CopyProtocol.ProbeReply;
 import dev.tessaline.core.repair.protocol.FingerprintCache;
+import dev.tessaline.core.repair.settings.RepairSettings;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Callback;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Reads the local change log once and keeps its tail in memory, so that hundreds of peers do not each read it from
  * storage. It also fills the cache of local fingerprints.
  */
-final class ChangeFeed {
+public final class ChangeFeed {
     /** With keys of the maximum size, this many headers still fit in one message. */
     private static final int MAX_PAGE_HEADER_COUNT = 2048;
 
@@ -81,7 +82,7 @@ final class ChangeFeed {
         this.bufferStart = readCursor;
     }
 
-    void detectEmptyStore() {
+    public void detectEmptyStore() {
         ChangeCursor cursor = store.getChangeCursor();
         Consumer<Page<RecordHeader>> onPage =
                 page -> emptyStoreCursor = page.items().isEmpty() ? cursor : null;
@@ -89,7 +90,7 @@ final class ChangeFeed {
     }
 
     /** Returns the fingerprints of recent writes. Those in {@code ranges} have not been erased with their range. */
-    FingerprintCache getLocalWrites(RangeSet ranges) {
+    public FingerprintCache getLocalWrites(RangeSet ranges) {
         if (!erasedRanges.intersect(ranges).isEmpty()) {
             erasedRanges = RangeSet.EMPTY;
             localWrites.clear();
@@ -99,7 +100,7 @@ final class ChangeFeed {
     }
 
     /** Returns how many times the writes so far would fill the buffer. */
-    double getTurnoverCount() {
+    public double getTurnoverCount() {
         return (double) totalBytes / capacityBytes;
     }
 
@@ -109,11 +110,11 @@ final class ChangeFeed {
     }
 
     /** Buffers the writes up to now. One call runs at a time; after a failure, the next call resumes. */
-    void readNewChanges(Runnable onFinished) {
+    public void readNewChanges(Runnable onFinished) {
         readPages(store.getChangeCursor().position(), onFinished);
     }
 
-    void readChanges(ChangesRequest request, Callback<ChangesReply> callback) {
+    public void readChanges(ChangesRequest request, Callback<ChangesReply> callback) {
         if (gaps.hasGapAfter(request.cursor(), request.ranges())) {
             callback.onSuccess(ChangesReply.REFUSED);
             return;
@@ -138,7 +139,7 @@ final class ChangeFeed {
                 Callback.<@Nullable ChangePage>of(onPage, callback::onFailure));
     }
 
-    ProbeReply answerProbe(@Nullable ChangeCursor peerCursor, RangeSet ranges) {
+    public ProbeReply answerProbe(@Nullable ChangeCursor peerCursor, RangeSet ranges) {
         ChangeCursor cursor = peerCursor != null ? peerCursor : emptyStoreCursor;
         if (cursor == null || !isBuffered(cursor) || gaps.hasGapAfter(cursor, ranges)) {
             return ProbeReply.UNKNOWN;
@@ -163,7 +164,7 @@ final class ChangeFeed {
      * Returns whether polls still get cursors from before the last gap. A peer gives all its ranges the lowest of their
      * cursors, so if it compared the loaded ranges now, that cursor would be refused for all of them.
      */
-    boolean isBeforeLastGap() {
+    public boolean isBeforeLastGap() {
         List<Batch> servedBatches = findBatchesAfter(bufferStart);
         return (servedBatches.isEmpty() ? bufferStart : servedBatches.getLast().end).position()
                 < gaps.getLastGapPosition();

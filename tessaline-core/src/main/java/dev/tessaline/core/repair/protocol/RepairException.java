@@ -1,10 +1,10 @@
-package dev.tessaline.core.repair;
+package dev.tessaline.core.repair.protocol;
 
 /** An expected failure of one attempt, such as a timeout or a concurrent change of ownership. */
-final class RepairException extends Exception {
+public final class RepairException extends Exception {
     private static final long serialVersionUID = 1;
 
-    RepairException(String message) {
+    public RepairException(String message) {
         super(message, null, false, false);
     }
 }

@@ -1,4 +1,4 @@
-package dev.tessaline.core.repair;
+package dev.tessaline.core.repair.copy;
 
 import dev.tessaline.core.repair.protocol.ScanPosition;
 import dev.tessaline.core.ring.RangeSet;
@@ -16,7 +16,7 @@ import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one page from several ranges of a store, up to a budget of bytes or items. */
-final class RangeScan<T> {
+public final class RangeScan<T> {
     private final Iterator<TokenRange> ranges;
     private final @Nullable Key afterKey;
     private final Scanner<T> scanner;
@@ -38,12 +38,13 @@ final class RangeScan<T> {
         this.callback = callback;
     }
 
-    static void scanRecords(
+    public static void scanRecords(
             RecordStore store, ScanPosition position, int maxBytes, Callback<Page<KeyedValue>> callback) {
         new RangeScan<>(position, store::scan, KeyedValue::getSizeBytes, callback).scanNextRange(maxBytes);
     }
 
-    static void scanHeaders(RecordStore store, RangeSet ranges, int maxCount, Callback<Page<RecordHeader>> callback) {
+    public static void scanHeaders(
+            RecordStore store, RangeSet ranges, int maxCount, Callback<Page<RecordHeader>> callback) {
         new RangeScan<>(new ScanPosition(ranges, null), store::scanHeaders, _ -> 1, callback).scanNextRange(maxCount);
     }
 

@@ -1,4 +1,4 @@
-package dev.tessaline.core.repair;
+package dev.tessaline.core.repair.settings;
 
 import dev.tessaline.core.runtime.Arguments;
 import java.time.Duration;
@@ -79,10 +79,10 @@ public record RepairSettings(Streaming streaming, Polling polling, Purging purgi
      *
      * @param sweepInterval the mean delay between two searches for tombstones
      * @param minimumAge the age at which a tombstone or an expired value is purged
-     * @param floorDelay the time that requests in progress get to finish before the floor refuses them
+     * @param purgeDelay the time that requests in progress get to finish before the purged round refuses them
      * @param batchRecordCount the records that a sweep examines at a time; their keys must fit in one message
      */
-    public record Purging(Duration sweepInterval, Duration minimumAge, Duration floorDelay, int batchRecordCount) {
+    public record Purging(Duration sweepInterval, Duration minimumAge, Duration purgeDelay, int batchRecordCount) {
         public Purging {
             Arguments.checkRange("batchRecordCount", batchRecordCount, 1, 2048);
         }

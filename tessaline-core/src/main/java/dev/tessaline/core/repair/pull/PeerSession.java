@@ -1,15 +1,17 @@
-package dev.tessaline.core.repair;
+package dev.tessaline.core.repair.pull;
 
 import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.messaging.RpcMethod;
+import dev.tessaline.core.repair.copy.KeyLookup;
+import dev.tessaline.core.repair.copy.LocalCopy;
 import dev.tessaline.core.repair.pacing.Throttle;
 import dev.tessaline.core.repair.protocol.CopyProtocol;
 import dev.tessaline.core.repair.protocol.CopyProtocol.FetchRequest;
 import dev.tessaline.core.repair.protocol.Priority;
 import dev.tessaline.core.repair.protocol.RecordBatch;
+import dev.tessaline.core.repair.protocol.RepairException;
 import dev.tessaline.core.repair.protocol.ThrottledReply;
 import dev.tessaline.core.repair.protocol.ThrottledRequest;
-import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
@@ -29,10 +31,10 @@ import org.jspecify.annotations.Nullable;
  * One attempt at an exchange with one process of a peer. The first failure of any step ends the whole session, and no
  * callback runs after the end. The steps therefore need neither error handling nor checks for cancellation.
  */
-final class PeerSession implements LocalCopy.Writer {
+public final class PeerSession implements LocalCopy.Writer {
     private static final int MAX_TIMEOUT_DOUBLINGS = 3;
 
-    private final RepairContext context;
+    private final PullContext context;
     private final NodeId peer;
     private final RangeSet ranges;
     private final Priority priority;
@@ -51,8 +53,8 @@ final class PeerSession implements LocalCopy.Writer {
      * Creates a session that may write to {@code ranges} once {@link LocalCopy#addWriter} has accepted it. The timeout
      * grows with {@code failureCount}, so that a slow disk or link delays an exchange but does not prevent it.
      */
-    PeerSession(
-            RepairContext context,
+    public PeerSession(
+            PullContext context,
             NodeId peer,
             RangeSet ranges,
             Priority priority,
@@ -62,15 +64,13 @@ final class PeerSession implements LocalCopy.Writer {
         this.peer = peer;
         this.ranges = ranges;
         this.priority = priority;
-        this.timeout = context.settings()
-                .streaming()
-                .requestTimeout()
-                .multipliedBy(1L << Math.min(failureCount, MAX_TIMEOUT_DOUBLINGS));
+        this.timeout =
+                context.settings().requestTimeout().multipliedBy(1L << Math.min(failureCount, MAX_TIMEOUT_DOUBLINGS));
         this.retry = failureCount > 0;
         this.onFailure = onFailure;
     }
 
-    NodeId getPeer() {
+    public NodeId getPeer() {
         return peer;
     }
 
@@ -83,23 +83,24 @@ final class PeerSession implements LocalCopy.Writer {
         return priority;
     }
 
-    long getMergedBytes() {
+    public long getMergedBytes() {
         return mergedBytes;
     }
 
     /** Returns the time of the latest reply, or {@code defaultNanos}. Waiting for the throttle counts too, unless in a retry. */
-    long getLastProgressNanos(long defaultNanos) {
+    public long getLastProgressNanos(long defaultNanos) {
         if (open && !retry && throttledStepCount > 0) {
             return context.getTimeNanos();
         }
         return lastProgressNanos != null ? lastProgressNanos : defaultNanos;
     }
 
-    boolean isOpen() {
+    public boolean isOpen() {
         return open;
     }
 
-    <Q extends Encodable, R extends Encodable> void call(RpcMethod<Q, R> method, Q request, Consumer<R> onReply) {
+    public <Q extends Encodable, R extends Encodable> void call(
+            RpcMethod<Q, R> method, Q request, Consumer<R> onReply) {
         call(method, request, timeout, reply -> {
             lastProgressNanos = context.getTimeNanos();
             onReply.accept(reply);
@@ -119,12 +120,8 @@ final class PeerSession implements LocalCopy.Writer {
     }
 
     /** Like {@link #call}, for a request that the peer answers from memory, so that its timeout need not grow. */
-    void requestDescription(RangeSet describedRanges, Consumer<CopyProtocol.Description> onReply) {
-        call(
-                CopyProtocol.DESCRIBE,
-                describedRanges,
-                context.settings().streaming().requestTimeout(),
-                onReply);
+    public void requestDescription(RangeSet describedRanges, Consumer<CopyProtocol.Description> onReply) {
+        call(CopyProtocol.DESCRIBE, describedRanges, context.settings().requestTimeout(), onReply);
     }
 
     /** Runs {@code step} when the throttle allows. The end of the session releases the permit if the step has not. */
@@ -165,7 +162,7 @@ final class PeerSession implements LocalCopy.Writer {
             return;
         }
         long sizeBytes = batch.getSizeBytes();
-        context.localCopy().mergeRecords(batch, sink, failure -> {
+        context.copy().mergeRecords(batch, sink, failure -> {
             permit.release(sizeBytes);
             continueIfOpen(failure, () -> {
                 mergedBytes += sizeBytes;
@@ -177,7 +174,7 @@ final class PeerSession implements LocalCopy.Writer {
     /** Returns a loader that the end of the session closes, or null if {@code range} cannot be loaded now. */
     @Nullable
     RecordLoader tryOpenLoader(TokenRange range) {
-        RecordLoader loader = context.loads().tryOpenLoader(range);
+        RecordLoader loader = context.copy().getLoads().tryOpenLoader(range);
         if (loader != null) {
             loaders.add(loader);
         }
@@ -200,10 +197,14 @@ final class PeerSession implements LocalCopy.Writer {
         }
         FetchRequest request = new FetchRequest(
                 keys.subList(0, Math.min(keys.size(), KeyLookup.MAX_KEY_COUNT)),
-                context.settings().streaming().chunkBytes());
+                context.settings().chunkBytes());
         runThrottled(permit -> callUntilServed(CopyProtocol.FETCH, request, reply -> {
             List<Key> remainder = keys.subList(Math.min(reply.keyCount(), keys.size()), keys.size());
-            mergeRecords(reply.batch(), context.store()::writeAll, permit, () -> fetchRecords(remainder, onDurable));
+            mergeRecords(
+                    reply.batch(),
+                    context.copy().getStore()::writeAll,
+                    permit,
+                    () -> fetchRecords(remainder, onDurable));
         }));
     }
 
@@ -215,12 +216,12 @@ final class PeerSession implements LocalCopy.Writer {
         }
     }
 
-    void close() {
+    public void close() {
         open = false;
         permits.forEach(permit -> permit.release(0));
         loaders.forEach(RecordLoader::close);
         loaders.clear();
-        context.localCopy().removeWriter(this);
+        context.copy().removeWriter(this);
     }
 
     private void continueIfOpen(@Nullable Exception failure, Runnable nextStep) {
@@ -233,17 +234,12 @@ final class PeerSession implements LocalCopy.Writer {
 
     private <Q extends Encodable, R extends Encodable> void call(
             RpcMethod<Q, R> method, Q request, Duration callTimeout, Consumer<R> onReply) {
-        Member member = context.cluster().getMember(peer);
-        if (member == null) {
-            abort(new RepairException("the address of node %s is unknown".formatted(peer)));
-        } else if (open) {
+        if (open) {
             BiConsumer<ProcessStamp, R> replyHandler = (stamp, reply) -> {
                 checkSender(stamp);
                 createCallback(onReply).onSuccess(reply);
             };
-            Runnable onTimeout = () -> abort(new RepairException(
-                    "node %s did not answer within %d ms".formatted(member.name(), callTimeout.toMillis())));
-            context.rpc().call(method, member.address(), request, callTimeout, replyHandler, onTimeout);
+            context.peers().call(method, peer, request, callTimeout, replyHandler, this::abort);
         }
     }
 
@@ -251,7 +247,7 @@ final class PeerSession implements LocalCopy.Writer {
         if (peerProcessId == null) {
             peerProcessId = stamp.processId();
         }
-        if (!stamp.nodeId().equals(peer) || stamp.processId() != peerProcessId) {
+        if (stamp.processId() != peerProcessId) {
             abort(new RepairException("another process answered for node %s".formatted(peer)));
         }
     }

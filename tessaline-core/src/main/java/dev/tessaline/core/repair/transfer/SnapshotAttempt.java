@@ -1,4 +1,4 @@
-package dev.tessaline.core.repair;
+package dev.tessaline.core.repair.transfer;
 
 import dev.tessaline.core.ownership.RangeTransfer;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
@@ -9,6 +9,11 @@ import dev.tessaline.core.repair.protocol.CopyState;
 import dev.tessaline.core.repair.protocol.Intervals;
 import dev.tessaline.core.repair.protocol.PurgeBounds;
 import dev.tessaline.core.repair.protocol.RangeCursor;
+import dev.tessaline.core.repair.protocol.RepairException;
+import dev.tessaline.core.repair.pull.ChangePull;
+import dev.tessaline.core.repair.pull.PeerSession;
+import dev.tessaline.core.repair.pull.PullContext;
+import dev.tessaline.core.repair.pull.RangePull;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.IntervalMap;
 import dev.tessaline.core.ring.IntervalSnapshot;
@@ -24,7 +29,7 @@ import java.util.function.Function;
  * must show a valid state and the same purge bounds. The local copy then inherits those bounds and the source's cursor.
  */
 final class SnapshotAttempt implements RangePull.Listener {
-    private final RepairContext context;
+    private final PullContext context;
     private final PeerSession session;
     private final RangeTransfer.Listener listener;
     private final Completion onFinished;
@@ -33,7 +38,7 @@ final class SnapshotAttempt implements RangePull.Listener {
     private RangeSet unfinishedRanges;
 
     SnapshotAttempt(
-            RepairContext context,
+            PullContext context,
             PeerSession session,
             Description description,
             RangeTransfer.Listener listener,
@@ -56,13 +61,13 @@ final class SnapshotAttempt implements RangePull.Listener {
         List<Interval<CopyState>> outdated = findOutdatedIntervals();
         // A copy that takes stores cannot be erased, since it may hold acknowledged writes.
         RangeSet rejected = findInvalidRanges(description.states())
-                .union(context.findLocalRanges(Intervals.getRanges(outdated), ReplicaState::acceptsStores));
+                .union(context.copy().findRanges(Intervals.getRanges(outdated), ReplicaState::acceptsStores));
         if (!rejected.isEmpty()) {
             listener.onRejected(rejected);
             finishRanges(session.getRanges());
         } else if (!outdated.isEmpty()) {
             session.close();
-            context.localCopy().resetRanges(outdated, onFinished);
+            context.copy().resetRanges(outdated, onFinished);
         } else {
             forgetLostPurges();
             startPulls();
@@ -81,9 +86,9 @@ final class SnapshotAttempt implements RangePull.Listener {
 
     @Override
     public void onPulled(RangeSet ranges) {
-        context.cursors().putCursor(session.getPeer(), ranges, description.head());
-        context.cursors().inheritCursors(description.cursors(), ranges);
-        context.bounds().combine(Intervals.select(sourceBounds, ranges), PurgeBounds::inheritFrom);
+        context.copy().getCursors().putCursor(session.getPeer(), ranges, description.head());
+        context.copy().getCursors().inheritCursors(description.cursors(), ranges);
+        context.copy().getBounds().combine(Intervals.select(sourceBounds, ranges), PurgeBounds::inheritFrom);
         listener.onMerged(ranges);
         finishRanges(ranges);
     }
@@ -95,11 +100,11 @@ final class SnapshotAttempt implements RangePull.Listener {
         // The next attempt takes the others with a new description, whose cursors the peers' logs still reach
         // afterwards.
         finishRanges(empty.subtract(loaded));
-        new RangePull(context, session, context.settings().streaming().maxConcurrentChunks(), this)
+        new RangePull(context, session, context.settings().maxConcurrentChunks(), this)
                 .start(scanned.subtract(empty), loaded);
 
         RangeSet followed = session.getRanges().subtract(scanned);
-        List<RangeCursor> segments = context.cursors().getSegments(session.getPeer(), followed);
+        List<RangeCursor> segments = context.copy().getCursors().getSegments(session.getPeer(), followed);
         new ChangePull(context, session, segments, description.head(), pulled -> {
                     finishRanges(followed.subtract(pulled));
                     confirmSource(pulled);
@@ -109,9 +114,10 @@ final class SnapshotAttempt implements RangePull.Listener {
 
     /** Returns the part of {@code ranges} in which a new copy receives its first snapshot. */
     private RangeSet findEmptyRanges(RangeSet ranges) {
-        return context.findLocalRanges(ranges, state -> state.role() == Role.NONE)
-                .subtract(context.cursors().getCoveredRanges())
-                .union(context.findLocalRanges(ranges, state -> state.role() == Role.PENDING));
+        return context.copy()
+                .findRanges(ranges, state -> state.role() == Role.NONE)
+                .subtract(context.copy().getCursors().getCoveredRanges())
+                .union(context.copy().findRanges(ranges, state -> state.role() == Role.PENDING));
     }
 
     /** Losing a copy changes its owner's entry, so a valid state before and after the pull covers every read between. */
@@ -128,9 +134,11 @@ final class SnapshotAttempt implements RangePull.Listener {
 
     /** An earlier process may have erased a copy that it did not own, and failed to persist the removal of its cursors. */
     private RangeSet findRangesToScan() {
-        RangeSet leftovers = context.findLocalRanges(session.getRanges(), state -> state.role() != Role.OWNER)
-                .intersect(context.localCopy().getRangesWithLoadedCursors());
-        return context.cursors()
+        RangeSet leftovers = context.copy()
+                .findRanges(session.getRanges(), state -> state.role() != Role.OWNER)
+                .intersect(context.copy().getRangesWithLoadedCursors());
+        return context.copy()
+                .getCursors()
                 .findUncoveredRanges(session.getPeer(), session.getRanges())
                 .union(leftovers);
     }
@@ -156,22 +164,26 @@ final class SnapshotAttempt implements RangePull.Listener {
     }
 
     /**
-     * A source that is older than the local floor, yet votes or is all that remains, means that an operator has accepted
-     * the loss of the newer copies. Keeping the floor would refuse every record that the operator restored.
+     * A source that is older than the local purged round, yet votes or is all that remains, means that an operator has accepted
+     * the loss of the newer copies. Keeping the purged round would refuse every record that the operator restored.
      */
     private void forgetLostPurges() {
         RangeSet ranges = Intervals.getRanges(
                 findIntervals((local, source) -> source.bounds().predatesPurgeOf(local)
                         && (local.partial() || source.replica().voting())));
-        context.bounds()
-                .update(context.findLocalRanges(ranges, state -> state.role() == Role.NONE), _ -> PurgeBounds.INITIAL);
+        context.copy()
+                .getBounds()
+                .update(
+                        context.copy().findRanges(ranges, state -> state.role() == Role.NONE),
+                        _ -> PurgeBounds.INITIAL);
     }
 
     private List<Interval<CopyState>> findIntervals(BiPredicate<PurgeBounds, CopyState> predicate) {
         List<Interval<CopyState>> matches = new ArrayList<>();
         for (Interval<CopyState> source : description.states()) {
             RangeSet ranges = session.getRanges().intersect(RangeSet.of(source.range()));
-            for (Interval<PurgeBounds> local : Intervals.select(context.bounds().getSnapshot(), ranges)) {
+            for (Interval<PurgeBounds> local :
+                    Intervals.select(context.copy().getBounds().getSnapshot(), ranges)) {
                 if (predicate.test(local.value(), source.value())) {
                     matches.add(new Interval<>(local.range(), source.value()));
                 }

@@ -1,4 +1,4 @@
-package dev.tessaline.core.repair;
+package dev.tessaline.core.repair.copy;
 
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
@@ -14,8 +14,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the records of a prefix of a list of keys, up to a budget of bytes. */
-final class KeyLookup {
-    static final int MAX_KEY_COUNT = 512;
+public final class KeyLookup {
+    public static final int MAX_KEY_COUNT = 512;
 
     /** Sizes are unknown before the read, so this also bounds how far memory use can exceed the budget. */
     private static final int MAX_CONCURRENT_READS = 8;
@@ -29,7 +29,7 @@ final class KeyLookup {
     private int largestRecordBytes;
 
     /** The records that exist for the first {@code keyCount} keys. */
-    record Result(int keyCount, List<KeyedValue> records) {}
+    public record Result(int keyCount, List<KeyedValue> records) {}
 
     private KeyLookup(RecordStore store, List<Key> keys, int maxBytes, Callback<Result> callback) {
         this.store = store;
@@ -38,7 +38,7 @@ final class KeyLookup {
         this.callback = callback;
     }
 
-    static void readRecords(RecordStore store, List<Key> keys, int maxBytes, Callback<Result> callback) {
+    public static void readRecords(RecordStore store, List<Key> keys, int maxBytes, Callback<Result> callback) {
         new KeyLookup(store, keys, maxBytes, callback).readNextKeys();
     }
 

@@ -1,20 +1,24 @@
-package dev.tessaline.core.repair;
+package dev.tessaline.core.repair.continuous;
 
+import dev.tessaline.core.repair.copy.SharedRanges;
+import dev.tessaline.core.repair.pull.PullContext;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Metrics;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 
 /**
  * Polls the peers in turn. An idle node polls one per tick, whatever their number. Writes speed the polling up, so that
  * each peer is visited while its recent changes and this node's fingerprints are still in memory.
  */
-final class ContinuousRepair {
+public final class ContinuousRepair {
     /** The visits to each peer while local writes fill the {@link ChangeFeed} once. */
     private static final int VISITS_PER_TURNOVER = 6;
 
@@ -25,9 +29,10 @@ final class ContinuousRepair {
     private static final int MAX_CONCURRENT_POLLS = 32;
     private static final int TICKS_PER_CURSOR_SAVE = 10;
 
-    private final RepairContext context;
+    private final PullContext context;
+    private final Duration pollInterval;
     private final SharedRanges sharedRanges;
-    private final TransferManager transfers;
+    private final BooleanSupplier transferring;
     private final Map<NodeId, PeerFollower> followers = new TreeMap<>();
     private final List<PeerFollower> runningPolls = new ArrayList<>();
     private NodeId lastPolledPeer;
@@ -38,14 +43,16 @@ final class ContinuousRepair {
     private boolean rangesChanged = true;
     private boolean savingCursors;
 
-    ContinuousRepair(RepairContext context, SharedRanges sharedRanges, TransferManager transfers) {
+    public ContinuousRepair(
+            PullContext context, Duration pollInterval, SharedRanges sharedRanges, BooleanSupplier transferring) {
         this.context = context;
+        this.pollInterval = pollInterval;
         this.sharedRanges = sharedRanges;
-        this.transfers = transfers;
+        this.transferring = transferring;
         this.lastPolledPeer = new NodeId(context.environment().random().nextLong());
     }
 
-    void start() {
+    public void start() {
         Metrics metrics = context.environment().metrics();
         metrics.registerGauge(
                 "repair_lag_seconds",
@@ -55,14 +62,12 @@ final class ContinuousRepair {
                 "repair_uncompared_peers",
                 "Peers with shared ranges that await a full comparison",
                 this::countUncomparedPeers);
-        context.publishedRanges().addListener(() -> rangesChanged = true);
+        context.copy().getPublishedRanges().addListener(() -> rangesChanged = true);
         scheduleTick(1);
     }
 
     private void scheduleTick(int intervalCount) {
-        context.environment()
-                .loop()
-                .schedule(context.settings().polling().interval().multipliedBy(intervalCount), this::runTick);
+        context.environment().loop().schedule(pollInterval.multipliedBy(intervalCount), this::runTick);
     }
 
     private void runTick() {
@@ -70,14 +75,14 @@ final class ContinuousRepair {
             pruneIfRangesChanged();
             saveCursors();
         }
-        context.feed().readNewChanges(this::pollNextPeers);
+        context.copy().getFeed().readNewChanges(this::pollNextPeers);
     }
 
     private void pollNextPeers() {
         runningPolls.removeIf(follower -> !follower.isPolling());
         NavigableMap<NodeId, RangeSet> rangesByPeer = sharedRanges.getRangesByPeer();
-        double visitsPerPeer = (context.feed().getTurnoverCount() - lastTurnoverCount) * VISITS_PER_TURNOVER;
-        lastTurnoverCount = context.feed().getTurnoverCount();
+        double visitsPerPeer = (context.copy().getFeed().getTurnoverCount() - lastTurnoverCount) * VISITS_PER_TURNOVER;
+        lastTurnoverCount = context.copy().getFeed().getTurnoverCount();
         int pollCount = (int) Math.min(rangesByPeer.size(), 1 + visitsPerPeer * rangesByPeer.size());
         for (int index = 0; index < pollCount && runningPolls.size() < MAX_CONCURRENT_POLLS; index++) {
             lastPolledPeer =
@@ -85,7 +90,7 @@ final class ContinuousRepair {
             pollPeer(lastPolledPeer);
         }
         // One missed write suggests more, so it earns a whole turn at full speed.
-        long mergeCount = context.localCopy().getMergeCount();
+        long mergeCount = context.copy().getMergeCount();
         urgentPollCount = mergeCount != lastMergeCount ? rangesByPeer.size() : Math.max(0, urgentPollCount - pollCount);
         lastMergeCount = mergeCount;
         boolean idle = visitsPerPeer * rangesByPeer.size() < 1 && urgentPollCount == 0;
@@ -93,9 +98,9 @@ final class ContinuousRepair {
     }
 
     private void pollPeer(NodeId peer) {
-        PeerFollower follower =
-                followers.computeIfAbsent(peer, _ -> new PeerFollower(context, peer, this::canStartComparison));
-        if (!follower.isPolling() && context.cluster().isUp(peer)) {
+        PeerFollower follower = followers.computeIfAbsent(
+                peer, _ -> new PeerFollower(context, pollInterval, peer, this::canStartComparison));
+        if (!follower.isPolling() && context.peers().cluster().isUp(peer)) {
             runningPolls.add(follower);
             follower.poll(sharedRanges.getRanges(peer));
         }
@@ -103,7 +108,7 @@ final class ContinuousRepair {
 
     /** Comparisons scan whole ranges, so they run one at a time and give way to transfers. */
     private boolean canStartComparison() {
-        return !transfers.isTransferring() && runningPolls.stream().noneMatch(PeerFollower::isComparing);
+        return !transferring.getAsBoolean() && runningPolls.stream().noneMatch(PeerFollower::isComparing);
     }
 
     private void pruneIfRangesChanged() {
@@ -113,7 +118,8 @@ final class ContinuousRepair {
         // A poll that began before the change may still add a cursor.
         rangesChanged = runningPolls.stream().anyMatch(PeerFollower::isPolling);
         // Where this node does not vote yet, transfers are creating the cursors that it will need.
-        context.cursors()
+        context.copy()
+                .getCursors()
                 .removeCursorsOfAllPeers((peer, ranges) ->
                         ranges.subtract(sharedRanges.getRanges(peer)).intersect(sharedRanges.getVotingRanges()));
         followers
@@ -126,7 +132,7 @@ final class ContinuousRepair {
     private void saveCursors() {
         if (!savingCursors) {
             savingCursors = true;
-            context.cursors().save(_ -> savingCursors = false);
+            context.copy().getCursors().save(_ -> savingCursors = false);
         }
     }
 
@@ -140,7 +146,8 @@ final class ContinuousRepair {
 
     private double countUncomparedPeers() {
         return (double) sharedRanges.getRangesByPeer().entrySet().stream()
-                .filter(entry -> !context.cursors()
+                .filter(entry -> !context.copy()
+                        .getCursors()
                         .findUncoveredRanges(entry.getKey(), entry.getValue())
                         .isEmpty())
                 .count();

@@ -1,9 +1,13 @@
-package dev.tessaline.core.repair;
+package dev.tessaline.core.repair.source;
 
 import dev.tessaline.core.messaging.Rpc;
 import dev.tessaline.core.messaging.RpcMethod;
 import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
+import dev.tessaline.core.repair.copy.KeyLookup;
+import dev.tessaline.core.repair.copy.LocalCopy;
+import dev.tessaline.core.repair.copy.RangeScan;
+import dev.tessaline.core.repair.copy.SharedRanges;
 import dev.tessaline.core.repair.pacing.Throttle;
 import dev.tessaline.core.repair.protocol.BlockHashes;
 import dev.tessaline.core.repair.protocol.CopyProtocol;
@@ -23,53 +27,67 @@ import dev.tessaline.core.repair.protocol.PurgeBounds;
 import dev.tessaline.core.repair.protocol.RecordBatch;
 import dev.tessaline.core.repair.protocol.ThrottledReply;
 import dev.tessaline.core.repair.protocol.ThrottledRequest;
+import dev.tessaline.core.repair.settings.RepairSettings;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.IntervalSnapshot;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Page;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.wire.Encodable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
  * Serves {@link CopyProtocol}. It answers in any role, and reports its state for the receiver to judge. It drops a request
  * when its queue is full or storage fails, and the receiver retries.
  */
-final class RecordSource {
+public final class RecordSource {
     private static final int MAX_WAITING_REQUESTS = 256;
 
-    private final RepairContext context;
+    private final Rpc rpc;
+    private final LocalCopy copy;
     private final SharedRanges sharedRanges;
-    private final TransferManager transfers;
+    private final BooleanSupplier transferring;
     private final Throttle sendThrottle;
     private final RepairSettings.Streaming settings;
+    private final Metrics.Counter sentBytes;
 
     @FunctionalInterface
     private interface ThrottledRead<Q, R> {
         void run(Q request, Throttle.Permit permit, Consumer<R> reply);
     }
 
-    RecordSource(RepairContext context, SharedRanges sharedRanges, TransferManager transfers) {
-        this.context = context;
+    /** @param transferring tells whether this node sends or receives a transfer */
+    public RecordSource(
+            RepairSettings.Streaming settings,
+            Metrics metrics,
+            Rpc rpc,
+            LocalCopy copy,
+            SharedRanges sharedRanges,
+            Throttle sendThrottle,
+            BooleanSupplier transferring) {
+        this.settings = settings;
+        this.rpc = rpc;
+        this.copy = copy;
         this.sharedRanges = sharedRanges;
-        this.transfers = transfers;
-        this.sendThrottle = context.sendThrottle();
-        this.settings = context.settings().streaming();
+        this.sendThrottle = sendThrottle;
+        this.transferring = transferring;
+        this.sentBytes = metrics.registerCounter("streaming_sent_bytes", "Record bytes sent for transfers and repair");
     }
 
-    void registerHandlers() {
-        Rpc rpc = context.rpc();
+    public void registerHandlers() {
         rpc.register(CopyProtocol.DESCRIBE, (_, ranges, reply) -> reply.accept(describeCopy(ranges)));
         rpc.register(
                 CopyProtocol.PROBE, (sender, probe, reply) -> reply.accept(answerProbe(sender.getNodeId(), probe)));
         rpc.register(
                 CopyProtocol.READ_CHANGES,
-                (_, request, reply) -> context.feed().readChanges(request, Callback.of(reply, _ -> {})));
+                (_, request, reply) -> copy.getFeed().readChanges(request, Callback.of(reply, _ -> {})));
         registerThrottled(CopyProtocol.READ_CHUNK, this::readChunk);
         registerThrottled(CopyProtocol.COMPARE, this::compareBlocks);
         registerThrottled(CopyProtocol.FETCH, this::fetchRecords);
@@ -83,25 +101,25 @@ final class RecordSource {
                 .flatMap(state -> state.value().replica().descriptor().entries().stream())
                 .map(Entry::owner)
                 .distinct()
-                .map(owner -> new PeerCursors(owner, context.cursors().getSegments(owner, votingRanges)))
+                .map(owner -> new PeerCursors(owner, copy.getCursors().getSegments(owner, votingRanges)))
                 .toList();
         return new Description(
                 states,
-                context.store().getChangeCursor(),
+                copy.getStore().getChangeCursor(),
                 cursors,
-                transfers.isTransferring() || context.feed().isBeforeLastGap());
+                transferring.getAsBoolean() || copy.getFeed().isBeforeLastGap());
     }
 
     private ProbeReply answerProbe(NodeId peer, Probe probe) {
         RangeSet ranges = sharedRanges.getRanges(peer);
         return Fingerprints.hashEncoding(ranges) == probe.rangesHash()
-                ? context.feed().answerProbe(probe.cursor(), ranges)
+                ? copy.getFeed().answerProbe(probe.cursor(), ranges)
                 : ProbeReply.UNKNOWN;
     }
 
     private <Q extends Encodable, R extends Encodable> void registerThrottled(
             RpcMethod<ThrottledRequest<Q>, ThrottledReply<R>> method, ThrottledRead<Q, R> read) {
-        context.rpc().register(method, (_, request, reply) -> {
+        rpc.register(method, (_, request, reply) -> {
             if (sendThrottle.getWaitingCount() < MAX_WAITING_REQUESTS) {
                 sendThrottle.submit(
                         request.priority(),
@@ -128,7 +146,7 @@ final class RecordSource {
             reply.accept(new Chunk(states, page.complete(), createBatch(page.items(), before, permit)));
         };
         RangeScan.scanRecords(
-                context.store(),
+                copy.getStore(),
                 request.position(),
                 Math.clamp(request.maxBytes(), 1, settings.chunkBytes()),
                 Callback.of(onPage, _ -> permit.release(0)));
@@ -147,7 +165,7 @@ final class RecordSource {
         };
         // Twice the receiver's page, so that a copy with a few more keys still compares every block.
         RangeScan.scanHeaders(
-                context.store(),
+                copy.getStore(),
                 hashes.ranges(),
                 2 * settings.pageHeaderCount(),
                 Callback.of(onPage, _ -> permit.release(0)));
@@ -158,7 +176,7 @@ final class RecordSource {
         Consumer<KeyLookup.Result> onResult = result ->
                 reply.accept(new FetchReply(result.keyCount(), createBatch(result.records(), before, permit)));
         KeyLookup.readRecords(
-                context.store(),
+                copy.getStore(),
                 request.keys(),
                 Math.clamp(request.maxBytes(), 1, settings.chunkBytes()),
                 Callback.of(onResult, _ -> permit.release(0)));
@@ -167,14 +185,14 @@ final class RecordSource {
     private RecordBatch createBatch(List<KeyedValue> records, States beforeRead, Throttle.Permit permit) {
         RecordBatch batch = RecordBatch.of(records, beforeRead.bounds);
         long sizeBytes = batch.getSizeBytes();
-        context.metrics().sentBytes().add(sizeBytes);
+        sentBytes.add(sizeBytes);
         permit.release(sizeBytes);
         return batch;
     }
 
     private States captureStates() {
         return new States(
-                context.publishedRanges().getSnapshot(), context.bounds().getSnapshot());
+                copy.getPublishedRanges().getSnapshot(), copy.getBounds().getSnapshot());
     }
 
     private record States(IntervalSnapshot<ReplicaState> replicas, IntervalSnapshot<PurgeBounds> bounds) {

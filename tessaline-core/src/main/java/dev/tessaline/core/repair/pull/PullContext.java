@@ -1,0 +1,45 @@
+package dev.tessaline.core.repair.pull;
+
+import dev.tessaline.core.repair.copy.LocalCopy;
+import dev.tessaline.core.repair.pacing.StreamingRate;
+import dev.tessaline.core.repair.pacing.Throttle;
+import dev.tessaline.core.repair.protocol.PeerRpc;
+import dev.tessaline.core.repair.settings.RepairSettings;
+import dev.tessaline.core.runtime.Environment;
+
+/**
+ * What a node needs to merge records from its peers.
+ *
+ * @param receiveThrottle paces the chunks that the node requests
+ * @param loadThrottle bounds the number of open loaders
+ */
+public record PullContext(
+        RepairSettings.Streaming settings,
+        Environment environment,
+        PeerRpc peers,
+        LocalCopy copy,
+        StreamingRate rate,
+        Throttle receiveThrottle,
+        Throttle loadThrottle,
+        PullMetrics metrics) {
+    public static PullContext create(
+            RepairSettings.Streaming settings,
+            Environment environment,
+            PeerRpc peers,
+            LocalCopy copy,
+            StreamingRate rate) {
+        return new PullContext(
+                settings,
+                environment,
+                peers,
+                copy,
+                rate,
+                new Throttle(environment, settings.maxConcurrentChunks(), rate, copy.getStore()::isBacklogged),
+                new Throttle(environment, settings.maxConcurrentChunks(), rate, () -> false),
+                PullMetrics.register(environment.metrics()));
+    }
+
+    public long getTimeNanos() {
+        return environment.clock().getTimeNanos();
+    }
+}
