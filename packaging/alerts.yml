@@ -47,7 +47,7 @@ groups:
           summary: "The p99 latency of {{ $labels.command }} is {{ $value | humanizeDuration }}."
 
       - alert: TessalineOverloaded
-        expr: rate(tessaline_client_errors_total{code="TRYAGAIN"}[5m]) > 1
+        expr: rate(tessaline_client_errors_total{code="OVERLOADED"}[5m]) > 1
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -4,7 +4,7 @@ package dev.tessaline.checker;
 public enum Outcome {
     /** A write or delete was acknowledged, or a read returned a result. */
     OK,
-    /** The operation must have no effect: NOQUORUM, TRYAGAIN, or a request that was never sent. */
+    /** The operation must have no effect: NOQUORUM, OVERLOADED, or a request that was never sent. */
     REFUSED,
     /** The operation may take effect at any later time, or never: UNCERTAIN, a timeout or a lost connection. */
     UNCERTAIN

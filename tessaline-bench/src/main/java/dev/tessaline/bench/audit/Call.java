@@ -16,7 +16,8 @@ record Call(
     static final String OK = "OK";
     static final String DISCONNECTED = "DISCONNECTED";
 
-    private static final Set<String> REFUSALS = Set.of("NOQUORUM", "TRYAGAIN", "CLUSTERDOWN");
+    /** TRYAGAIN and CLUSTERDOWN come from nodes of 0.3.0 during an upgrade. */
+    private static final Set<String> REFUSALS = Set.of("NOQUORUM", "OVERLOADED", "NOTREADY", "TRYAGAIN", "CLUSTERDOWN");
 
     boolean isSuccessful() {
         return result.equals(OK);

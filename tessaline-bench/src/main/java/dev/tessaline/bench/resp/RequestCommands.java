@@ -16,7 +16,8 @@ final class RequestCommands {
     private static final byte[] SET = "SET".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] DEL = "DEL".getBytes(StandardCharsets.US_ASCII);
     /** The errors that promise "not applied". The checker holds the server to that promise. */
-    private static final List<String> REFUSAL_CODES = List.of("NOQUORUM", "TRYAGAIN", "CLUSTERDOWN", "MOVED");
+    private static final List<String> REFUSAL_CODES =
+            List.of("NOQUORUM", "OVERLOADED", "NOTREADY", "TRYAGAIN", "CLUSTERDOWN", "MOVED");
 
     private RequestCommands() {}
 

@@ -39,7 +39,7 @@ class OrderSearchTest {
                 "3 4 SET 7 UNCERTAIN; 1 2 GET 7 OK",
                 "1 9 SET 7 OK; 2 3 GET 7 OK; 4 5 GET 0 OK",
                 "1 2 SET 7 UNCERTAIN; 3 4 GET 7 OK; 5 6 GET 0 OK",
-                "1 2 SET 7 OK; 3 4 SET 0 TRYAGAIN; 5 6 GET 0 OK",
+                "1 2 SET 7 OK; 3 4 SET 0 OVERLOADED; 5 6 GET 0 OK",
                 "1 2 SET 0 UNCERTAIN; 3 4 SET 7 OK; 5 6 GET 0 OK; 7 8 SET 8 OK; 9 10 GET 0 OK",
                 "1 2 SET 7 OK; 1 3 GET 0 OK",
                 "1 2 SET 7 OK; 3 4 SET 0 OK; 5 9 GET 1 OK",

@@ -100,7 +100,7 @@ public final class Coordinator implements KeyValueService {
     @Override
     public void scan(long firstToken, int recordCount, Callback<ScanPage> callback) {
         if (scanCount.get() >= MAX_CONCURRENT_SCANS) {
-            callback.onFailure(new RequestException(RequestException.Kind.TRYAGAIN));
+            callback.onFailure(new RequestException(RequestException.Kind.OVERLOADED));
             return;
         }
         scanCount.incrementAndGet();

@@ -24,7 +24,7 @@ import java.util.function.Consumer;
 final class KeyQueue {
     private static final Duration EXPIRY_INTERVAL = Duration.ofMillis(50);
 
-    private final RequestException overloaded = new RequestException(RequestException.Kind.TRYAGAIN);
+    private final RequestException overloaded = new RequestException(RequestException.Kind.OVERLOADED);
     private final RequestException noQuorum = new RequestException(RequestException.Kind.NOQUORUM);
     private final RequestException uncertain = new RequestException(RequestException.Kind.UNCERTAIN);
     private final EventLoop loop;

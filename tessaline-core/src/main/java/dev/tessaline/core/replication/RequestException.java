@@ -2,12 +2,15 @@ package dev.tessaline.core.replication;
 
 /** A client request failed. This is an expected outcome, so the exception has no stack trace and may be shared. */
 public final class RequestException extends Exception {
-    /** The name of each constant is the error code that clients see. */
+    /**
+     * The name of each constant is the error code that clients see. None may be a code that client libraries resend by
+     * themselves, such as TRYAGAIN or CLUSTERDOWN: the resent command would take effect after later ones on its key.
+     */
     public enum Kind {
         /** No quorum answered in time. The request was not applied. */
-        NOQUORUM("no majority of the key's replicas answered in time; the command was not applied"),
+        NOQUORUM("no majority of the key's replicas answered in time; this attempt was not applied"),
         /** The coordinator is at its limit of unfinished requests. The request was not applied. */
-        TRYAGAIN("the node is overloaded; the command was not applied"),
+        OVERLOADED("the node is overloaded; this attempt was not applied"),
         /** The write was sent, but no quorum confirmed it in time. It may take effect at any later time, or never. */
         UNCERTAIN("no majority of the key's replicas confirmed the write in time; it may or may not be applied");
 

@@ -13,9 +13,9 @@ final class ClientMetrics {
     private static final List<String> ERROR_CODES = List.of(
             DEFAULT_ERROR_CODE,
             "NOQUORUM",
-            "TRYAGAIN",
+            "OVERLOADED",
             "UNCERTAIN",
-            "CLUSTERDOWN",
+            "NOTREADY",
             "MOVED",
             "NOAUTH",
             "NOPERM",

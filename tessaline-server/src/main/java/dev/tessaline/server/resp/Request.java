@@ -23,7 +23,7 @@ final class Request {
     private static final Reply REPLY_TOO_LARGE =
             Reply.ofError("ERR reply must be at most %d bytes; split the command".formatted(MAX_REPLY_BYTES));
     private static final Reply BUFFERS_FULL =
-            Reply.ofError("TRYAGAIN the reply does not fit in the node's client buffers");
+            Reply.ofError("OVERLOADED the reply does not fit in the node's client buffers");
 
     private final ClientConnection connection;
     private final List<byte[]> arguments;

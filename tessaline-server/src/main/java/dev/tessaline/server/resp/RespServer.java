@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Listens on the client port and spreads connections over the data loops. Until {@link #startServing}, data commands
- * get a CLUSTERDOWN error and all others work. {@link #bind}, {@link #drain} and {@link #close} block, so they must not be
+ * get a NOTREADY error and all others work. {@link #bind}, {@link #drain} and {@link #close} block, so they must not be
  * called on an event loop.
  */
 public final class RespServer implements AutoCloseable {

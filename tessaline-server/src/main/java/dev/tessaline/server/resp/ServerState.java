@@ -54,7 +54,7 @@ final class ServerState {
     Backend getBackend() {
         Backend current = backend;
         if (current == null) {
-            throw new CommandException("CLUSTERDOWN this node is starting or does not belong to a cluster yet;"
+            throw new CommandException("NOTREADY this node is starting or does not belong to a cluster yet;"
                     + " 'tessaline status' shows whether it needs 'tessaline init' or the --seeds of a cluster");
         }
         return current;

@@ -79,9 +79,9 @@ class RespServerTest {
         Client client = startAndConnect(RespSettings.DEFAULT);
         assertThat(client.runInline("SET NOQUORUM v")).startsWith("-NOQUORUM ");
         assertThat(client.runInline("SET UNCERTAIN v")).startsWith("-UNCERTAIN ");
-        assertThat(client.runInline("MSET TRYAGAIN v a v")).startsWith("-TRYAGAIN ");
+        assertThat(client.runInline("MSET OVERLOADED v a v")).startsWith("-OVERLOADED ");
         assertThat(client.runInline("GET a")).isEqualTo("$-1");
-        assertThat(client.runInline("MSET a v TRYAGAIN v")).startsWith("-UNCERTAIN ");
+        assertThat(client.runInline("MSET a v OVERLOADED v")).startsWith("-UNCERTAIN ");
         assertThat(client.runInline("MGET a NOQUORUM")).startsWith("-NOQUORUM ");
     }
 
@@ -207,7 +207,7 @@ class RespServerTest {
         server = new TestServer(RespSettings.DEFAULT);
         Client client = server.connect();
         for (String command : List.of("GET a", "SET a v", "DEL a", "SCAN 0", "CLUSTER SLOTS")) {
-            assertThat(client.runInline(command)).startsWith("-CLUSTERDOWN ").contains("tessaline init");
+            assertThat(client.runInline(command)).startsWith("-NOTREADY ").contains("tessaline init");
         }
         assertThat(client.runInline("TESSALINE init")).isEqualTo("init");
         assertThatThrownBy(() -> server.server.bind(server.address))

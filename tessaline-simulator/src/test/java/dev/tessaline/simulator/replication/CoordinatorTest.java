@@ -252,7 +252,7 @@ class CoordinatorTest {
         List<CompletableFuture<WriteResult>> writes = IntStream.rangeClosed(1, limit)
                 .mapToObj(index -> first.set(KEY, "v" + index))
                 .toList();
-        assertThat(cluster.awaitFailure(first.set(KEY, "excess"))).isEqualTo(Kind.TRYAGAIN);
+        assertThat(cluster.awaitFailure(first.set(KEY, "excess"))).isEqualTo(Kind.OVERLOADED);
         writes.forEach(cluster::awaitResult);
         assertThat(packets.stream().filter(packet -> packet.type() == STORE_TYPE))
                 .hasSize(4);

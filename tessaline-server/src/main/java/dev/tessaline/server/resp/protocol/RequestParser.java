@@ -169,7 +169,7 @@ public final class RequestParser {
             throw refuseRequest(
                     "ERR value must be at most %d bytes, got %d".formatted(VersionedValue.MAX_VALUE_BYTES, length));
         }
-        // A command that exceeds the whole budget can never succeed, so TRYAGAIN would be repeated forever.
+        // A command that exceeds the whole budget can never succeed, so OVERLOADED would be repeated forever.
         long maxRequestBytes = Math.min(MAX_REQUEST_BYTES, account.getMaxBytes());
         if (reservedBytes + sizeBytes > maxRequestBytes) {
             throw refuseRequest("ERR command must be at most %d bytes; split it".formatted(maxRequestBytes));
@@ -185,7 +185,7 @@ public final class RequestParser {
             return;
         }
         if (!account.tryReserve(sizeBytes)) {
-            throw refuseRequest("TRYAGAIN the node's client buffers are full; the command was not applied");
+            throw refuseRequest("OVERLOADED the node's client buffers are full; this attempt was not applied");
         }
         reservedBytes += sizeBytes;
         Objects.requireNonNull(arguments).add(new byte[length]);

@@ -73,7 +73,7 @@ class RequestParserTest {
         budget.openAccount().reserve(800 << 10);
         String input = TestServer.encodeCommand("SET", "x".repeat(500 << 10), "PING\r\n") + "ECHO next\r\n";
         assertThat(parseInPieces(input, budget.openAccount()))
-                .containsExactly(List.of("TRYAGAIN"), List.of("ECHO", "next"));
+                .containsExactly(List.of("OVERLOADED"), List.of("ECHO", "next"));
     }
 
     @Test
