@@ -1,9 +1,9 @@
 package dev.tessaline.server.cli;
 
-import dev.tessaline.server.backup.BackupProgress;
-import dev.tessaline.server.backup.BackupSettings;
-import dev.tessaline.server.backup.Exporter;
 import dev.tessaline.server.config.TextFiles;
+import dev.tessaline.server.jsonlines.Exporter;
+import dev.tessaline.server.jsonlines.TransferProgress;
+import dev.tessaline.server.jsonlines.TransferSettings;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -14,7 +14,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "export", description = "Write every key of the cluster as JSON Lines.")
-final class ExportCommand extends BackupCommand {
+final class ExportCommand extends JsonLinesCommand {
     @Parameters(paramLabel = "FILE", arity = "0..1", description = "Output file. Default: standard output.")
     private Path file = STANDARD_STREAM;
 
@@ -23,7 +23,7 @@ final class ExportCommand extends BackupCommand {
     }
 
     @Override
-    void transferRecords(BackupSettings settings, BackupProgress progress) throws InterruptedException {
+    void transferRecords(TransferSettings settings, TransferProgress progress) throws InterruptedException {
         try {
             if (file.equals(STANDARD_STREAM)) {
                 // System.out would hide a failed write.
@@ -38,7 +38,7 @@ final class ExportCommand extends BackupCommand {
     }
 
     /** The file appears only when it is complete and synced, so a failed export never replaces an earlier one. */
-    private void exportToFile(BackupSettings settings, BackupProgress progress)
+    private void exportToFile(TransferSettings settings, TransferProgress progress)
             throws IOException, InterruptedException {
         if (Files.isSymbolicLink(file) || (Files.exists(file) && !Files.isRegularFile(file))) {
             throw new IOException("not a regular file; omit FILE to write to standard output");

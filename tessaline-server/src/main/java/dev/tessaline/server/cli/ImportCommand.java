@@ -1,9 +1,9 @@
 package dev.tessaline.server.cli;
 
-import dev.tessaline.server.backup.BackupProgress;
-import dev.tessaline.server.backup.BackupSettings;
-import dev.tessaline.server.backup.Importer;
 import dev.tessaline.server.config.TextFiles;
+import dev.tessaline.server.jsonlines.Importer;
+import dev.tessaline.server.jsonlines.TransferProgress;
+import dev.tessaline.server.jsonlines.TransferSettings;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
         name = "import",
         description =
                 "Store the keys of a JSON Lines file, replacing existing values. A record with an event time does not replace a later value.")
-final class ImportCommand extends BackupCommand {
+final class ImportCommand extends JsonLinesCommand {
     @Parameters(paramLabel = "FILE", arity = "0..1", description = "Input file. Default: standard input.")
     private Path file = STANDARD_STREAM;
 
@@ -24,7 +24,7 @@ final class ImportCommand extends BackupCommand {
     }
 
     @Override
-    void transferRecords(BackupSettings settings, BackupProgress progress) throws InterruptedException {
+    void transferRecords(TransferSettings settings, TransferProgress progress) throws InterruptedException {
         try (InputStream input = file.equals(STANDARD_STREAM) ? System.in : Files.newInputStream(file)) {
             Importer.importRecords(settings, input, progress);
         } catch (IOException failure) {

@@ -1,4 +1,4 @@
-package dev.tessaline.server.backup;
+package dev.tessaline.server.jsonlines;
 
 import dev.tessaline.server.client.NodeClient;
 import java.util.List;
@@ -10,13 +10,13 @@ import java.util.List;
  * @param eventTimeMillis the event time given to SETNEWER, or {@link #ABSENT}
  */
 @SuppressWarnings("ArrayRecordComponent") // The arrays are payloads that are never compared or modified.
-record BackupRecord(byte[] key, byte[] value, long expiresAtMillis, long eventTimeMillis) {
+record ExportedRecord(byte[] key, byte[] value, long expiresAtMillis, long eventTimeMillis) {
     static final long ABSENT = -1;
 
     /** Decodes the non-null {@code reply} to {@code GETRECORD key}. */
-    static BackupRecord fromReply(byte[] key, Object reply) {
+    static ExportedRecord fromReply(byte[] key, Object reply) {
         List<?> fields = (List<?>) reply;
-        return new BackupRecord(key, (byte[]) fields.get(0), (Long) fields.get(1), (Long) fields.get(2));
+        return new ExportedRecord(key, (byte[]) fields.get(0), (Long) fields.get(1), (Long) fields.get(2));
     }
 
     /** Returns the command that stores this record. */

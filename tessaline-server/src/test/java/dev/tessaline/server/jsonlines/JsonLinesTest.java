@@ -1,4 +1,4 @@
-package dev.tessaline.server.backup;
+package dev.tessaline.server.jsonlines;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -26,18 +26,18 @@ class JsonLinesTest {
     @Property(seed = "1", tries = 300, edgeCases = EdgeCasesMode.NONE)
     void binaryRecordsRoundTrip(@ForAll byte[] key, @ForAll byte[] value, @ForAll @LongRange(min = -1) long timeMillis)
             throws IOException {
-        checkRoundTrip(new BackupRecord(key, value, timeMillis, timeMillis / 2));
+        checkRoundTrip(new ExportedRecord(key, value, timeMillis, timeMillis / 2));
     }
 
     @Property(seed = "2", tries = 300)
     void textRecordsRoundTrip(@ForAll String key, @ForAll String value) throws IOException {
-        checkRoundTrip(
-                new BackupRecord(key.getBytes(UTF_8), value.getBytes(UTF_8), BackupRecord.ABSENT, BackupRecord.ABSENT));
+        checkRoundTrip(new ExportedRecord(
+                key.getBytes(UTF_8), value.getBytes(UTF_8), ExportedRecord.ABSENT, ExportedRecord.ABSENT));
     }
 
     @Test
     void writesTextAsTextAndBinaryAsBase64() throws IOException {
-        byte[] line = JsonLineCodec.encodeLine(new BackupRecord(new byte[] {'k'}, new byte[] {-1, 0}, 5, 7));
+        byte[] line = JsonLineCodec.encodeLine(new ExportedRecord(new byte[] {'k'}, new byte[] {-1, 0}, 5, 7));
 
         assertThat(line).asString(UTF_8).isEqualTo(VALID_LINE);
     }
@@ -77,7 +77,7 @@ class JsonLinesTest {
     @ValueSource(strings = {"1800000000000.0", "1.8e12", "\"1800000000000\""})
     void acceptsIntegerTimeInAnyNotation(String time) throws IOException {
         assertThat(readRecords(VALID_LINE.replace(":5", ":" + time).getBytes(UTF_8)))
-                .extracting(BackupRecord::expiresAtMillis)
+                .extracting(ExportedRecord::expiresAtMillis)
                 .containsExactly(1_800_000_000_000L);
     }
 
@@ -102,17 +102,17 @@ class JsonLinesTest {
         }
     }
 
-    private static void checkRoundTrip(BackupRecord record) throws IOException {
+    private static void checkRoundTrip(ExportedRecord record) throws IOException {
         assertThat(readRecords(JsonLineCodec.encodeLine(record)))
                 .singleElement()
                 .usingRecursiveComparison()
                 .isEqualTo(record);
     }
 
-    private static List<BackupRecord> readRecords(byte[] bytes) throws IOException {
+    private static List<ExportedRecord> readRecords(byte[] bytes) throws IOException {
         JsonLinesReader reader = new JsonLinesReader(new ByteArrayInputStream(bytes));
-        List<BackupRecord> records = new ArrayList<>();
-        for (BackupRecord record = reader.readRecord(); record != null; record = reader.readRecord()) {
+        List<ExportedRecord> records = new ArrayList<>();
+        for (ExportedRecord record = reader.readRecord(); record != null; record = reader.readRecord()) {
             records.add(record);
         }
         return records;

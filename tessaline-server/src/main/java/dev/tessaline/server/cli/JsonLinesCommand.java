@@ -1,12 +1,12 @@
 package dev.tessaline.server.cli;
 
 import dev.tessaline.core.ring.NodeAddress;
-import dev.tessaline.server.backup.BackupProgress;
-import dev.tessaline.server.backup.BackupSettings;
 import dev.tessaline.server.client.ClientException;
 import dev.tessaline.server.client.NodeClient;
 import dev.tessaline.server.config.AddressConverter;
 import dev.tessaline.server.config.NodeOptions;
+import dev.tessaline.server.jsonlines.TransferProgress;
+import dev.tessaline.server.jsonlines.TransferSettings;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +19,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The flags and progress reports that {@code export} and {@code import} share. */
-abstract class BackupCommand implements Callable<Integer> {
+abstract class JsonLinesCommand implements Callable<Integer> {
     /** The file name that denotes standard input or standard output. */
     static final Path STANDARD_STREAM = Path.of("-");
 
@@ -47,18 +47,19 @@ abstract class BackupCommand implements Callable<Integer> {
 
     private final String progressPrefix;
 
-    BackupCommand(String progressPrefix) {
+    JsonLinesCommand(String progressPrefix) {
         this.progressPrefix = progressPrefix;
     }
 
-    abstract void transferRecords(BackupSettings settings, BackupProgress progress) throws InterruptedException;
+    abstract void transferRecords(TransferSettings settings, TransferProgress progress) throws InterruptedException;
 
     @Override
     public final Integer call() throws InterruptedException {
         NodeOptions.checkRange("--connections", connectionCount, 1, MAX_CONNECTION_COUNT);
-        BackupSettings settings = new BackupSettings(addresses, connectionOptions.createSettings(), connectionCount);
+        TransferSettings settings =
+                new TransferSettings(addresses, connectionOptions.createSettings(), connectionCount);
         checkAnyHostServes(settings);
-        BackupProgress progress = new BackupProgress();
+        TransferProgress progress = new TransferProgress();
         Runnable report = () -> System.err.println(progressPrefix + " " + progress.formatSummary());
         try (ScheduledExecutorService reporter = Executors.newSingleThreadScheduledExecutor()) {
             var _ = reporter.scheduleWithFixedDelay(
@@ -70,7 +71,7 @@ abstract class BackupCommand implements Callable<Integer> {
     }
 
     /** The transfer retries for a minute, which is too long to wait for the report of a mistyped address. */
-    private void checkAnyHostServes(BackupSettings settings) {
+    private void checkAnyHostServes(TransferSettings settings) {
         for (int index = 0; index < addresses.size(); index++) {
             try (NodeClient client = new NodeClient(addresses.get(index), settings.clientSettings())) {
                 client.executeCommand("CLUSTER", "MYID");

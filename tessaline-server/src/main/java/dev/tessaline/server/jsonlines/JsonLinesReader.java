@@ -1,4 +1,4 @@
-package dev.tessaline.server.backup;
+package dev.tessaline.server.jsonlines;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -26,7 +26,7 @@ final class JsonLinesReader {
 
     /** Returns the next record, or null at the end of the input. The message of a failure names the line. */
     @Nullable
-    BackupRecord readRecord() throws IOException {
+    ExportedRecord readRecord() throws IOException {
         for (String rawLine = lines.readLine(); rawLine != null; rawLine = lines.readLine()) {
             lineNumber++;
             try {

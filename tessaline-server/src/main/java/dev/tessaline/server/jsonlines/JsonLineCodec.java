@@ -1,4 +1,4 @@
-package dev.tessaline.server.backup;
+package dev.tessaline.server.jsonlines;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -37,15 +37,15 @@ final class JsonLineCodec {
     private JsonLineCodec() {}
 
     /** Returns the line in UTF-8, with its terminator. */
-    static byte[] encodeLine(BackupRecord record) throws IOException {
+    static byte[] encodeLine(ExportedRecord record) throws IOException {
         StringWriter line = new StringWriter(record.value().length * 3 / 2 + 128);
         JsonWriter writer = new JsonWriter(line).beginObject();
         writeBytes(writer, KEY, record.key());
         writeBytes(writer, VALUE, record.value());
-        if (record.expiresAtMillis() != BackupRecord.ABSENT) {
+        if (record.expiresAtMillis() != ExportedRecord.ABSENT) {
             writer.name(EXPIRES_AT).value(record.expiresAtMillis());
         }
-        if (record.eventTimeMillis() != BackupRecord.ABSENT) {
+        if (record.eventTimeMillis() != ExportedRecord.ABSENT) {
             writer.name(EVENT_TIME).value(record.eventTimeMillis());
         }
         writer.endObject();
@@ -64,7 +64,7 @@ final class JsonLineCodec {
     }
 
     /** Parses {@code line}, or throws {@link IllegalArgumentException} with a message for the operator. */
-    static BackupRecord decodeLine(String line) {
+    static ExportedRecord decodeLine(String line) {
         Map<String, String> fields;
         try {
             fields = readFields(line);
@@ -72,7 +72,7 @@ final class JsonLineCodec {
             throw new IllegalArgumentException(
                     "expected one valid JSON object per line, such as {\"key\":\"k\",\"value\":\"v\"}", failure);
         }
-        return new BackupRecord(
+        return new ExportedRecord(
                 decodeBytes(fields, KEY, Key.MAX_BYTES),
                 decodeBytes(fields, VALUE, VersionedValue.MAX_VALUE_BYTES),
                 decodeTime(fields, EXPIRES_AT),
@@ -143,14 +143,14 @@ final class JsonLineCodec {
     private static long decodeTime(Map<String, String> fields, String fieldName) {
         String text = fields.get(fieldName);
         if (text == null) {
-            return BackupRecord.ABSENT;
+            return ExportedRecord.ABSENT;
         }
         long timeMillis;
         try {
             // Data frame libraries write a column that has nulls as floating point, such as 1.8e12.
             timeMillis = new BigDecimal(text).longValueExact();
         } catch (NumberFormatException | ArithmeticException _) {
-            timeMillis = BackupRecord.ABSENT;
+            timeMillis = ExportedRecord.ABSENT;
         }
         if (timeMillis < 0) {
             throw new IllegalArgumentException("field '%s' must be a non-negative integer of Unix milliseconds, got %s"

@@ -1,4 +1,4 @@
-package dev.tessaline.server.backup;
+package dev.tessaline.server.jsonlines;
 
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.server.client.ClientSettings;
@@ -6,7 +6,7 @@ import dev.tessaline.server.client.RetryingPipeline;
 import java.util.List;
 
 /** The nodes that coordinate an export or import, and the number of connections that it spreads over them. */
-public record BackupSettings(List<NodeAddress> addresses, ClientSettings clientSettings, int connectionCount) {
+public record TransferSettings(List<NodeAddress> addresses, ClientSettings clientSettings, int connectionCount) {
     RetryingPipeline createPipeline(int connectionIndex) {
         return new RetryingPipeline(addresses, connectionIndex, clientSettings);
     }

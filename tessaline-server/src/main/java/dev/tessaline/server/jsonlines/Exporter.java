@@ -1,4 +1,4 @@
-package dev.tessaline.server.backup;
+package dev.tessaline.server.jsonlines;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -21,14 +21,14 @@ public final class Exporter {
 
     private Exporter() {}
 
-    public static void exportRecords(BackupSettings settings, OutputStream output, BackupProgress progress)
+    public static void exportRecords(TransferSettings settings, OutputStream output, TransferProgress progress)
             throws IOException, InterruptedException {
         // Each write to a BufferedOutputStream is atomic, so the lines of different threads do not interleave.
         OutputStream bufferedOutput = new BufferedOutputStream(output, 1 << 20);
         RetryingPipeline.ReplyHandler recordWriter = (command, reply) -> {
             // The reply is null if the key was deleted or expired after the scan.
             if (reply != null) {
-                byte[] line = JsonLineCodec.encodeLine(BackupRecord.fromReply(command.get(1), reply));
+                byte[] line = JsonLineCodec.encodeLine(ExportedRecord.fromReply(command.get(1), reply));
                 bufferedOutput.write(line);
                 progress.countRecord(line.length);
             }

@@ -1,4 +1,4 @@
-package dev.tessaline.server.backup;
+package dev.tessaline.server.jsonlines;
 
 import dev.tessaline.server.client.RetryingPipeline;
 import dev.tessaline.server.client.RetryingPipeline.ReplyHandler;
@@ -30,7 +30,7 @@ final class ParallelPipelines implements AutoCloseable {
     private final ReplyHandler handler;
 
     /** Creates the pipelines. {@code handler} is called from several threads. */
-    ParallelPipelines(BackupSettings settings, ReplyHandler handler) {
+    ParallelPipelines(TransferSettings settings, ReplyHandler handler) {
         this.handler = handler;
         for (int index = 0; index < settings.connectionCount(); index++) {
             workers.add(new Worker(settings.createPipeline(index)));

@@ -1,10 +1,10 @@
-package dev.tessaline.server.backup;
+package dev.tessaline.server.jsonlines;
 
 import java.util.Locale;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Counts the records of an export or import. Thread-safe. */
-public final class BackupProgress {
+public final class TransferProgress {
     private final long startTimeNanos = System.nanoTime();
     private final LongAdder recordCount = new LongAdder();
     private final LongAdder byteCount = new LongAdder();

@@ -1,4 +1,4 @@
-package dev.tessaline.server.backup;
+package dev.tessaline.server.jsonlines;
 
 import dev.tessaline.server.client.RetryingPipeline;
 import java.io.IOException;
@@ -11,12 +11,12 @@ public final class Importer {
     private Importer() {}
 
     /** Imports {@code input}. If a line is invalid, the lines before it are stored and no later one is. */
-    public static void importRecords(BackupSettings settings, InputStream input, BackupProgress progress)
+    public static void importRecords(TransferSettings settings, InputStream input, TransferProgress progress)
             throws IOException, InterruptedException {
         JsonLinesReader reader = new JsonLinesReader(input);
         try (ParallelPipelines writers =
                 new ParallelPipelines(settings, (command, reply) -> countReply(command, reply, progress))) {
-            for (BackupRecord record = readRecord(reader, writers);
+            for (ExportedRecord record = readRecord(reader, writers);
                     record != null;
                     record = readRecord(reader, writers)) {
                 if (record.isExpired(System.currentTimeMillis())) {
@@ -29,7 +29,7 @@ public final class Importer {
         }
     }
 
-    private static void countReply(List<byte[]> command, @Nullable Object reply, BackupProgress progress) {
+    private static void countReply(List<byte[]> command, @Nullable Object reply, TransferProgress progress) {
         if (reply instanceof Long restoredCount && restoredCount == 0) {
             progress.countSupersededRecord();
         } else {
@@ -37,7 +37,7 @@ public final class Importer {
         }
     }
 
-    private static @Nullable BackupRecord readRecord(JsonLinesReader reader, ParallelPipelines writers)
+    private static @Nullable ExportedRecord readRecord(JsonLinesReader reader, ParallelPipelines writers)
             throws IOException, InterruptedException {
         try {
             return reader.readRecord();
