@@ -50,6 +50,12 @@ public final class ClusterOptions {
     @Option(names = "--node-java-options", paramLabel = "OPTIONS", description = "JVM options of the nodes.")
     String javaOptions = "";
 
+    @Option(
+            names = "--launcher",
+            paramLabel = "FILE",
+            description = "The bin/tessaline that starts the nodes, such as one from bin/build-commit.")
+    String launcher = Commands.getLauncher();
+
     // On a virtual machine with a busy host this cuts p99 severalfold. It is off because it occupies every CPU and
     // needs a C compiler. See journal/tail-latency.md.
     @Option(
@@ -92,7 +98,7 @@ public final class ClusterOptions {
         System.out.printf(
                 "Starting %d nodes in %s%s%n", nodeCount, created, cpuLists.isEmpty() ? "" : " on CPUs " + cpuLists);
         return new ClusterSettings(
-                created.toAbsolutePath(), memory, cpuLists, List.copyOf(startArguments), javaOptions);
+                created.toAbsolutePath(), memory, cpuLists, List.copyOf(startArguments), javaOptions, launcher);
     }
 
     /**

@@ -145,7 +145,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts {@code bin/tessaline ARGUMENTS --host ADDRESS} against a node. */
     public AdminCommand startCommand(NodeProcess node, String... arguments) throws IOException {
-        List<String> command = new ArrayList<>(List.of(Commands.getLauncher()));
+        List<String> command = new ArrayList<>(List.of(node.getLauncher()));
         Collections.addAll(command, arguments);
         Collections.addAll(command, "--host", node.getAddress().toString());
         Path logFile = settings.directory().resolve("command-%d-%s.log".formatted(commands.size() + 1, arguments[0]));

@@ -27,6 +27,7 @@ public final class NodeProcess {
     private final Supplier<List<NodeAddress>> seeds;
     private volatile @Nullable Process process;
     private boolean exitExpected = true;
+    private String launcher;
     private boolean paused;
     private long earlierCpuNanos;
     private long currentCpuNanos;
@@ -42,6 +43,7 @@ public final class NodeProcess {
         this.host = host;
         this.settings = settings;
         this.seeds = seeds;
+        this.launcher = settings.launcher();
     }
 
     public String getName() {
@@ -62,6 +64,15 @@ public final class NodeProcess {
 
     public Path getLogFile() {
         return settings.directory().resolve(name + ".log");
+    }
+
+    public String getLauncher() {
+        return launcher;
+    }
+
+    /** Selects the {@code bin/tessaline} of the node's later processes. */
+    public void setLauncher(String newLauncher) {
+        launcher = newLauncher;
     }
 
     public long getPid() {
@@ -179,7 +190,7 @@ public final class NodeProcess {
 
     private List<String> buildStartCommand() {
         List<String> command = new ArrayList<>(host.commandPrefix());
-        Collections.addAll(command, Commands.getLauncher(), "start", "--name", name, "--rack", rack);
+        Collections.addAll(command, launcher, "start", "--name", name, "--rack", rack);
         Collections.addAll(command, "--data-dir", getDataDirectory().toString(), "--memory", settings.memory());
         Collections.addAll(command, "--port", Integer.toString(getAddress().port()));
         Collections.addAll(

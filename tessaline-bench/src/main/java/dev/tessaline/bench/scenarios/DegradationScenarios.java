@@ -1,5 +1,6 @@
 package dev.tessaline.bench.scenarios;
 
+import dev.tessaline.bench.cluster.Commands;
 import dev.tessaline.bench.cluster.LocalCluster;
 import dev.tessaline.bench.cluster.NodeProcess;
 import dev.tessaline.bench.faults.PrivateNetwork;
@@ -57,13 +58,29 @@ final class DegradationScenarios {
     /** Gated on {@code /ready} alone, as the operations manual prescribes. */
     void restartEachNode() throws IOException, InterruptedException {
         for (NodeProcess node : cluster.getNodes()) {
-            load.avoidNodes(List.of(node));
-            node.terminate();
-            node.start();
-            node.waitUntilReady(timeout);
-            load.expectNoFailures("restart of " + node);
+            restartNode(node, "restart of " + node);
         }
         cluster.waitUntilSettled(timeout);
+    }
+
+    /** Restarts each node with this build. After each, clients use all nodes, so both releases coordinate. */
+    void upgradeEachNode() throws IOException, InterruptedException {
+        for (NodeProcess node : cluster.getNodes()) {
+            node.setLauncher(Commands.getLauncher());
+            restartNode(node, "upgrade of " + node);
+            load.avoidNodes(List.of());
+            load.hold();
+            load.expectNoFailures(node + " upgraded");
+        }
+        cluster.waitUntilSettled(timeout);
+    }
+
+    private void restartNode(NodeProcess node, String phaseName) throws IOException, InterruptedException {
+        load.avoidNodes(List.of(node));
+        node.terminate();
+        node.start();
+        node.waitUntilReady(timeout);
+        load.expectNoFailures(phaseName);
     }
 
     private NodeProcess avoidFirstNode() throws InterruptedException {

@@ -18,7 +18,8 @@ public enum Scenario {
     PAUSE_NODE,
     ISOLATE_NODE,
     SLOW_DISK,
-    ROLLING_RESTART;
+    ROLLING_RESTART,
+    UPGRADE;
 
     /** Returns the command-line spelling. */
     @Override

@@ -57,6 +57,7 @@ public final class ScenarioRunner {
             case ISOLATE_NODE -> degradations.isolateNode();
             case SLOW_DISK -> degradations.slowDisk();
             case ROLLING_RESTART -> degradations.restartEachNode();
+            case UPGRADE -> degradations.upgradeEachNode();
         }
     }
 }

@@ -1,6 +1,9 @@
 package dev.tessaline.core.messaging;
 
+import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.wire.WireFormatException;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.core.wire.WireWriter;
 
 /**
  * A set of wire and disk formats. A cluster has one level: the lowest that all its members support. It is never
@@ -9,7 +12,7 @@ import dev.tessaline.core.wire.WireFormatException;
  * <p>Members learn of a raised level at different times. So a node reads every format up to {@link #LATEST} at any
  * time, and writes a format only once {@link LocalProcess#isActive} holds for its level.
  */
-public enum FeatureLevel {
+public enum FeatureLevel implements Encodable {
     /** The formats of release 0.3.0. */
     LEVEL_1(1),
     /** The formats of release 0.4.0. */
@@ -30,7 +33,17 @@ public enum FeatureLevel {
                 return level;
             }
         }
-        throw new WireFormatException("feature level must be in [1, %d], got %d".formatted(LATEST.number, number));
+        throw new WireFormatException("this release supports feature levels 1 to %d, got %d; upgrade this node"
+                .formatted(LATEST.number, number));
+    }
+
+    public static FeatureLevel decode(WireReader reader) {
+        return fromNumber(reader.readByte());
+    }
+
+    @Override
+    public void encode(WireWriter writer) {
+        writer.writeByte(number);
     }
 
     public int getNumber() {

@@ -7,10 +7,18 @@ import java.util.function.LongSupplier;
 public final class LocalProcess {
     private final long processId;
     private final LongSupplier durablePosition;
+    private final FeatureLevel supportedLevel;
     private volatile ProcessStamp identity;
-    private volatile FeatureLevel featureLevel = FeatureLevel.LATEST;
+    private volatile FeatureLevel featureLevel;
 
     public LocalProcess(long processId, LongSupplier durablePosition) {
+        this(processId, durablePosition, FeatureLevel.LATEST);
+    }
+
+    /** @param supportedLevel the highest level that the process reads; the simulator lowers it to model an older release */
+    public LocalProcess(long processId, LongSupplier durablePosition, FeatureLevel supportedLevel) {
+        this.supportedLevel = supportedLevel;
+        this.featureLevel = supportedLevel;
         this.processId = processId;
         this.durablePosition = durablePosition;
         this.identity = new ProcessStamp(ProcessStamp.NO_CLUSTER, NodeId.NONE, processId, 0, 0);
@@ -31,6 +39,15 @@ public final class LocalProcess {
 
     public NodeId getNodeId() {
         return identity.nodeId();
+    }
+
+    public FeatureLevel getSupportedLevel() {
+        return supportedLevel;
+    }
+
+    /** Activates {@code level}, which must be durable unless the data directory is blank. */
+    public void setFeatureLevel(FeatureLevel level) {
+        featureLevel = level;
     }
 
     /** Returns the cluster's feature level, as far as this process knows it. */

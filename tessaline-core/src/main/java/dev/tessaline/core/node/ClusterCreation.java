@@ -107,7 +107,7 @@ final class ClusterCreation {
         founderCount = genesis.members().size();
         awaitedFounders.addAll(genesis.members());
         sources.add(context.settings().address());
-        discovery.acceptRoster(genesis);
+        discovery.acceptRoster(genesis, context.localProcess().getSupportedLevel());
         inviteFounders(genesis.cluster().clusterId(), context.getTimeNanos() + ACCEPT_TIMEOUT.toNanos());
     }
 

@@ -1,5 +1,6 @@
 package dev.tessaline.core.node;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.node.NodeMessages.Description;
 import dev.tessaline.core.node.NodeMessages.Hello;
@@ -57,7 +58,9 @@ final class Discovery {
                 .register(
                         NodeMessages.DESCRIBE,
                         (sender, _, reply) -> reply.accept(new Description(
-                                rosterSource.getRoster(sender.getStamp().processId()), getCandidates())));
+                                rosterSource.getRoster(sender.getStamp().processId()),
+                                getCandidates(),
+                                context.localProcess().getFeatureLevel())));
         context.rpc().register(NodeMessages.INVITE, (_, source, reply) -> {
             fetchRoster(source);
             reply.accept(Empty.INSTANCE);
@@ -75,9 +78,10 @@ final class Discovery {
         return blank;
     }
 
-    /** Ends discovery with {@code roster}. */
-    void acceptRoster(ClusterRoster roster) {
+    /** Ends discovery with {@code roster}, whose cluster is at {@code featureLevel}. */
+    void acceptRoster(ClusterRoster roster, FeatureLevel featureLevel) {
         if (blank) {
+            context.localProcess().setFeatureLevel(featureLevel);
             blank = false;
             contacts.clear();
             rosterListener.accept(roster);
@@ -152,7 +156,7 @@ final class Discovery {
                             (_, description) -> {
                                 pendingFetches.remove(source);
                                 if (description.roster() != null) {
-                                    acceptRoster(description.roster());
+                                    acceptRoster(description.roster(), description.featureLevel());
                                 }
                             },
                             () -> pendingFetches.remove(source));

@@ -30,6 +30,7 @@ public final class Node {
             NodeListener listener) {
         Rpc rpc = new Rpc(control.environment(), control.transport(), control.dispatcher());
         ControlContext context = new ControlContext(settings, localProcess, control.environment(), rpc, metadata);
+        FeatureLevelTracker.loadLevel(context);
         services = new NodeServices(context, control, dataLoops, disk.condition());
         peerProgress = new PeerProgressTable(metadata);
         control.dispatcher().setSenderListener(peerProgress::recordSender);

@@ -187,6 +187,7 @@ final class NodeLifecycle implements ClusterJoin.Lifecycle {
         IdentityRecord record = new IdentityRecord(roster.cluster(), local, mode);
         MetadataBatch batch = record.createBatch();
         if (identity == null) {
+            FeatureLevelTracker.addLevel(batch, context.localProcess().getFeatureLevel());
             MembershipService.addMembers(batch, roster.members());
             MembershipService.addMembers(batch, List.of(local));
         }
@@ -212,6 +213,7 @@ final class NodeLifecycle implements ClusterJoin.Lifecycle {
                         membership.setSupersededListener(this::raiseGeneration);
                     }));
             membership.addListener(this::stopIfDeparted);
+            new FeatureLevelTracker(context, membership).start();
             context.getLoop()
                     .scheduleRepeatedly(PROGRESS_PERSIST_INTERVAL, () -> peerProgress.persistChanges(membership));
             started = true;

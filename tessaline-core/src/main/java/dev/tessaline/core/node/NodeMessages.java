@@ -1,5 +1,6 @@
 package dev.tessaline.core.node;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.RpcMethod;
 import dev.tessaline.core.node.identity.Candidate;
@@ -56,16 +57,23 @@ final class NodeMessages {
         }
     }
 
-    /** A member's roster, or the candidates that a blank process knows. */
-    record Description(@Nullable ClusterRoster roster, List<Candidate> candidates) implements Encodable {
+    /** A member's roster, or the candidates that a blank process knows. Level 1 is encoded as no field. */
+    record Description(@Nullable ClusterRoster roster, List<Candidate> candidates, FeatureLevel featureLevel)
+            implements Encodable {
         static Description decode(WireReader reader) {
-            return new Description(reader.readNullable(ClusterRoster::decode), reader.readList(Candidate::decode));
+            return new Description(
+                    reader.readNullable(ClusterRoster::decode),
+                    reader.readList(Candidate::decode),
+                    reader.getRemainingBytes() == 0 ? FeatureLevel.LEVEL_1 : FeatureLevel.decode(reader));
         }
 
         @Override
         public void encode(WireWriter writer) {
             writer.writeNullable(roster);
             writer.writeList(candidates);
+            if (featureLevel != FeatureLevel.LEVEL_1) {
+                featureLevel.encode(writer);
+            }
         }
     }
 

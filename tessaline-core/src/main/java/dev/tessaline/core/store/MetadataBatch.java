@@ -1,5 +1,6 @@
 package dev.tessaline.core.store;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.wire.Encodable;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -11,6 +12,7 @@ import java.util.Set;
 public final class MetadataBatch {
     private final Map<String, byte[]> puts = new LinkedHashMap<>();
     private final Set<String> deletes = new LinkedHashSet<>();
+    private FeatureLevel featureLevel = FeatureLevel.LEVEL_1;
 
     public void put(String key, Encodable value) {
         deletes.remove(key);
@@ -20,6 +22,15 @@ public final class MetadataBatch {
     public void delete(String key) {
         puts.remove(key);
         deletes.add(key);
+    }
+
+    /** Makes releases that do not support {@code level} refuse the data directory, before this batch takes effect. */
+    public void setFeatureLevel(FeatureLevel level) {
+        featureLevel = level;
+    }
+
+    public FeatureLevel getFeatureLevel() {
+        return featureLevel;
     }
 
     public Map<String, byte[]> getPuts() {

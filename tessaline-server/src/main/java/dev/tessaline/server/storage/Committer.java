@@ -1,9 +1,12 @@
 package dev.tessaline.server.storage;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.Metrics;
+import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.core.store.StorageException;
+import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.memory.StorageSettings;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
@@ -43,6 +46,7 @@ final class Committer implements AutoCloseable {
     private final RecordWriter recordWriter;
     private final Metrics.Timer commitTimer;
     private final MetadataDatabase metadata;
+    private final DataDirectory directory;
     private final StorageHealth health;
     private final CommitQueue queue;
     private final Thread thread =
@@ -53,7 +57,13 @@ final class Committer implements AutoCloseable {
     private volatile @Nullable StorageException lastFailure;
     private volatile long retryTimeNanos;
 
-    Committer(Databases databases, StorageHealth health, StorageSettings settings, Metrics metrics) {
+    Committer(
+            DataDirectory directory,
+            Databases databases,
+            StorageHealth health,
+            StorageSettings settings,
+            Metrics metrics) {
+        this.directory = directory;
         records = databases.records();
         metadata = databases.metadata();
         this.health = health;
@@ -188,12 +198,19 @@ final class Committer implements AutoCloseable {
                         .map(Mutation.DeleteRanges::ranges)
                         .reduce(RangeSet.EMPTY, RangeSet::union));
             case Mutation.WriteMetadata _ ->
-                metadata.write(
-                        getMutations(group, Mutation.WriteMetadata.class)
-                                .map(Mutation.WriteMetadata::batch)
-                                .toList(),
-                        records.getPosition());
+                writeMetadata(getMutations(group, Mutation.WriteMetadata.class)
+                        .map(Mutation.WriteMetadata::batch)
+                        .toList());
         }
+    }
+
+    private void writeMetadata(List<MetadataBatch> batches) throws IOException {
+        for (MetadataBatch batch : batches) {
+            if (batch.getFeatureLevel() != FeatureLevel.LEVEL_1) {
+                directory.upgradeFormat(batch.getFeatureLevel());
+            }
+        }
+        metadata.write(batches, records.getPosition());
     }
 
     private static <T extends Mutation> Stream<T> getMutations(List<CommitQueue.Request> group, Class<T> type) {

@@ -1,5 +1,6 @@
 package dev.tessaline.server.storage;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.DiskCondition;
@@ -53,7 +54,7 @@ public final class StorageEngine implements Closeable {
         unacknowledgedCondition = databases.condition();
         var health = new StorageHealth(directory, onCorruption);
         Path loadDirectory = directory.resetLoadDirectory();
-        var committer = new Committer(databases, health, settings, metrics);
+        var committer = new Committer(directory, databases, health, settings, metrics);
         backend = new StorageSession.Backend(
                 databases,
                 health,
@@ -86,7 +87,7 @@ public final class StorageEngine implements Closeable {
         try (var resources = new ResourceScope()) {
             DataDirectory directory = resources.add(DataDirectory.open(path));
             new SpaceReserve(directory.getRoot()).release();
-            directory.upgradeFormat();
+            directory.upgradeFormat(FeatureLevel.LEVEL_1);
             Databases databases = resources.add(Databases.open(directory, settings));
             var engine = new StorageEngine(directory, databases, settings, metrics, onCorruption);
             resources.release();

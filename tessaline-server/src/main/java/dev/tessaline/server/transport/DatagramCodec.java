@@ -1,5 +1,6 @@
 package dev.tessaline.server.transport;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.Message;
 import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.wire.WireFormatException;
@@ -15,7 +16,8 @@ import javax.crypto.Mac;
  * <pre>version:1 ProcessStamp type:1 body tag:16</pre>
  *
  * The tag is HMAC-SHA256 of the preceding bytes under the cluster secret, truncated. Datagrams have no handshake, so
- * they use the lowest supported wire version.
+ * they carry the sender's feature level as their version. A lower one is accepted, since its sender may not have
+ * learned of a raise yet.
  */
 final class DatagramCodec {
     static final int MAX_DATAGRAM_BYTES = 1400;
@@ -29,9 +31,9 @@ final class DatagramCodec {
 
     record Datagram(ProcessStamp stamp, int type, WireReader body) {}
 
-    byte[] encode(ProcessStamp stamp, Message message) {
+    byte[] encode(FeatureLevel level, ProcessStamp stamp, Message message) {
         WireWriter writer = new WireWriter();
-        writer.writeByte(WireVersion.MIN);
+        level.encode(writer);
         stamp.encode(writer);
         writer.writeByte(message.getType());
         message.encode(writer);
@@ -49,8 +51,7 @@ final class DatagramCodec {
         if (!MessageDigest.isEqual(computeTag(bytes, content.getRemainingBytes()), reader.readRaw(TAG_BYTES))) {
             throw new WireFormatException("datagram was not authenticated with this node's cluster secret");
         }
-        int version = content.readByte();
-        WireVersion.negotiate(version, version);
+        var _ = FeatureLevel.decode(content);
         return new Datagram(ProcessStamp.decode(content), content.readByte(), content);
     }
 

@@ -59,7 +59,8 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
     }
 
     private byte[] encodeDatagram(Message message) {
-        return codec.encode(network.localProcess().createStamp(), message);
+        return codec.encode(
+                network.localProcess().getFeatureLevel(), network.localProcess().createStamp(), message);
     }
 
     private void sendBytes(InetSocketAddress address, byte[] bytes) {

@@ -12,6 +12,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.netty.util.AttributeKey;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.List;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * another event loop before it.
  */
 final class Handshake extends ByteToMessageDecoder {
+    /** The highest wire version that the other end of a channel speaks. */
+    static final AttributeKey<Integer> PEER_MAX_VERSION = AttributeKey.valueOf("peerMaxVersion");
+
     private static final int MAGIC = 0x5453_4C4E;
     private static final int NONCE_BYTES = 16;
     private static final int HELLO_BYTES = 17 + NONCE_BYTES;
@@ -90,8 +94,8 @@ final class Handshake extends ByteToMessageDecoder {
     private void sendHello(ChannelHandlerContext context) {
         WireWriter writer = new WireWriter();
         writer.writeInt(MAGIC);
-        writer.writeByte(WireVersion.MIN);
-        writer.writeByte(WireVersion.MAX);
+        network.localProcess().getFeatureLevel().encode(writer);
+        network.localProcess().getSupportedLevel().encode(writer);
         writer.writeBoolean(network.settings().tls() != null);
         writer.writeEnum(purpose.lane());
         writer.writeByte(purpose.loopIndex());
@@ -115,7 +119,7 @@ final class Handshake extends ByteToMessageDecoder {
             // The answer precedes validation, so that both sides can log the cause of a mismatch.
             sendHello(context);
         }
-        Purpose requestedPurpose = validateHello(new WireReader(hello));
+        Purpose requestedPurpose = validateHello(context.channel(), new WireReader(hello));
         peerHello = hello;
         if (opener) {
             var _ = context.writeAndFlush(Unpooled.wrappedBuffer(computeProof(true)));
@@ -124,9 +128,12 @@ final class Handshake extends ByteToMessageDecoder {
         }
     }
 
-    private Purpose validateHello(WireReader hello) {
+    private Purpose validateHello(Channel channel, WireReader hello) {
         hello.skip(Integer.BYTES);
-        WireVersion.negotiate(hello.readByte(), hello.readByte());
+        int peerMinVersion = hello.readByte();
+        int peerMaxVersion = hello.readByte();
+        WireVersion.checkOverlap(network.localProcess(), peerMinVersion, peerMaxVersion);
+        channel.attr(PEER_MAX_VERSION).set(peerMaxVersion);
         if (hello.readBoolean() != (network.settings().tls() != null)) {
             throw new WireFormatException("peer TLS is enabled on only one side");
         }

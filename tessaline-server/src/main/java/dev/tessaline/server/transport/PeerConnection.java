@@ -54,6 +54,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private boolean closed;
     private boolean awaitingAnswer;
     private boolean acknowledgementDue;
+    private int peerMaxVersion;
     private int unansweredChecks;
     private int idleChecks;
     private long queuedSmallFrameBytes;
@@ -95,6 +96,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         Channel attachedChannel = Objects.requireNonNull(channel);
         attachedChannel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(1024, 4096, MAX_READ_BYTES));
         attachedChannel.pipeline().addLast(decoder, this);
+        peerMaxVersion = attachedChannel.attr(Handshake.PEER_MAX_VERSION).get();
         established = true;
         flush();
     }
@@ -145,6 +147,11 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
             finishFrame(openFrame);
         }
         if (!established || channel == null) {
+            return;
+        }
+        if (peerMaxVersion < network.localProcess().getFeatureLevel().getNumber()) {
+            // The level has risen since the handshake, so the peer could misread the frames.
+            close();
             return;
         }
         for (ByteBuf frame = unsentFrames.poll(); frame != null; frame = unsentFrames.poll()) {

@@ -1,21 +1,19 @@
 package dev.tessaline.server.transport;
 
+import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.wire.WireFormatException;
 
-/** The versions of the peer protocol that this release speaks. */
+/** The versions of the peer protocol. A process speaks those from its active feature level to its supported one. */
 final class WireVersion {
-    static final int MIN = 1;
-    static final int MAX = 1;
-
     private WireVersion() {}
 
-    /** Returns the highest version that both sides speak. */
-    static int negotiate(int peerMin, int peerMax) {
-        int version = Math.min(MAX, peerMax);
-        if (version < Math.max(MIN, peerMin)) {
-            throw new WireFormatException(
-                    "peer speaks wire versions [%d, %d] and this node [%d, %d]".formatted(peerMin, peerMax, MIN, MAX));
+    /** Rejects a peer that speaks no version that {@code localProcess} speaks. */
+    static void checkOverlap(LocalProcess localProcess, int peerMin, int peerMax) {
+        int min = localProcess.getFeatureLevel().getNumber();
+        int max = localProcess.getSupportedLevel().getNumber();
+        if (Math.min(max, peerMax) < Math.max(min, peerMin)) {
+            throw new WireFormatException("peer speaks wire versions [%d, %d] and this node [%d, %d]; upgrade %s"
+                    .formatted(peerMin, peerMax, min, max, peerMax < min ? "the peer" : "this node"));
         }
-        return version;
     }
 }

@@ -3,6 +3,7 @@ package dev.tessaline.server.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.MessageDispatcher;
 import dev.tessaline.core.messaging.ProcessStamp;
@@ -21,8 +22,10 @@ class PeerCodecTest {
 
     @Test
     void largestPayloadFitsInOneDatagram() {
-        byte[] datagram =
-                codec.encode(LARGEST_STAMP, new TextMessage("x".repeat(Transport.MAX_DATAGRAM_PAYLOAD_BYTES - 2)));
+        byte[] datagram = codec.encode(
+                FeatureLevel.LATEST,
+                LARGEST_STAMP,
+                new TextMessage("x".repeat(Transport.MAX_DATAGRAM_PAYLOAD_BYTES - 2)));
 
         assertThat(datagram).hasSizeLessThanOrEqualTo(1400);
         assertThat(codec.decode(datagram).stamp()).isEqualTo(LARGEST_STAMP);
@@ -30,7 +33,7 @@ class PeerCodecTest {
 
     @Property(seed = "1", tries = 300)
     void rejectsAlteredDatagram(@ForAll @IntRange(max = 1000) int bitIndex) {
-        byte[] datagram = codec.encode(LARGEST_STAMP, new TextMessage("text"));
+        byte[] datagram = codec.encode(FeatureLevel.LATEST, LARGEST_STAMP, new TextMessage("text"));
         datagram[bitIndex / 8 % datagram.length] ^= (byte) (1 << (bitIndex % 8));
 
         assertThatThrownBy(() -> codec.decode(datagram)).isInstanceOf(WireFormatException.class);
@@ -46,9 +49,15 @@ class PeerCodecTest {
     }
 
     @Test
-    void negotiatesHighestCommonWireVersion() {
-        assertThat(WireVersion.negotiate(WireVersion.MIN, WireVersion.MAX + 3)).isEqualTo(WireVersion.MAX);
-        assertThatThrownBy(() -> WireVersion.negotiate(200, 201))
-                .hasMessageContaining("peer speaks wire versions [200, 201]");
+    void acceptsOlderPeerOnlyUntilTheLevelRises() {
+        LocalProcess process = new LocalProcess(1, () -> 0);
+        process.setFeatureLevel(FeatureLevel.LEVEL_1);
+        WireVersion.checkOverlap(process, 1, 1);
+
+        process.setFeatureLevel(FeatureLevel.LEVEL_2);
+        WireVersion.checkOverlap(process, 1, 200);
+        assertThatThrownBy(() -> WireVersion.checkOverlap(process, 1, 1)).hasMessageEndingWith("upgrade the peer");
+        assertThatThrownBy(() -> WireVersion.checkOverlap(process, 200, 201))
+                .hasMessageContainingAll("peer speaks wire versions [200, 201]", "upgrade this node");
     }
 }

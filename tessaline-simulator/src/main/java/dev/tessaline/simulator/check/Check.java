@@ -34,6 +34,8 @@ public enum Check {
     CLEANUP,
     /** Once replicas converge, expired values and the tombstones of keys without reports leave every disk. */
     TOMBSTONES_PURGED,
+    /** The feature level rises only after every member has been upgraded. */
+    FEATURE_LEVEL,
     /** No node throws an exception. */
     NO_EXCEPTION
 }

@@ -1,5 +1,6 @@
 package dev.tessaline.simulator.cluster;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.node.AdminException;
 import dev.tessaline.core.node.NodeAdmin;
 import dev.tessaline.core.node.status.ClusterStatus;
@@ -82,8 +83,12 @@ public final class SimulatedCluster {
 
     /** Starts {@code founderCount} blank nodes, spread over the racks, and runs {@code init} to its end. */
     public void initialize(int founderCount) {
+        initialize(founderCount, FeatureLevel.LATEST);
+    }
+
+    void initialize(int founderCount, FeatureLevel supportedLevel) {
         for (int index = 0; index < founderCount; index++) {
-            nodes.addNode(nodes.createName(index % Member.RACK_COUNT));
+            nodes.addNode(nodes.createName(index % Member.RACK_COUNT)).getHost().setSupportedLevel(supportedLevel);
         }
         nodes.getAllNodes().forEach(SimulatedNode::start);
         NodeAdmin admin = getNode("a1").getAdmin();

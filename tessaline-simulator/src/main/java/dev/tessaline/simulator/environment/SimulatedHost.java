@@ -1,5 +1,6 @@
 package dev.tessaline.simulator.environment;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.simulator.disk.SimulatedDisk;
 import java.time.Duration;
@@ -19,6 +20,7 @@ public final class SimulatedHost {
     private final TrafficCounter sentTraffic = new TrafficCounter();
     private @Nullable SimulatedProcess process;
     private long clockSkewNanos;
+    private FeatureLevel supportedLevel = FeatureLevel.LATEST;
 
     SimulatedHost(Simulation simulation, String name) {
         this.simulation = simulation;
@@ -56,6 +58,15 @@ public final class SimulatedHost {
 
     public long getWallTimeMicros() {
         return START_WALL_TIME_MICROS + (simulation.getScheduler().getTimeNanos() + clockSkewNanos) / 1000;
+    }
+
+    /** Selects the release of the later processes by the highest feature level that it supports. */
+    public void setSupportedLevel(FeatureLevel level) {
+        supportedLevel = level;
+    }
+
+    public FeatureLevel getSupportedLevel() {
+        return supportedLevel;
     }
 
     public boolean isRunning() {

@@ -27,7 +27,7 @@ public final class SimulatedProcess implements Clock, EventLog {
         this.simulation = simulation;
         this.host = host;
         this.localProcess = new LocalProcess(
-                random.nextLong(), () -> host.getDisk().getImage().getDurablePosition());
+                random.nextLong(), () -> host.getDisk().getImage().getDurablePosition(), host.getSupportedLevel());
         this.monotonicOriginNanos = random.nextLong(MAX_MONOTONIC_ORIGIN_NANOS);
         this.loops = IntStream.rangeClosed(0, dataLoopCount)
                 .mapToObj(this::createLoop)

@@ -1,6 +1,8 @@
 package dev.tessaline.simulator.environment;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.Lane;
+import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.Message;
 import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.messaging.Sender;
@@ -48,14 +50,24 @@ public final class SimulatedTransport implements Transport {
         Packet packet = new Packet(
                 process.getHost(), destination, lane, message.getType(), requestType, request != null, stamp, payload);
         SimulatedLoop connectedLoop = request == null || lane == Lane.DATAGRAM ? null : request.origin.getLoop();
-        network.transmitPacket(packet, () -> deliverPacket(packet, connectedLoop));
+        FeatureLevel level = process.getLocalProcess().getFeatureLevel();
+        network.transmitPacket(packet, () -> deliverPacket(packet, level, connectedLoop));
     }
 
-    private void deliverPacket(Packet packet, @Nullable SimulatedLoop connectedLoop) {
+    private void deliverPacket(Packet packet, FeatureLevel level, @Nullable SimulatedLoop connectedLoop) {
         SimulatedLoop receiver = connectedLoop != null ? connectedLoop : network.findListeningLoop(packet);
-        if (receiver != null) {
+        if (receiver != null
+                && isWireVersionAccepted(
+                        packet.lane(), level, receiver.transport().process.getLocalProcess())) {
             receiver.eventLoop().deliverEvent(new Delivery(packet, this, receiver));
         }
+    }
+
+    /** A datagram must be readable by its receiver. A connection also needs the reverse. */
+    private boolean isWireVersionAccepted(Lane lane, FeatureLevel level, LocalProcess receiver) {
+        return receiver.getSupportedLevel().isAtLeast(level)
+                && (lane == Lane.DATAGRAM
+                        || process.getLocalProcess().getSupportedLevel().isAtLeast(receiver.getFeatureLevel()));
     }
 
     private SimulatedLoop getLoop() {

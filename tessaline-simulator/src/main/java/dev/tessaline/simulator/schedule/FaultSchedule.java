@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class FaultSchedule implements NodeObserver {
     private static final String OWNERSHIP_KEY_PREFIX = "ownership/";
     private static final int MAX_SKIPPED_STEP_COUNT = 24;
-    private static final Duration WHOLE_RUN_DURATION = Duration.ofDays(1);
+    static final Duration WHOLE_RUN_DURATION = Duration.ofDays(1);
 
     private final FaultContext context;
     private final Workload workload;

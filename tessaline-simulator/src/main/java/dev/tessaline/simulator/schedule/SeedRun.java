@@ -11,10 +11,12 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** One random run: creates a cluster, injects faults under load, stops them, and requires a full recovery. */
 public final class SeedRun {
     private static final int WATCHED_TOKEN_COUNT = 4;
+    private static final double UPGRADE_PROBABILITY = 0.15;
     private static final double DISASTER_PROBABILITY = 0.1;
     private static final Duration UNLIMITED_DAMAGE_FINAL_DURATION = Duration.ofSeconds(15);
 
@@ -53,14 +55,21 @@ public final class SeedRun {
 
     private void runPhases() {
         context.log(context.parameters.toString());
-        cluster.initialize(context.parameters.founderCount());
-        cluster.awaitSettled();
+        Consumer<FaultKind> onInjected = kind -> counts.merge("fault " + kind, 1L, Long::sum);
+        if (context.parameters.profile().isSevere() && context.random.drawBoolean(UPGRADE_PROBABILITY)) {
+            RollingUpgrade upgrade = new RollingUpgrade(context);
+            onInjected = onInjected.andThen(_ -> upgrade.runStep());
+            counts.put("rolling upgrades", 1L);
+        } else {
+            cluster.initialize(context.parameters.founderCount());
+            cluster.awaitSettled();
+        }
         for (int index = 0; index < WATCHED_TOKEN_COUNT; index++) {
             cluster.watchToken(context.random.generator().nextLong());
         }
         Workload workload = cluster.startWorkload(context.parameters.workload());
         FaultSchedule schedule = new FaultSchedule(context, workload);
-        schedule.injectFaults(kind -> counts.merge("fault " + kind, 1L, Long::sum));
+        schedule.injectFaults(onInjected);
         // Later writes would repair what the faults left behind, and so hide a replica that does not converge.
         context.scheduler.schedule(context.random.drawMillis(1, 5000), workload::stopSending);
         if (context.parameters.profile() == RunProfile.UNLIMITED_DAMAGE) {

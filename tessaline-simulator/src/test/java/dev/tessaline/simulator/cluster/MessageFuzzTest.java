@@ -113,19 +113,27 @@ class MessageFuzzTest {
     private final class FuzzRun {
         private final SimulatedCluster cluster;
         private final RandomGenerator random;
+        private final boolean upgraded;
         private final Map<Integer, Packet> lastPackets = new TreeMap<>();
         private final int[] messageCounts = new int[TYPE_COUNT];
         /** Only some types are mutated in a run, so that the cluster lives long enough to send the others. */
         private final BitSet mutatedTypes = new BitSet();
 
         FuzzRun(long seed) {
+            upgraded = seed % 2 == 0;
             cluster = new SimulatedCluster(seed, ClusterSettings.DEFAULT);
             random = cluster.getSimulation().createRandom();
         }
 
         void runScenario(double mutatedTypeShare) {
             cluster.getNetwork().addSendListener(this::observePacket);
-            cluster.initialize(4);
+            if (upgraded) {
+                MixedReleases releases = MixedReleases.initializeCluster(cluster, 4);
+                cluster.getNodes().getAllNodes().forEach(releases::upgradeNode);
+                cluster.awaitSettled();
+            } else {
+                cluster.initialize(4);
+            }
             IntStream.range(0, TYPE_COUNT)
                     .forEach(type -> mutatedTypes.set(type, random.nextDouble() < mutatedTypeShare));
             runStep(() -> cluster.join("b2"));

@@ -1,5 +1,6 @@
 package dev.tessaline.server.storage.directory;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -8,15 +9,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** The layout of a data directory, its format version, and the lock that gives one process exclusive use of it. */
 public final class DataDirectory implements Closeable {
-    private static final String FORMAT = "tessaline-data 2";
-
-    /** Its files are valid in the present format. Its release would repeat range erasures over ingested tables. */
-    private static final String PREVIOUS_FORMAT = "tessaline-data 1";
+    /**
+     * The files of each format are valid in the later ones. The release of format 1 would repeat range erasures over ingested
+     * tables. Each later format has the index of its {@link FeatureLevel}.
+     */
+    private static final List<String> FORMATS = List.of("tessaline-data 1", "tessaline-data 2", "tessaline-data 3");
 
     private static final Set<Path> LOCKED_PATHS = ConcurrentHashMap.newKeySet();
 
@@ -81,10 +84,10 @@ public final class DataDirectory implements Closeable {
         return getRecordsDirectory().resolve("ring.log");
     }
 
-    /** Marks the directory as of the present format, which must precede any write to it. */
-    public void upgradeFormat() throws IOException {
-        if (!readFormat().equals(FORMAT)) {
-            writeFormat();
+    /** Marks the directory as of the format of {@code level} or a later one. It must precede any write in that format. */
+    public void upgradeFormat(FeatureLevel level) throws IOException {
+        if (FORMATS.indexOf(readFormat()) < level.getNumber()) {
+            writeFormat(level);
         }
     }
 
@@ -138,13 +141,13 @@ public final class DataDirectory implements Closeable {
     private void checkFormat() throws IOException {
         Path file = getFormatFile(root);
         if (!Files.exists(file)) {
-            writeFormat();
+            writeFormat(FeatureLevel.LEVEL_1);
             DurableFiles.syncParentDirectory(root);
         }
         String format = readFormat();
-        if (!format.equals(FORMAT) && !format.equals(PREVIOUS_FORMAT)) {
+        if (!FORMATS.contains(format)) {
             throw new IOException("%s names the format '%s', but this version reads '%s'; run the version that wrote it"
-                    .formatted(file, format.replaceAll("\\P{Print}", "?"), FORMAT));
+                    .formatted(file, format.replaceAll("\\P{Print}", "?"), FORMATS.getLast()));
         }
     }
 
@@ -153,8 +156,9 @@ public final class DataDirectory implements Closeable {
                 .strip();
     }
 
-    private void writeFormat() throws IOException {
-        DurableFiles.replaceFile(getFormatFile(root), _ -> (FORMAT + "\n").getBytes(StandardCharsets.UTF_8));
+    private void writeFormat(FeatureLevel level) throws IOException {
+        DurableFiles.replaceFile(
+                getFormatFile(root), _ -> (FORMATS.get(level.getNumber()) + "\n").getBytes(StandardCharsets.UTF_8));
     }
 
     private static IOException createLockedError(Path root) {

@@ -1,0 +1,92 @@
+package dev.tessaline.simulator.cluster;
+
+import dev.tessaline.core.messaging.FeatureLevel;
+import dev.tessaline.core.store.MetadataBatch;
+import dev.tessaline.simulator.check.Check;
+import dev.tessaline.simulator.check.CheckFailure;
+import dev.tessaline.simulator.environment.Packet;
+import dev.tessaline.simulator.environment.SimulatedHost;
+import dev.tessaline.simulator.node.NodeObserver;
+import dev.tessaline.simulator.node.SimulatedNode;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Models a cluster that release 0.3.0 created and that is being upgraded. An old process runs the present code at feature
+ * level 1, and neither sends nor receives the message types that were added since.
+ *
+ * <p>It checks that the level does not rise while a founder has never been upgraded.
+ */
+public final class MixedReleases implements NodeObserver {
+    private static final Set<Integer> LEVEL_1_MESSAGE_TYPES = Set.of(
+            1, 2, 3, 4, 5, 6, 7, 16, 17, 18, 19, 20, 21, 22, 32, 48, 49, 80, 81, 82, 83, 112, 113, 114, 115, 116, 117,
+            118);
+
+    private final List<SimulatedNode> founders;
+    private final Set<SimulatedNode> upgradedNodes = new HashSet<>();
+    private final Set<SimulatedNode> raisedNodes = new HashSet<>();
+
+    private MixedReleases(SimulatedCluster cluster) {
+        founders = cluster.getNodes().getActiveNodes();
+    }
+
+    /** Initializes {@code cluster} with {@code founderCount} old nodes. Nodes that are added later run the new release. */
+    public static MixedReleases initializeCluster(SimulatedCluster cluster, int founderCount) {
+        cluster.initialize(founderCount, FeatureLevel.LEVEL_1);
+        cluster.awaitSettled();
+        MixedReleases releases = new MixedReleases(cluster);
+        cluster.getNodes().addObserver(releases);
+        cluster.getNetwork().drop(MixedReleases::isUnknownToOldRelease);
+        return releases;
+    }
+
+    public static boolean runsOldRelease(SimulatedHost host) {
+        return host.getSupportedLevel() == FeatureLevel.LEVEL_1;
+    }
+
+    public void upgradeNode(SimulatedNode node) {
+        upgradedNodes.add(node);
+        installRelease(node, FeatureLevel.LATEST);
+    }
+
+    /** Returns false if the old release would refuse the node's data directory. */
+    public boolean tryDowngradeNode(SimulatedNode node) {
+        if (raisedNodes.contains(node)) {
+            return false;
+        }
+        installRelease(node, FeatureLevel.LEVEL_1);
+        return true;
+    }
+
+    @Override
+    public void onMetadataStored(SimulatedNode node, MetadataBatch batch) {
+        if (batch.getFeatureLevel() == FeatureLevel.LEVEL_1 || !raisedNodes.add(node) || raisedNodes.size() > 1) {
+            return;
+        }
+        for (SimulatedNode founder : founders) {
+            if (!upgradedNodes.contains(founder) && node.isRunning() && !node.isKnownDeparted(founder.getId())) {
+                throw new CheckFailure(
+                        Check.FEATURE_LEVEL,
+                        "%s raised the feature level before member %s was upgraded".formatted(node, founder));
+            }
+        }
+    }
+
+    private void installRelease(SimulatedNode node, FeatureLevel level) {
+        if (node.getHost().getSupportedLevel() != level) {
+            boolean running = node.isRunning();
+            node.crash();
+            // The crash may have completed a write of the raised level.
+            node.getHost().setSupportedLevel(raisedNodes.contains(node) ? FeatureLevel.LATEST : level);
+            if (running) {
+                node.start();
+            }
+        }
+    }
+
+    private static boolean isUnknownToOldRelease(Packet packet) {
+        return (runsOldRelease(packet.source()) || runsOldRelease(packet.destination()))
+                && !LEVEL_1_MESSAGE_TYPES.contains(packet.requestType());
+    }
+}

@@ -1,0 +1,110 @@
+package dev.tessaline.simulator.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.core.messaging.FeatureLevel;
+import dev.tessaline.simulator.cluster.MixedReleases;
+import dev.tessaline.simulator.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class FeatureLevelTest {
+    private static final Duration SEVERAL_POLLS = Duration.ofSeconds(20);
+
+    private final SimulatedCluster cluster = new SimulatedCluster(1, ClusterSettings.DEFAULT);
+    private final MixedReleases releases = MixedReleases.initializeCluster(cluster, 4);
+
+    @Test
+    void newClusterStartsAtTheLatestLevel() {
+        SimulatedCluster newCluster = new SimulatedCluster(1, ClusterSettings.DEFAULT);
+        newCluster.initialize(3);
+
+        assertThat(newCluster.getNodes().getAllNodes()).allMatch(node -> getLevel(node) == FeatureLevel.LATEST);
+    }
+
+    @Test
+    void levelRisesOnlyAfterTheLastUpgrade() {
+        int valueId = cluster.set("a1", "vehicle").getValueId();
+        upgradeNodes("a1", "b1", "c1");
+        cluster.join("b2");
+        cluster.awaitSettled();
+        cluster.runFor(SEVERAL_POLLS);
+        assertThat(getLevels()).containsOnly(FeatureLevel.LEVEL_1);
+
+        upgradeNodes("a2");
+        cluster.runFor(SEVERAL_POLLS);
+
+        assertThat(getLevels()).containsOnly(FeatureLevel.LATEST);
+        assertThat(cluster.get("b2", "vehicle").getValueId()).isEqualTo(valueId);
+        cluster.verifyFinalState();
+    }
+
+    @Test
+    void deadMemberBlocksTheLevelUntilItIsRemoved() {
+        upgradeNodes("a1", "b1", "c1");
+        cluster.getNode("a2").crash();
+        cluster.runFor(SEVERAL_POLLS);
+        assertThat(getLevels()).containsOnly(FeatureLevel.LEVEL_1);
+
+        cluster.remove("a1", "a2");
+        cluster.runFor(SEVERAL_POLLS);
+
+        assertThat(getLevels()).containsOnly(FeatureLevel.LATEST);
+    }
+
+    @Test
+    void downgradedMemberBlocksTheLevelAgain() {
+        upgradeNodes("a1", "b1", "c1");
+        cluster.runFor(SEVERAL_POLLS);
+        assertThat(releases.tryDowngradeNode(cluster.getNode("a1"))).isTrue();
+        upgradeNodes("a2");
+        cluster.runFor(SEVERAL_POLLS);
+
+        assertThat(getLevels()).containsOnly(FeatureLevel.LEVEL_1);
+    }
+
+    @Test
+    void raisedLevelSurvivesRestartWithoutPeers() {
+        upgradeNodes("a1", "b1", "c1", "a2");
+        cluster.runFor(SEVERAL_POLLS);
+        cluster.partition("a1");
+
+        cluster.getNode("a1").restart();
+
+        assertThat(getLevel(cluster.getNode("a1"))).isEqualTo(FeatureLevel.LATEST);
+    }
+
+    @Test
+    void oldReleaseCannotJoinAfterTheRaise() {
+        upgradeNodes("a1", "b1", "c1", "a2");
+        cluster.runFor(SEVERAL_POLLS);
+        SimulatedNode joiner = cluster.join("b2");
+        assertThat(releases.tryDowngradeNode(joiner)).isTrue();
+        cluster.runFor(SEVERAL_POLLS);
+        assertThat(joiner.isMember()).isFalse();
+
+        releases.upgradeNode(joiner);
+        cluster.runUntil("b2 is a member", joiner::isMember);
+
+        assertThat(getLevel(joiner)).isEqualTo(FeatureLevel.LATEST);
+    }
+
+    private void upgradeNodes(String... names) {
+        Stream.of(names).forEach(name -> {
+            releases.upgradeNode(cluster.getNode(name));
+            cluster.awaitSettled();
+        });
+    }
+
+    private List<FeatureLevel> getLevels() {
+        return cluster.getNodes().getRunningMembers().stream()
+                .map(FeatureLevelTest::getLevel)
+                .toList();
+    }
+
+    private static FeatureLevel getLevel(SimulatedNode node) {
+        return node.getHost().getProcess().getLocalProcess().getFeatureLevel();
+    }
+}
