@@ -31,7 +31,7 @@ public final class Node {
         Rpc rpc = new Rpc(control.environment(), control.transport(), control.dispatcher());
         ControlContext context = new ControlContext(settings, localProcess, control.environment(), rpc, metadata);
         FeatureLevelTracker.loadLevel(context);
-        services = new NodeServices(context, control, dataLoops, disk.condition());
+        services = new NodeServices(context, control, dataLoops, disk);
         peerProgress = new PeerProgressTable(metadata);
         control.dispatcher().setSenderListener(peerProgress::recordSender);
         for (LoopContext dataLoop : dataLoops) {

@@ -9,9 +9,10 @@ import dev.tessaline.core.replication.Coordinator;
 import dev.tessaline.core.replication.Replica;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
+import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.store.DataPlaneBarrier;
-import dev.tessaline.core.store.DiskCondition;
+import dev.tessaline.core.store.DiskInspection;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -19,18 +20,19 @@ import java.util.List;
 final class NodeServices {
     private final PublishedRanges publishedRanges = new PublishedRanges();
     private final List<NodeAddress> seeds;
+    private final RangeSet salvagedRanges;
     private final MembershipService membership;
     private final RepairService repair;
     private final OwnershipService ownership;
     private final List<Replica> replicas = new ArrayList<>();
     private final List<Coordinator> coordinators;
 
-    NodeServices(
-            ControlContext context, LoopContext control, List<LoopContext> dataLoops, DiskCondition diskCondition) {
+    NodeServices(ControlContext context, LoopContext control, List<LoopContext> dataLoops, DiskInspection disk) {
         ProtocolSettings settings = context.settings().protocol();
         Environment environment = control.environment();
         DataPlaneBarrier barrier = new LoopBarrier(environment.loop(), dataLoops);
         seeds = context.settings().seeds();
+        salvagedRanges = disk.salvagedRanges();
         membership = new MembershipService(
                 settings.membership(), environment, control.transport(), control.dispatcher(), context.metadata());
         repair = new RepairService(
@@ -40,7 +42,7 @@ final class NodeServices {
                 context.rpc(),
                 membership,
                 publishedRanges,
-                new RepairService.Storage(control.store(), context.metadata(), barrier, diskCondition),
+                new RepairService.Storage(control.store(), context.metadata(), barrier, disk),
                 this::pollClientActivity);
         ownership = new OwnershipService(
                 settings.ownership(),
@@ -88,7 +90,7 @@ final class NodeServices {
     void start(Member local, StartMode mode, Runnable onDurable) {
         membership.start(local, seeds);
         repair.start();
-        ownership.start(local, mode, onDurable);
+        ownership.start(local, mode, salvagedRanges, onDurable);
     }
 
     MembershipService getMembership() {

@@ -96,9 +96,10 @@ public final class OwnershipService {
     /**
      * Loads the ranges and begins to answer peers. Moves begin once the cluster view shows this process as the member.
      *
+     * @param salvagedRanges where the store may have records, whatever the metadata says
      * @param onDurable runs once the consequences of {@code mode} are on disk, before any message is sent
      */
-    public void start(Member local, StartMode mode, Runnable onDurable) {
+    public void start(Member local, StartMode mode, RangeSet salvagedRanges, Runnable onDurable) {
         OwnershipContext context = new OwnershipContext(
                 settings,
                 environment,
@@ -114,6 +115,8 @@ public final class OwnershipService {
         components = new Components(local.id(), table, committer, reporter);
 
         restoreRanges(table, committer.getDurableRecords(), mode);
+        table.updateRanges(
+                salvagedRanges, range -> range.setRecord(range.getRecord().withHoldsData(true)));
         committer.setReconciler(
                 new RangeReconciler(context, table, committer, client, rangeTransfer, membershipControl)
                         ::reconcileRanges);

@@ -22,7 +22,7 @@ import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.DataPlaneBarrier;
-import dev.tessaline.core.store.DiskCondition;
+import dev.tessaline.core.store.DiskInspection;
 import dev.tessaline.core.store.MetadataStore;
 import dev.tessaline.core.store.RecordStore;
 import java.util.function.BooleanSupplier;
@@ -41,8 +41,7 @@ public final class RepairService {
     private final TransferManager transfers;
 
     /** The storage of the node, as its control loop sees it. */
-    public record Storage(
-            RecordStore records, MetadataStore metadata, DataPlaneBarrier barrier, DiskCondition condition) {}
+    public record Storage(RecordStore records, MetadataStore metadata, DataPlaneBarrier barrier, DiskInspection disk) {}
 
     /**
      * Loads the persisted state, so that the fence is valid before any request is served.
@@ -63,7 +62,7 @@ public final class RepairService {
         this.barrier = storage.barrier;
         this.peers = new PeerRpc(rpc, cluster);
         this.copy = new LocalCopy(settings, environment, storage.records, storage.metadata, publishedRanges);
-        copy.forgetUnreliableState(storage.condition);
+        copy.forgetUnreliableState(storage.disk, environment.clock().getWallTimeMicros());
         RepairSettings.Streaming streaming = settings.streaming();
         this.rate = new StreamingRate(environment, barrier, clientActivity, streaming.bytesPerSecond());
         this.sendThrottle = new Throttle(environment, streaming.maxConcurrentChunks(), rate, () -> false);

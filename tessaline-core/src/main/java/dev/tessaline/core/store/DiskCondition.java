@@ -9,6 +9,6 @@ public enum DiskCondition {
     INTACT,
     /** The directory is a copy, so it may be older than what the node acknowledged. */
     COPIED,
-    /** Damaged records were discarded. */
+    /** Damaged records or damaged metadata were discarded. */
     CORRUPT
 }

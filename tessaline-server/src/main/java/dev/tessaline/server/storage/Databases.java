@@ -1,5 +1,6 @@
 package dev.tessaline.server.storage;
 
+import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.server.storage.cold.RocksDatabase;
 import dev.tessaline.server.storage.directory.CopyMarker;
@@ -7,21 +8,26 @@ import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.directory.ResourceScope;
 import dev.tessaline.server.storage.memory.StorageSettings;
+import dev.tessaline.server.storage.records.OccupiedRanges;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.rocksdb.WALRecoveryMode;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The open contents of a data directory. */
-record Databases(MetadataDatabase metadata, RecordDatabase records, EpochHistory epochs, DiskCondition condition)
+record Databases(
+        MetadataDatabase metadata,
+        RecordDatabase records,
+        EpochHistory epochs,
+        DiskCondition condition,
+        RangeSet salvagedRanges)
         implements Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Databases.class);
 
-    /** Opens the databases. If anything is damaged, it quarantines the records and keeps what metadata is readable. */
+    /** Opens the databases. It quarantines damaged records, and keeps what is readable of damaged metadata. */
     static Databases open(DataDirectory directory, StorageSettings settings) throws IOException {
         RocksDatabase.loadNativeLibrary(directory.getRoot());
         if (!Files.exists(directory.getMarkerFile())
@@ -33,11 +39,16 @@ record Databases(MetadataDatabase metadata, RecordDatabase records, EpochHistory
             try {
                 return openIntact(directory, settings);
             } catch (CorruptionException e) {
-                LOGGER.error("{}", e.getMessage());
-                directory.writeDamageReport(e);
+                reportDamage(directory, e);
             }
         }
-        return openDamaged(directory, settings);
+        try {
+            return openDamaged(directory, settings);
+        } catch (CorruptionException e) {
+            // The records are damaged as well as the metadata.
+            reportDamage(directory, e);
+            return openDamaged(directory, settings);
+        }
     }
 
     @Override
@@ -50,8 +61,7 @@ record Databases(MetadataDatabase metadata, RecordDatabase records, EpochHistory
     private static Databases openIntact(DataDirectory directory, StorageSettings settings) throws IOException {
         CopyMarker marker = CopyMarker.read(directory.getMarkerFile());
         try (var resources = new ResourceScope()) {
-            MetadataDatabase metadata = resources.add(new MetadataDatabase(
-                    directory.getMetadataDirectory(), WALRecoveryMode.TolerateCorruptedTailRecords));
+            MetadataDatabase metadata = resources.add(MetadataDatabase.open(directory.getMetadataDirectory()));
             RecordDatabase records = resources.add(RecordDatabase.openResized(directory, settings));
             // Every opening writes metadata before any record.
             long minMetadataPosition = Math.max(marker.metadataPosition(), Long.signum(records.getPosition()));
@@ -61,37 +71,47 @@ record Databases(MetadataDatabase metadata, RecordDatabase records, EpochHistory
                     records.getPosition(),
                     Math.max(marker.recordPosition(), metadata.getRequiredRecordPosition()));
             EpochHistory epochs = EpochHistory.startEpoch(metadata, records.getPosition(), false);
+            RangeSet salvagedRanges =
+                    marker.condition() == DiskCondition.CORRUPT ? OccupiedRanges.findRanges(records) : RangeSet.EMPTY;
             resources.release();
-            return new Databases(metadata, records, epochs, marker.condition());
+            return new Databases(metadata, records, epochs, marker.condition(), salvagedRanges);
         }
     }
 
     private static Databases openDamaged(DataDirectory directory, StorageSettings settings) throws IOException {
-        LOGGER.warn(
-                "Moving the records of {} to its 'damaged' subdirectory; they will be rebuilt from the other replicas",
-                directory.getRoot());
-        // Invariant: the marker says CORRUPT before any record is gone. Otherwise a crash could leave a directory that
-        // looks intact, whose metadata claims ranges for which it has no records.
+        // Invariant: the marker says CORRUPT before anything is discarded. Otherwise a crash could leave a directory
+        // that looks intact, whose metadata does not describe its records.
         CopyMarker.CORRUPT.write(directory.getMarkerFile());
-        directory.quarantineRecords();
+        if (directory.hasDamageReport()) {
+            LOGGER.warn(
+                    "Moving the records of {} to its 'damaged' subdirectory; they will be rebuilt from the other replicas",
+                    directory.getRoot());
+            directory.quarantineRecords();
+        }
         try (var resources = new ResourceScope()) {
             MetadataDatabase metadata = resources.add(salvageMetadata(directory));
             RecordDatabase records = resources.add(RecordDatabase.openResized(directory, settings));
             EpochHistory epochs = EpochHistory.startEpoch(metadata, records.getPosition(), true);
+            RangeSet salvagedRanges = OccupiedRanges.findRanges(records);
             resources.release();
-            return new Databases(metadata, records, epochs, DiskCondition.CORRUPT);
+            return new Databases(metadata, records, epochs, DiskCondition.CORRUPT, salvagedRanges);
         }
     }
 
     /** Opens the metadata as of the last write before any damage, or else empty. */
     private static MetadataDatabase salvageMetadata(DataDirectory directory) throws IOException {
         try {
-            return new MetadataDatabase(directory.getMetadataDirectory(), WALRecoveryMode.PointInTimeRecovery);
+            return MetadataDatabase.openUpToDamage(directory.getMetadataDirectory());
         } catch (CorruptionException e) {
             LOGGER.error("Discarding the metadata: {}", e.getMessage());
             directory.quarantine(directory.getMetadataDirectory());
-            return new MetadataDatabase(directory.getMetadataDirectory(), WALRecoveryMode.PointInTimeRecovery);
+            return MetadataDatabase.open(directory.getMetadataDirectory());
         }
+    }
+
+    private static void reportDamage(DataDirectory directory, CorruptionException cause) throws IOException {
+        LOGGER.error("{}", cause.getMessage());
+        directory.writeDamageReport(cause);
     }
 
     private static void checkPosition(Path path, long position, long minPosition) throws CorruptionException {

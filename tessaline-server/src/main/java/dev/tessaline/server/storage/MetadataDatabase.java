@@ -1,31 +1,39 @@
 package dev.tessaline.server.storage;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
 import dev.tessaline.server.storage.cold.RocksDatabase;
+import dev.tessaline.server.storage.cold.RocksLogFile;
+import dev.tessaline.server.storage.directory.CorruptionException;
+import dev.tessaline.server.storage.directory.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
-import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /**
  * The node's protocol state, in a RocksDB instance of its own so that it outlives damage to the records. Each write also
- * stores a write count and the position of the records, which together expose a rollback of either. Written by one
- * thread at a time; any thread may read.
+ * stores a write count and the position of the records, which together expose a rollback of either, and a checksum of
+ * all entries, which exposes the loss of an earlier write. Written by one thread at a time; any thread may read.
  */
 final class MetadataDatabase implements Closeable {
     private static final String POSITIONS_KEY = "storage/positions";
@@ -33,27 +41,63 @@ final class MetadataDatabase implements Closeable {
 
     private final RocksDatabase database;
     private final long requiredRecordPosition;
+    private final long initialChecksum;
     private volatile long position;
 
-    /** @param recoveryMode whether damage in the write-ahead log fails the opening or ends the log */
-    MetadataDatabase(Path directory, WALRecoveryMode recoveryMode) throws IOException {
+    /**
+     * The value of {@link #POSITIONS_KEY}.
+     *
+     * @param checksum the sum of the hashes of all other entries; null in a new database, and in one that 0.3.0 wrote last
+     */
+    private record Positions(
+            long position, long recordPosition, @Nullable Long checksum) {
+        static Positions decode(byte @Nullable [] value) {
+            var reader = new WireReader(value == null ? new byte[2 * Long.BYTES] : value);
+            return new Positions(
+                    reader.readLong(), reader.readLong(), reader.getRemainingBytes() > 0 ? reader.readLong() : null);
+        }
+    }
+
+    private MetadataDatabase(Path directory) throws IOException {
         var familyOptions = new ColumnFamilyOptions().setWriteBufferSize(MEMTABLE_BYTES);
         familyOptions.setTableFormatConfig(new BlockBasedTableConfig().setNoBlockCache(true));
         database = new RocksDatabase(
                 directory,
-                RocksDatabase.createOptions().setWalRecoveryMode(recoveryMode),
+                RocksDatabase.createOptions(),
                 List.of(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, familyOptions)),
                 _ -> {});
         try {
             // Loading everything verifies every checksum before the node relies on any entry.
-            byte[] positions = load("").get(POSITIONS_KEY);
-            var reader = new WireReader(positions == null ? new byte[2 * Long.BYTES] : positions);
-            position = reader.readLong();
-            requiredRecordPosition = reader.readLong();
+            NavigableMap<String, byte[]> entries = load("");
+            Positions stored = Positions.decode(entries.remove(POSITIONS_KEY));
+            position = stored.position();
+            requiredRecordPosition = stored.recordPosition();
+            initialChecksum = entries.entrySet().stream()
+                    .mapToLong(entry -> hashEntry(entry.getKey(), entry.getValue()))
+                    .sum();
+            if (stored.checksum() != null && stored.checksum() != initialChecksum) {
+                throw new CorruptionException(directory, "the entries do not match the checksum of write " + position);
+            }
         } catch (IOException e) {
             database.close();
             throw e;
         }
+    }
+
+    /** Opens or creates the database. It drops a torn last write, and throws {@link CorruptionException} for other damage. */
+    static MetadataDatabase open(Path directory) throws IOException {
+        for (Path log : listWriteAheadLogs(directory)) {
+            new RocksLogFile(log).checkNoRecordFollowsTail();
+        }
+        return openUpToDamage(directory);
+    }
+
+    /** Opens the database without its first invalid write and all later ones. */
+    static MetadataDatabase openUpToDamage(Path directory) throws IOException {
+        for (Path log : listWriteAheadLogs(directory)) {
+            new RocksLogFile(log).truncateInvalidTail();
+        }
+        return new MetadataDatabase(directory);
     }
 
     /** Returns the number of durable writes since the database was created. */
@@ -97,12 +141,17 @@ final class MetadataDatabase implements Closeable {
         database.write((rocks, _) -> {
             try (var writeBatch = new WriteBatch();
                     WriteOptions options = new WriteOptions().setSync(true)) {
-                for (MetadataBatch batch : batches) {
-                    addChanges(writeBatch, batch);
+                // A failed write may have taken effect, so only the database knows the present checksum.
+                long checksum = Objects.requireNonNullElse(
+                        Positions.decode(rocks.get(encodeKey(POSITIONS_KEY))).checksum(), initialChecksum);
+                for (Map.Entry<String, byte @Nullable []> change :
+                        mergeBatches(batches).entrySet()) {
+                    checksum += addChange(rocks, writeBatch, change.getKey(), change.getValue());
                 }
                 var positions = new WireWriter();
                 positions.writeLong(newPosition);
                 positions.writeLong(recordPosition);
+                positions.writeLong(checksum);
                 writeBatch.put(encodeKey(POSITIONS_KEY), positions.toByteArray());
                 rocks.write(options, writeBatch);
             }
@@ -115,12 +164,39 @@ final class MetadataDatabase implements Closeable {
         database.close();
     }
 
-    private static void addChanges(WriteBatch writeBatch, MetadataBatch batch) throws RocksDBException {
-        for (String key : batch.getDeletes()) {
-            writeBatch.delete(encodeKey(key));
+    /** Returns the last value of each changed key, which is null for a deletion. */
+    private static Map<String, byte @Nullable []> mergeBatches(List<MetadataBatch> batches) {
+        Map<String, byte @Nullable []> changes = new HashMap<>();
+        for (MetadataBatch batch : batches) {
+            batch.getDeletes().forEach(key -> changes.put(key, null));
+            changes.putAll(batch.getPuts());
         }
-        for (Map.Entry<String, byte[]> entry : batch.getPuts().entrySet()) {
-            writeBatch.put(encodeKey(entry.getKey()), entry.getValue());
+        return changes;
+    }
+
+    /** Returns by how much the change raises the checksum. */
+    private static long addChange(RocksDB rocks, WriteBatch writeBatch, String key, byte @Nullable [] value)
+            throws RocksDBException {
+        byte[] rowKey = encodeKey(key);
+        if (value == null) {
+            writeBatch.delete(rowKey);
+        } else {
+            writeBatch.put(rowKey, value);
+        }
+        return hashEntry(key, value) - hashEntry(key, rocks.get(rowKey));
+    }
+
+    private static long hashEntry(String key, byte @Nullable [] value) {
+        return value == null
+                ? 0
+                : Hashing.xxh3_64().hashStream().putString(key).putBytes(value).getAsLong();
+    }
+
+    private static List<Path> listWriteAheadLogs(Path directory) throws IOException {
+        DurableFiles.createDirectories(directory);
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.filter(file -> file.getFileName().toString().matches("\\d+\\.log"))
+                    .toList();
         }
     }
 

@@ -105,7 +105,7 @@ public final class StorageEngine implements Closeable {
     }
 
     public DiskInspection getInspection() {
-        return new DiskInspection(databases.condition(), this::acknowledgeCondition);
+        return new DiskInspection(databases.condition(), databases.salvagedRanges(), this::acknowledgeCondition);
     }
 
     /** Returns a number that rises with every durable change, and falls only if the directory loses data. */

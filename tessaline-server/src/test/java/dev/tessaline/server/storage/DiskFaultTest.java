@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.sun.management.ThreadMXBean;
 import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.KeyedValue;
@@ -28,6 +29,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -68,6 +70,25 @@ class DiskFaultTest {
     void reportsALogThatLostItsDurableTail() throws IOException {
         writeRecords();
         TestFiles.truncate(getLogFile(), findValue(getLogFile(), RECORDS.getLast()));
+        assertRecordsAreQuarantined();
+    }
+
+    @Test
+    void reportsAZeroedFirstSectorOfTheLog() throws IOException {
+        writeRecordsAndCrash();
+        Files.write(getLogFile(), new byte[512], StandardOpenOption.WRITE);
+        assertRecordsAreQuarantined();
+    }
+
+    /** The log never held the loaded records, so nothing else would show their loss. */
+    @Test
+    void reportsDamageToTheLastRecordOfTheTablesManifest() throws IOException {
+        try (var store = new TestStore(directory)) {
+            store.writeMetadata("node/id", 1);
+            store.loadRecords(TokenRange.ALL, RECORDS.subList(0, 1));
+        }
+        Path manifest = TestFiles.findManifest(directory.resolve("records/tables"));
+        TestFiles.invertByte(manifest, Files.size(manifest) - 1);
         assertRecordsAreQuarantined();
     }
 

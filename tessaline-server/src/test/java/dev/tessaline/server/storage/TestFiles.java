@@ -49,6 +49,11 @@ final class TestFiles {
         }
     }
 
+    static Path findManifest(Path databaseDirectory) throws IOException {
+        return databaseDirectory.resolve(
+                Files.readString(databaseDirectory.resolve("CURRENT")).strip());
+    }
+
     /** Returns the offset of the first occurrence of {@code bytes} in {@code file}. */
     static int findOffset(Path file, byte[] bytes) throws IOException {
         int offset = Files.readString(file, StandardCharsets.ISO_8859_1)

@@ -1,5 +1,6 @@
 package dev.tessaline.simulator.disk;
 
+import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.DiskInspection;
 import dev.tessaline.core.store.KeyedValue;
@@ -58,7 +59,7 @@ public final class SimulatedDisk {
     }
 
     public DiskInspection inspect() {
-        return new DiskInspection(condition, () -> condition = DiskCondition.INTACT);
+        return new DiskInspection(condition, RangeSet.EMPTY, () -> condition = DiskCondition.INTACT);
     }
 
     /** Returns the live durable contents; {@link DiskImage#copy} takes a snapshot. */

@@ -108,7 +108,7 @@ final class RepairOnlyCluster {
                             loop.store(),
                             process.getMetadataStore(),
                             action -> loop.eventLoop().schedule(dataPlaneLatency, action),
-                            host.getDisk().inspect().condition()),
+                            host.getDisk().inspect()),
                     () -> servingClients);
             started.start();
             return started;

@@ -23,6 +23,7 @@ import dev.tessaline.core.runtime.Completions;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.DiskCondition;
+import dev.tessaline.core.store.DiskInspection;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.MetadataStore;
 import dev.tessaline.core.store.RecordHeader;
@@ -125,13 +126,14 @@ public final class LocalCopy {
      * Forgets what may claim more than the records hold: a copy need not have been taken at one instant, and corruption
      * loses records. The writes precede those of the ownership protocol, and a failed one is repeated by the next save.
      */
-    public void forgetUnreliableState(DiskCondition condition) {
-        if (condition != DiskCondition.INTACT) {
+    public void forgetUnreliableState(DiskInspection disk, long wallTimeMicros) {
+        if (disk.condition() != DiskCondition.INTACT) {
             cursors.removeCursorsOfAllPeers((_, covered) -> covered);
             cursors.save(_ -> {});
         }
-        if (condition == DiskCondition.CORRUPT) {
+        if (disk.condition() == DiskCondition.CORRUPT) {
             bounds.update(RangeSet.ALL, _ -> PurgeBounds.INITIAL);
+            bounds.update(disk.salvagedRanges(), _ -> PurgeBounds.createForSalvagedCopy(wallTimeMicros));
             bounds.save(_ -> {});
             gaps.removeGaps(RangeSet.ALL);
             gaps.save(_ -> {});

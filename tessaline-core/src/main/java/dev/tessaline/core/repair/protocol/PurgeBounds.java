@@ -35,6 +35,14 @@ public record PurgeBounds(long promise, long replicatedRound, long purgedRound, 
         return new PurgeBounds(purgedRound, purgedRound, purgedRound, purgedRound > 0);
     }
 
+    /**
+     * Returns the bounds of a copy that has lost its bounds but no record. Only a recovery reads such a copy, and with a
+     * horizon below any earlier round it would erase the copy as outdated.
+     */
+    public static PurgeBounds createForSalvagedCopy(long wallTimeMicros) {
+        return new PurgeBounds(wallTimeMicros, wallTimeMicros, 0, false);
+    }
+
     public static PurgeBounds decode(WireReader reader) {
         return new PurgeBounds(reader.readVarLong(), reader.readVarLong(), reader.readVarLong(), reader.readBoolean());
     }

@@ -213,6 +213,7 @@ public final class ColdStore implements Closeable {
                 }
             }
         });
+        database.recordManifestSize();
     }
 
     /** Makes all writes durable. If it or any of them fails, the writes since the last flush may be lost. */
@@ -223,6 +224,7 @@ public final class ColdStore implements Closeable {
                 rocks.flush(options, families);
             }
         });
+        database.recordManifestSize();
     }
 
     /** Rewrites the files that overlap {@code range}, which returns the space of erased records. */

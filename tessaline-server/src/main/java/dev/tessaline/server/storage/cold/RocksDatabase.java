@@ -67,6 +67,7 @@ public final class RocksDatabase implements Closeable {
         this.optionsUpdate = optionsUpdate;
         try {
             DurableFiles.createDirectories(directory);
+            new Manifest(directory).truncateTornTail();
             reopen();
         } catch (IOException e) {
             close();
@@ -152,6 +153,11 @@ public final class RocksDatabase implements Closeable {
         writeFailed = false;
     }
 
+    /** Ensures that the loss of any flush or ingestion so far is reported as damage, and not taken for a torn write. */
+    void recordManifestSize() throws IOException {
+        new Manifest(directory).writeDurableSize(read((rocks, _) -> rocks.getLiveFiles(false)));
+    }
+
     void cancelBackgroundWork() {
         var _ = tryRead((rocks, _) -> {
             rocks.cancelAllBackgroundWork(false);
@@ -177,6 +183,7 @@ public final class RocksDatabase implements Closeable {
             closeInstance();
             optionsUpdate.apply(options);
             database = RocksDB.open(options, directory.toString(), descriptors, families);
+            recordManifestSize();
         } catch (RocksDBException e) {
             if (writeFailed) {
                 openReadOnly();

@@ -98,10 +98,12 @@ public final class DataDirectory implements Closeable {
         return Files.createDirectories(path);
     }
 
-    /** Records corruption that was found at run time, for the next opening. */
+    /** Makes the next opening quarantine the records, unless only metadata is damaged, which each opening verifies. */
     public void writeDamageReport(CorruptionException cause) throws IOException {
-        DurableFiles.replaceFile(
-                getDamageReportFile(), _ -> (cause.getMessage() + "\n").getBytes(StandardCharsets.UTF_8));
+        if (!cause.isWithin(getMetadataDirectory())) {
+            DurableFiles.replaceFile(
+                    getDamageReportFile(), _ -> (cause.getMessage() + "\n").getBytes(StandardCharsets.UTF_8));
+        }
     }
 
     public boolean hasDamageReport() {

@@ -33,11 +33,15 @@ public record FrameHeader(long position, long salt, long capacityBytes, int payl
             return null;
         }
         return new FrameHeader(
-                memory.get(LONG, offset),
+                readPosition(memory, offset),
                 readSalt(memory, offset),
                 (long) memory.get(INT, offset + CAPACITY_OFFSET) * LogFile.BLOCK_BYTES,
                 memory.get(INT, offset + PAYLOAD_BYTES_OFFSET),
                 memory.get(INT, offset + PAYLOAD_CHECKSUM_OFFSET));
+    }
+
+    static long readPosition(MemorySegment memory, long offset) {
+        return memory.get(LONG, offset);
     }
 
     static long readSalt(MemorySegment memory, long offset) {

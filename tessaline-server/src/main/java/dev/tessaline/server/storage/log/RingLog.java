@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A position counts bytes since the log began and is never reused; its offset in the ring is its distance from the
  * origin, modulo the capacity. A frame never wraps: once the largest frame would not fit, the next starts at offset 0.
- * The frames from the head to the tail are valid. The frame at offset 0 supplies the origin, capacity and salt at the
- * next opening, and the caller supplies the head.
+ * The frames from the head to the tail are valid. Their headers supply the {@link RingLayout} at the next opening, and
+ * the caller supplies the head.
  *
  * <p>Only one frame is written at a time. An invalid frame is therefore a torn write if it is the last, and corruption
  * if a later one exists.
@@ -49,10 +49,11 @@ public final class RingLog implements Closeable {
         try (var resources = new ResourceScope()) {
             resources.add(arena::close);
             file = resources.add(new LogFile(path));
-            FrameHeader first = readFirstHeader(file, arena);
-            origin = first == null ? head : first.position();
-            salt = first == null ? new SecureRandom().nextLong() : first.salt();
-            capacityBytes = first == null ? computeCapacity(usableBytes) : first.capacityBytes();
+            RingLayout layout = RingLayout.read(file, head)
+                    .orElseGet(() -> new RingLayout(head, new SecureRandom().nextLong(), computeCapacity(usableBytes)));
+            origin = layout.origin();
+            salt = layout.salt();
+            capacityBytes = layout.capacityBytes();
             memory = NativeMemory.allocate(capacityBytes, arena);
             file.readInto(memory);
             tail = findTail();
@@ -178,17 +179,6 @@ public final class RingLog implements Closeable {
 
     private static long computeCapacity(long usableBytes) {
         return LogFile.alignUp(usableBytes, LogFile.BLOCK_BYTES) + OVERHANG_BYTES;
-    }
-
-    /** The first header lies within one sector, so a torn write leaves it old, new or zero. */
-    private static @Nullable FrameHeader readFirstHeader(LogFile file, Arena arena) throws IOException {
-        MemorySegment block = arena.allocate(LogFile.BLOCK_BYTES, LogFile.BLOCK_BYTES);
-        file.readInto(block);
-        FrameHeader header = FrameHeader.read(block, 0);
-        if (header == null && FrameHeader.readSalt(block, 0) != 0) {
-            throw new CorruptionException(file.getPath(), "the frame at offset 0 has a wrong checksum");
-        }
-        return header;
     }
 
     private long findTail() {
