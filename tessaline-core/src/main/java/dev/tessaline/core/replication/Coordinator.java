@@ -5,32 +5,29 @@ import dev.tessaline.core.messaging.MessageDispatcher;
 import dev.tessaline.core.messaging.Transport;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.ring.ClusterView;
-import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
-import java.time.Duration;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs client requests against the replicas of their keys. Any node coordinates any key. Confined to one data loop.
  *
- * <p>{@link KeyQueue} admits a request and orders it with the others on its key. An {@link Operation} then runs the
+ * <p>{@link KeyQueue} orders a request with the others on its key. An {@link Operation} then runs the
  * register protocol as a sequence of {@link Round}s, each of which ends when {@link QuorumRule} accepts its replies.
  */
 public final class Coordinator implements KeyValueService {
-    private static final int MAX_CONCURRENT_SCANS = 64;
-    private static final int READ_CREDIT_DIVISOR = 4;
+    /** The part of the request timeout that is reserved for a store. */
+    private static final int STORE_TIME_DIVISOR = 3;
+    /** A read seldom stores, so one that has little time left reserves less. */
+    private static final int MIN_WRITE_BACK_TIME_DIVISOR = 12;
 
-    private final ReplicationSettings settings;
+    private final long timeoutNanos;
     private final Clock clock;
     private final Versions versions;
     private final RoundTable rounds;
     private final KeyQueue queue;
-    private final AtomicInteger scanCount;
-    private final long elapsedNanos;
 
     public Coordinator(
             ReplicationSettings settings,
@@ -41,93 +38,56 @@ public final class Coordinator implements KeyValueService {
             ClusterView cluster,
             PublishedRanges ranges,
             Replica localReplica) {
-        this.settings = settings;
+        this.timeoutNanos = settings.requestTimeout().toNanos();
         this.clock = environment.clock();
-        this.scanCount = new AtomicInteger();
-        this.elapsedNanos = 0;
+
         this.versions = new Versions(environment);
         PeerLatencies latencies = new PeerLatencies(settings, clock);
         Router router = new Router(transport, localProcess, cluster, ranges, localReplica, latencies);
         this.rounds = new RoundTable(environment, dispatcher, router, latencies, localReplica.getStateCache());
-        this.queue = new KeyQueue(settings, environment, new FlowControl(settings, latencies), this::startOperation);
-    }
-
-    private Coordinator(Coordinator shared, long elapsedNanos) {
-        this.settings = shared.settings;
-        this.clock = shared.clock;
-        this.versions = shared.versions;
-        this.rounds = shared.rounds;
-        this.queue = shared.queue;
-        this.scanCount = shared.scanCount;
-        this.elapsedNanos = elapsedNanos;
+        this.queue = new KeyQueue(clock, this::startOperation);
     }
 
     @Override
-    public KeyValueService withElapsedTime(long newElapsedNanos) {
-        return new Coordinator(this, newElapsedNanos);
+    public void get(Key key, ClientCall<@Nullable VersionedValue> call) {
+        long nowNanos = clock.getTimeNanos();
+        long queryNanos = Math.min(
+                timeoutNanos - timeoutNanos / STORE_TIME_DIVISOR,
+                call.getDeadlineNanos() - nowNanos - timeoutNanos / MIN_WRITE_BACK_TIME_DIVISOR);
+        queue.submitRequest(key, new ClientRequest.Get(nowNanos + queryNanos, call));
     }
 
     @Override
-    public void get(Key key, Callback<@Nullable VersionedValue> callback) {
-        // A read seldom stores, so after a wait its query may use most of the time that is reserved for a store.
-        long creditNanos = Math.min(elapsedNanos, settings.requestTimeout().toNanos() / READ_CREDIT_DIVISOR);
-        submitRequest(key, new ClientRequest.Get(getStartNanos() + creditNanos, callback));
-    }
-
-    @Override
-    public void set(Key key, byte[] value, long expiresAtMillis, Callback<WriteResult> callback) {
+    public void set(Key key, byte[] value, long expiresAtMillis, ClientCall<WriteResult> call) {
         checkValueLength(value);
-        submitRequest(key, new ClientRequest.Write(getStartNanos(), value, expiresAtMillis, callback));
+        queue.submitRequest(key, new ClientRequest.Write(getQueryDeadlineNanos(call), value, expiresAtMillis, call));
     }
 
     @Override
-    public void delete(Key key, Callback<WriteResult> callback) {
-        submitRequest(key, new ClientRequest.Write(getStartNanos(), null, VersionedValue.NO_EXPIRY, callback));
+    public void delete(Key key, ClientCall<WriteResult> call) {
+        queue.submitRequest(
+                key, new ClientRequest.Write(getQueryDeadlineNanos(call), null, VersionedValue.NO_EXPIRY, call));
     }
 
     @Override
-    public void setNewer(Key key, Report report, Callback<WriteResult> callback) {
+    public void setNewer(Key key, Report report, ClientCall<WriteResult> call) {
         checkValueLength(report.value());
-        submitRequest(key, new ClientRequest.SetNewer(getStartNanos(), report.toRecord(), callback));
+        queue.submitRequest(key, new ClientRequest.SetNewer(getQueryDeadlineNanos(call), report.toRecord(), call));
     }
 
     @Override
-    public void restoreReport(Key key, Report report, Callback<Boolean> callback) {
+    public void restoreReport(Key key, Report report, ClientCall<Boolean> call) {
         checkValueLength(report.value());
-        submitRequest(key, new ClientRequest.Restore(getStartNanos(), report.toRecord(), callback));
+        queue.submitRequest(key, new ClientRequest.Restore(getQueryDeadlineNanos(call), report.toRecord(), call));
     }
 
     @Override
-    public void scan(long firstToken, int recordCount, Callback<ScanPage> callback) {
-        if (scanCount.get() >= MAX_CONCURRENT_SCANS) {
-            callback.onFailure(new RequestException(RequestException.Kind.OVERLOADED));
-            return;
-        }
-        scanCount.incrementAndGet();
-        Callback<ScanPage> countingCallback = Callback.of(
-                page -> {
-                    scanCount.decrementAndGet();
-                    callback.onSuccess(page);
-                },
-                failure -> {
-                    scanCount.decrementAndGet();
-                    callback.onFailure(failure);
-                });
-        Duration timeout =
-                Duration.ofNanos(Math.max(0, settings.requestTimeout().toNanos() - elapsedNanos));
-        new ScanOperation(rounds, versions, this, timeout, countingCallback).start(firstToken, recordCount);
+    public void scan(long firstToken, int recordCount, ClientCall<ScanPage> call) {
+        new ScanOperation(rounds, versions, this, call).start(firstToken, recordCount);
     }
 
-    private void submitRequest(Key key, ClientRequest request) {
-        if (elapsedNanos == 0) {
-            queue.submitRequest(key, request);
-        } else {
-            queue.submitDelayedRequest(key, request);
-        }
-    }
-
-    private long getStartNanos() {
-        return clock.getTimeNanos() - elapsedNanos;
+    private long getQueryDeadlineNanos(ClientCall<?> write) {
+        return write.getDeadlineNanos() - timeoutNanos / STORE_TIME_DIVISOR;
     }
 
     private void startOperation(KeyQueue.Batch batch) {

@@ -1,6 +1,5 @@
 package dev.tessaline.core.replication;
 
-import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
 import org.jspecify.annotations.Nullable;
@@ -11,31 +10,29 @@ import org.jspecify.annotations.Nullable;
  * RequestException}. An expiry is a Unix time in milliseconds or {@link VersionedValue#NO_EXPIRY}.
  */
 public interface KeyValueService {
-    /** Returns a view for requests that have already waited for {@code elapsedNanos} of their timeout. */
-    KeyValueService withElapsedTime(long elapsedNanos);
 
     /** Reads a key. The result is null if the key is absent, deleted or expired, so it is never a tombstone. */
-    void get(Key key, Callback<@Nullable VersionedValue> callback);
+    void get(Key key, ClientCall<@Nullable VersionedValue> call);
 
-    void set(Key key, byte[] value, long expiresAtMillis, Callback<WriteResult> callback);
+    void set(Key key, byte[] value, long expiresAtMillis, ClientCall<WriteResult> call);
 
-    void delete(Key key, Callback<WriteResult> callback);
+    void delete(Key key, ClientCall<WriteResult> call);
 
     /**
      * Stores {@code report} unless the key holds a later record; success does not say which happened. A SET or DEL counts
      * as an event at its own version's timestamp. Repeating a call has no further effect.
      */
-    void setNewer(Key key, Report report, Callback<WriteResult> callback);
+    void setNewer(Key key, Report report, ClientCall<WriteResult> call);
 
     /**
      * Like {@link #setNewer}, but also stores {@code report} if the key was deleted or has expired since. The result is
      * false if the key keeps a later value.
      */
-    void restoreReport(Key key, Report report, Callback<Boolean> callback);
+    void restoreReport(Key key, Report report, ClientCall<Boolean> call);
 
     /**
-     * Lists keys in token order from {@code firstToken}, examining about {@code recordCount} records. A page holds
+     * Lists keys in token order from {@code firstToken}, examining about {@code recordCount} records, or fewer with long keys. A page holds
      * every key of its tokens that had a value throughout the call, and none that had no value throughout it.
      */
-    void scan(long firstToken, int recordCount, Callback<ScanPage> callback);
+    void scan(long firstToken, int recordCount, ClientCall<ScanPage> call);
 }

@@ -19,12 +19,31 @@ abstract class Operation {
 
     abstract void handleQueryResult(QueryResult result);
 
-    abstract void handleQueryTimeout();
-
-    /** Handles a query that ended because the value, of {@code valueBytes}, exceeds the batch's share of the window. */
-    abstract void handleLargeValue(int valueBytes);
-
     abstract void handleStored(VersionedValue value);
+
+    /** Returns, during a query, whether a write of the batch may have taken effect already. */
+    abstract boolean isPossiblyApplied();
+
+    final void handleQueryTimeout() {
+        if (isPossiblyApplied()) {
+            batch.failAfterStore();
+        } else {
+            batch.failBeforeStore();
+        }
+    }
+
+    /** Handles a query that ended because the value, of {@code valueBytes}, exceeds what the batch has room for. */
+    final void handleLargeValue(int valueBytes) {
+        batch.reserveReadBytes(valueBytes, refusal -> {
+            if (refusal == null) {
+                repeatQuery();
+            } else if (isPossiblyApplied()) {
+                batch.failAfterStore();
+            } else {
+                batch.complete(request -> request.call().onFailure(refusal));
+            }
+        });
+    }
 
     /** Queries again after a purge fence refused a store, unless the time for queries is up. */
     final void repeatQuery() {

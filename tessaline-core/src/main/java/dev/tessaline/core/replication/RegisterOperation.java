@@ -44,9 +44,7 @@ final class RegisterOperation extends Operation {
     @Override
     void handleQueryResult(QueryResult result) {
         VersionedValue latest = result.latest();
-        if (startsWithRead()) {
-            batch.recordReadSize(latest == null ? 0 : latest.getValueLength());
-        }
+
         boolean expired = latest != null && versions.isExpired(latest.expiresAtMillis());
         current = latest == null || latest.isTombstone() || expired ? null : latest;
         if (lastWrite != null) {
@@ -57,7 +55,7 @@ final class RegisterOperation extends Operation {
             new StoreRound(this, StoreRound.Kind.WRITE_BACK, value, result.sourceReplicatedRound())
                     .start(result.descriptor());
         } else {
-            batch.complete(request -> ((ClientRequest.Get) request).callback().onSuccess(current));
+            batch.complete(request -> ((ClientRequest.Get) request).call().onSuccess(current));
         }
     }
 
@@ -71,19 +69,14 @@ final class RegisterOperation extends Operation {
             WriteResult result =
                     new WriteResult(version, current != null && !versions.isExpired(current.expiresAtMillis()));
             current = write.value() == null ? null : write.createRecord(version);
-            write.callback().onSuccess(result);
+            write.call().onSuccess(result);
         } else {
-            ((ClientRequest.Get) request).callback().onSuccess(current);
+            ((ClientRequest.Get) request).call().onSuccess(current);
         }
     }
 
     @Override
-    void handleLargeValue(int valueBytes) {
-        batch.restartWithReadSize(valueBytes);
-    }
-
-    @Override
-    void handleQueryTimeout() {
-        batch.failBeforeStore();
+    boolean isPossiblyApplied() {
+        return false;
     }
 }

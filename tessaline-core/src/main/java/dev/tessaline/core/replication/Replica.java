@@ -130,20 +130,22 @@ public final class Replica {
         if (attempt.state.acceptsQueries()) {
             long lastToken =
                     ranges.getSnapshot().getInterval(attempt.token).range().last();
-            scanHeaders(new TokenRange(attempt.token, lastToken), scan.recordCount() + 1, attempt);
+            scanKeys(new TokenRange(attempt.token, lastToken), scan.recordCount() + 1, attempt);
         } else {
             attempt.replyNotOwner();
         }
     }
 
-    private void scanHeaders(TokenRange range, int maxCount, Attempt attempt) {
-        store.scanHeaders(
-                range, null, maxCount, Callback.of(page -> finishScan(range, page, attempt), attempt::replyFailure));
+    private void scanKeys(TokenRange range, int maxWeight, Attempt attempt) {
+        store.scanKeys(range, maxWeight, Callback.of(page -> finishScan(range, page, attempt), attempt::replyFailure));
     }
 
     /** A cursor is a token, so a reply never ends between two keys that share one. */
     private void finishScan(TokenRange range, Page<RecordHeader> page, Attempt attempt) {
         List<RecordHeader> headers = page.items();
+        int weight = headers.stream()
+                .mapToInt(header -> header.key().getScanWeight())
+                .sum();
         if (ranges.getSnapshot().getInterval(range.first()).range().last() < range.last()) {
             attempt.repeatRequest();
         } else if (page.complete()) {
@@ -155,8 +157,8 @@ public final class Replica {
                     headers.stream()
                             .filter(header -> header.key().getToken() <= lastToken)
                             .toList()));
-        } else if (headers.size() < ReplicaRequest.Scan.MAX_RECORD_COUNT) {
-            scanHeaders(range, ReplicaRequest.Scan.MAX_RECORD_COUNT, attempt);
+        } else if (weight < ReplicaRequest.Scan.MAX_RECORD_COUNT) {
+            scanKeys(range, Math.min(2 * weight, ReplicaRequest.Scan.MAX_RECORD_COUNT), attempt);
         } else {
             attempt.reply(ReplyBody.Status.STORAGE_FAILED);
         }

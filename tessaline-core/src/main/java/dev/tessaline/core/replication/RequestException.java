@@ -9,8 +9,11 @@ public final class RequestException extends Exception {
     public enum Kind {
         /** No quorum answered in time. The request was not applied. */
         NOQUORUM("no majority of the key's replicas answered in time; this attempt was not applied"),
-        /** The coordinator is at its limit of unfinished requests. The request was not applied. */
+        /** The request has waited too long for room in the node's byte budget. The request was not applied. */
         OVERLOADED("the node is overloaded; this attempt was not applied"),
+        /** The node does not serve yet. The request was not applied. */
+        NOTREADY("this node is starting or does not belong to a cluster yet;"
+                + " 'tessaline status' shows whether it needs 'tessaline init' or the --seeds of a cluster"),
         /** The write was sent, but no quorum confirmed it in time. It may take effect at any later time, or never. */
         UNCERTAIN("no majority of the key's replicas confirmed the write in time; it may or may not be applied");
 
@@ -22,6 +25,10 @@ public final class RequestException extends Exception {
 
         public String getDescription() {
             return description;
+        }
+
+        public boolean isTimeout() {
+            return this == NOQUORUM || this == UNCERTAIN;
         }
     }
 

@@ -65,25 +65,12 @@ final class RestoreOperation extends Operation {
     }
 
     @Override
-    void handleLargeValue(int valueBytes) {
-        if (restored == null) {
-            batch.restartWithReadSize(valueBytes);
-        } else {
-            batch.failAfterStore();
-        }
-    }
-
-    @Override
-    void handleQueryTimeout() {
-        if (restored == null) {
-            batch.failBeforeStore();
-        } else {
-            batch.failAfterStore();
-        }
+    boolean isPossiblyApplied() {
+        return restored != null;
     }
 
     @Override
     void handleStored(VersionedValue value) {
-        batch.complete(_ -> request.callback().onSuccess(isRequestedReport(value)));
+        batch.complete(_ -> request.call().onSuccess(isRequestedReport(value)));
     }
 }

@@ -6,7 +6,6 @@ import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.RecordHeader;
-import dev.tessaline.core.store.VersionedValue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -21,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each range is read from a query quorum, exactly as a single key is, so a move of the range cannot hide a key. The
  * cursor is a token, which means the same on every node before and after any move. A key on which the two owners
- * disagree, or whose value has expired, is decided by an ordinary read.
+ * disagree, or whose value has expired, is decided by an ordinary read. Records are counted by {@link
+ * Key#getScanWeight}, here and at the replicas, which bounds a page in bytes.
  */
 final class ScanOperation {
     /** A page ends early after this time, so that a sparse ring with many ranges does not delay the reply. */
@@ -31,33 +31,27 @@ final class ScanOperation {
     private final Versions versions;
     private final KeyValueService service;
     private final long startNanos;
-    private final long deadlineNanos;
-    private final Callback<ScanPage> callback;
+    private final ClientCall<ScanPage> call;
     private final List<Key> keys = new ArrayList<>();
     private final List<Key> undecidedKeys = new ArrayList<>();
     private int remainingRecordCount;
-    private int pendingReadCount;
+
     private Cancellable deadlineTimer = () -> {};
     private boolean failed;
 
-    ScanOperation(
-            RoundTable rounds,
-            Versions versions,
-            KeyValueService service,
-            Duration timeout,
-            Callback<ScanPage> callback) {
+    ScanOperation(RoundTable rounds, Versions versions, KeyValueService service, ClientCall<ScanPage> call) {
         this.rounds = rounds;
         this.versions = versions;
         this.service = service;
         this.startNanos = rounds.getTimeNanos();
-        this.deadlineNanos = startNanos + timeout.toNanos();
-        this.callback = callback;
+        this.call = call;
     }
 
     void start(long firstToken, int recordCount) {
         remainingRecordCount = Math.clamp(recordCount, 1, ReplicaRequest.Scan.MAX_RECORD_COUNT);
         // One timer bounds the page, because its rounds and reads start at different times.
-        deadlineTimer = rounds.getLoop().schedule(Duration.ofNanos(deadlineNanos - startNanos), this::reportTimeout);
+        deadlineTimer = rounds.getLoop()
+                .schedule(Duration.ofNanos(Math.max(0, call.getDeadlineNanos() - startNanos)), this::reportTimeout);
         scanRange(firstToken);
     }
 
@@ -71,7 +65,8 @@ final class ScanOperation {
                 .filter(header -> header.key().getToken() <= lastToken)
                 .collect(Collectors.groupingBy(RecordHeader::key, LinkedHashMap::new, Collectors.toList()));
         copiesByKey.forEach(this::classifyKey);
-        remainingRecordCount -= copiesByKey.size();
+        remainingRecordCount -=
+                copiesByKey.keySet().stream().mapToInt(Key::getScanWeight).sum();
         if (lastToken != Long.MAX_VALUE
                 && remainingRecordCount > 0
                 && rounds.getTimeNanos() - startNanos < PAGE_DURATION_NANOS) {
@@ -92,26 +87,19 @@ final class ScanOperation {
 
     private void readUndecidedKeys(long lastToken) {
 
-        pendingReadCount = undecidedKeys.size() + 1;
-        for (Key key : undecidedKeys) {
-            service.get(
-                    key,
-                    Callback.<@Nullable VersionedValue>of(
-                            value -> {
-                                if (value != null) {
-                                    keys.add(key);
-                                }
-                                finishRead(lastToken);
-                            },
-                            this::reportFailure));
-        }
-        finishRead(lastToken);
+        new UndecidedKeyReader(service, call, rounds::getTimeNanos, Callback.of(this::finishPage, this::reportFailure))
+                .start(undecidedKeys, lastToken);
     }
 
-    private void finishRead(long lastToken) {
-        if (--pendingReadCount == 0 && !failed) {
+    /** {@code decided} has the undecided keys that have a value, and may end before the scanned ranges do. */
+    private void finishPage(ScanPage decided) {
+        if (!failed) {
             deadlineTimer.cancel();
-            callback.onSuccess(new ScanPage(keys.stream().sorted().toList(), lastToken));
+            List<Key> pageKeys = Stream.concat(keys.stream(), decided.keys().stream())
+                    .filter(key -> key.getToken() <= decided.lastToken())
+                    .sorted()
+                    .toList();
+            call.onSuccess(new ScanPage(pageKeys, decided.lastToken()));
         }
     }
 
@@ -123,7 +111,7 @@ final class ScanOperation {
         if (!failed) {
             failed = true;
             deadlineTimer.cancel();
-            callback.onFailure(cause);
+            call.onFailure(cause);
         }
     }
 
@@ -131,7 +119,7 @@ final class ScanOperation {
         private final long firstToken;
 
         ScanRound(long firstToken) {
-            super(rounds, firstToken, deadlineNanos);
+            super(rounds, firstToken, call.getDeadlineNanos());
             this.firstToken = firstToken;
         }
 

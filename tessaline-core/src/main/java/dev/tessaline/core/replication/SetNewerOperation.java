@@ -47,25 +47,15 @@ final class SetNewerOperation extends Operation {
         new StoreRound(this, StoreRound.Kind.EVENT, value, result.sourceReplicatedRound()).start(result.descriptor());
     }
 
-    /** A store has been sent, so the batch cannot wait for the window and then fail as "not applied". */
+    /** A replica with a lower purge fence may have accepted the first store. */
     @Override
-    void handleLargeValue(int valueBytes) {
-        if (batch.tryExtendWindowShare(valueBytes)) {
-            repeatQuery();
-        } else {
-            batch.failAfterStore();
-        }
-    }
-
-    @Override
-    void handleQueryTimeout() {
-        // A replica with a lower purged round may have accepted the first store.
-        batch.failAfterStore();
+    boolean isPossiblyApplied() {
+        return true;
     }
 
     @Override
     void handleStored(VersionedValue value) {
         WriteResult result = new WriteResult(value.version(), false);
-        batch.complete(request -> ((ClientRequest.SetNewer) request).callback().onSuccess(result));
+        batch.complete(request -> ((ClientRequest.SetNewer) request).call().onSuccess(result));
     }
 }

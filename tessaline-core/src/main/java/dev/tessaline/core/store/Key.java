@@ -11,18 +11,25 @@ import org.jspecify.annotations.Nullable;
 /** A key with its token. Keys are ordered by token, then by unsigned bytes. Nobody modifies the array. */
 public final class Key implements Comparable<Key>, Encodable {
     public static final int MAX_BYTES = 4096;
+    /** The key bytes that one unit of {@link #getScanWeight} stands for. */
+    public static final int BYTES_PER_SCAN_WEIGHT = 128;
 
     private final long token;
     private final byte[] bytes;
 
     /** Wraps a key whose token is already known. */
     public Key(long token, byte[] bytes) {
+        checkLength(bytes);
+        this.token = token;
+        this.bytes = bytes;
+    }
+
+    /** Throws IllegalArgumentException if {@code bytes} is too long for a key. */
+    public static void checkLength(byte[] bytes) {
         if (bytes.length > MAX_BYTES) {
             throw new IllegalArgumentException(
                     "key must be at most %d bytes, got %d".formatted(MAX_BYTES, bytes.length));
         }
-        this.token = token;
-        this.bytes = bytes;
     }
 
     public static Key of(byte[] bytes) {
@@ -43,6 +50,11 @@ public final class Key implements Comparable<Key>, Encodable {
 
     public byte[] getBytes() {
         return bytes;
+    }
+
+    /** Returns how many records this key counts as in a page of keys, so that a limit on their count also limits their bytes. */
+    public int getScanWeight() {
+        return 1 + bytes.length / BYTES_PER_SCAN_WEIGHT;
     }
 
     @Override

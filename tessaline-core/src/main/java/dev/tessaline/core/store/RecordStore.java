@@ -47,6 +47,9 @@ public interface RecordStore {
     /** Reads up to {@code maxCount} headers, as {@link #scan} reads records. */
     void scanHeaders(TokenRange range, @Nullable Key afterKey, int maxCount, Callback<Page<RecordHeader>> callback);
 
+    /** Like {@link #scanHeaders} from the start of {@code range}, but each header counts as its {@link Key#getScanWeight}. */
+    void scanKeys(TokenRange range, int maxWeight, Callback<Page<RecordHeader>> callback);
+
     /** Like {@link #scanHeaders}, but reads only tombstones and values with an expiry, at a cost in proportion to those. */
     void scanPurgeCandidates(
             TokenRange range, @Nullable Key afterKey, int maxCount, Callback<Page<RecordHeader>> callback);

@@ -33,6 +33,7 @@ public final class TestClusterView implements ClusterView {
         TokenChoices tokens = TokenAllocator.chooseTokens(tokenMap, id, rack, tokenCount);
         members.add(new Member(id, name, rack, address, state, tokens, 1, 1, 1));
         tokenMap = tokenMap.withMember(members.getLast());
+        listeners.forEach(Runnable::run);
         return members.getLast();
     }
 

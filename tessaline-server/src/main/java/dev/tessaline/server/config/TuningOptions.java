@@ -58,7 +58,7 @@ public final class TuningOptions {
         NodeOptions.checkRange("--stream-rate", streamBytesPerSecond, 1, Long.MAX_VALUE);
     }
 
-    public ProtocolSettings createProtocolSettings(long memoryBytes, long heapBytes, int dataLoopCount) {
+    public ProtocolSettings createProtocolSettings(long memoryBytes) {
         LivenessSettings liveness = new LivenessSettings(
                 LivenessSettings.DEFAULT.heartbeatInterval(),
                 Duration.ofMillis(pauseAllowanceMillis),
@@ -67,14 +67,16 @@ public final class TuningOptions {
                 new MembershipSettings(
                         MembershipSettings.DEFAULT.gossip(), liveness, MembershipSettings.DEFAULT.tokenMapUpdater()),
                 OwnershipSettings.DEFAULT.withRequireBothWitnesses(requireBothWitnesses),
-                ReplicationSettings.DEFAULT
-                        .withRequestTimeout(Duration.ofMillis(requestTimeoutMillis))
-                        .withMaxPendingBytes(heapBytes / 4 / dataLoopCount),
+                ReplicationSettings.DEFAULT.withRequestTimeout(Duration.ofMillis(requestTimeoutMillis)),
                 RepairSettings.DEFAULT.fitToMemory(memoryBytes).withStreamingRate(streamBytesPerSecond));
     }
 
     public RespSettings createRespSettings(Credentials credentials, long heapBytes) {
         return new RespSettings(
-                credentials.clientPassword(), credentials.adminPassword(), maxClientCount, heapBytes / 4);
+                credentials.clientPassword(),
+                credentials.adminPassword(),
+                maxClientCount,
+                heapBytes / 4,
+                Duration.ofMillis(requestTimeoutMillis));
     }
 }

@@ -4,6 +4,7 @@ import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.node.LoopContext;
 import dev.tessaline.core.node.Node;
 import dev.tessaline.core.node.NodeListener;
+import dev.tessaline.core.node.NodeListener.StopReason;
 import dev.tessaline.core.node.NodeSettings;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.runtime.Clock;
@@ -156,8 +157,7 @@ final class NodeRuntime {
                 options.getAdvertisedAddress(),
                 options.getSeeds(),
                 options.getTokenCount(),
-                options.getTuningOptions()
-                        .createProtocolSettings(options.getMemoryBytes(), heapBytes, dataLoops.size()));
+                options.getTuningOptions().createProtocolSettings(options.getMemoryBytes()));
         return new Node(
                 settings,
                 localProcess,

@@ -1,16 +1,14 @@
 package dev.tessaline.server.resp;
 
-import dev.tessaline.core.replication.KeyValueService;
+import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.runtime.EventLoop;
-import dev.tessaline.server.resp.limits.InputQueue;
-import dev.tessaline.server.resp.limits.ReadWindow;
-import dev.tessaline.server.resp.limits.TimeoutTracker;
+import dev.tessaline.server.resp.limits.RequestReader;
+import dev.tessaline.server.resp.limits.TurnScheduler;
 import dev.tessaline.server.resp.protocol.BufferBudget;
 import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.ProtocolException;
 import dev.tessaline.server.resp.protocol.Reply;
 import dev.tessaline.server.resp.protocol.ReplyWriter;
-import dev.tessaline.server.resp.protocol.RequestParser;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -20,10 +18,8 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,51 +29,50 @@ import org.slf4j.LoggerFactory;
  * Runs the pipelined commands of one client concurrently and writes their replies in request order. Confined to the data
  * loop of its channel.
  *
- * <p>The connection stops reading while too many commands are unanswered or too many replies are unread, so a single fast
- * client is slowed down instead of refused. A client that stalls while it holds memory is disconnected.
+ * <p>The work is done in short steps, for as long as the loop's {@link TurnScheduler} allows. The connection stops reading while
+ * a command waits for room, too many are unanswered or too many replies are unread, so a fast client is slowed down instead of
+ * refused. A client that stalls while it holds memory is disconnected.
  */
-final class ClientConnection extends ChannelInboundHandlerAdapter {
+final class ClientConnection extends ChannelInboundHandlerAdapter implements TurnScheduler.Task {
     private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
-    private static final int MAX_UNANSWERED_KEYS = 1024;
+    private static final int MAX_UNANSWERED_COMMANDS = 1024;
     /** Some clients send a whole pipeline before they read. This is how far their replies may lag. */
     private static final long MAX_BLOCKED_BYTES = 64 << 20;
 
     private static final long MAX_UNANSWERED_BYTES = 8 << 20;
     private static final long MAX_UNAUTHENTICATED_BYTES = 16 << 10;
-    private static final Duration MEMORY_POLL_INTERVAL = Duration.ofMillis(10);
-    private static final int MAX_MEMORY_POLLS = 500;
 
     private final ServerState server;
     private final CommandTable commands;
     private final Channel channel;
-    private final int loopIndex;
+    private final ServerState.DataLoop loop;
     private final ClientSession session;
     private final BufferBudget.Account account;
-    private final RequestParser parser;
+    private final RequestReader reader;
     private final ReplyWriter writer;
-    private final ReadWindow readWindow = new ReadWindow();
-    private final TimeoutTracker timeouts = new TimeoutTracker();
-    private final InputQueue inputs;
+    private final OperationRunner operations;
+    private final Redirector redirector;
     private final Queue<Request> requests = new ArrayDeque<>();
     private final Runnable progressTask = this::makeProgress;
-    private @Nullable Runnable deferredCommand;
-    private int unansweredKeyCount;
+    private @Nullable Request blockingRequest;
+    private Cancellable blockingWait = () -> {};
     private boolean progressScheduled;
-    private boolean dispatchSuspended;
     private boolean closing;
     private boolean receivedInput;
     private int stalledCheckCount;
 
-    ClientConnection(ServerState server, CommandTable commands, Channel channel, int loopIndex) {
+    /** {@code chunkBytes} is the most that one read or write of the socket transfers. */
+    ClientConnection(ServerState server, CommandTable commands, Channel channel, int loopIndex, int chunkBytes) {
         this.server = server;
         this.commands = commands;
         this.channel = channel;
-        this.loopIndex = loopIndex;
+        this.loop = server.getDataLoop(loopIndex);
         this.session = server.createSession();
         this.account = server.getBudget().openAccount();
-        this.inputs = new InputQueue(server.getBudget());
-        this.parser = new RequestParser(account);
-        this.writer = new ReplyWriter(channel, account);
+        this.reader = new RequestReader(server.getBudget(), account, loop.eventLoop(), this::scheduleProgress);
+        this.writer = new ReplyWriter(channel, account, chunkBytes);
+        this.operations = new OperationRunner(server, loop, account, this::scheduleProgress);
+        this.redirector = new Redirector(server, session.redirectPolicy, account);
     }
 
     ClientSession getSession() {
@@ -88,34 +83,16 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         return account;
     }
 
-    ReadWindow getReadWindow() {
-        return readWindow;
-    }
-
     EventLoop getLoop() {
-        return server.getDataLoop(loopIndex);
+        return loop.eventLoop();
     }
 
-    ServerState getServer() {
-        return server;
+    OperationRunner getOperations() {
+        return operations;
     }
 
-    TimeoutTracker getTimeouts() {
-        return timeouts;
-    }
-
-    /** Returns the coordinator of this connection's loop. */
-    KeyValueService getService() {
-        return server.getBackend().services().get(loopIndex);
-    }
-
-    void addUnansweredKeys(int keyCount) {
-        unansweredKeyCount += keyCount;
-    }
-
-    /** Runs the newest command, which must have suspended dispatch, once all earlier ones are answered. */
-    void runAfterEarlierRequests(Runnable command) {
-        deferredCommand = command;
+    Redirector getRedirector() {
+        return redirector;
     }
 
     void closeWithError(Reply error) {
@@ -123,15 +100,20 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         closeAfterReplies();
     }
 
-    /** Holds back later commands, for example while a multi-key command still has keys to submit. */
-    void setDispatchSuspended(boolean suspended) {
-        dispatchSuspended = suspended;
-        scheduleProgress();
+    /** Holds back later commands until {@code request} is answered. */
+    void suspendDispatchUntilComplete(Request request) {
+        blockingRequest = request;
+    }
+
+    /** Also cancels {@code wait} if the connection closes first. */
+    void suspendDispatchUntilComplete(Request request, Cancellable wait) {
+        blockingRequest = request;
+        blockingWait = wait;
     }
 
     /** Discards the input that has not been dispatched, answers the rest and then closes. */
     void closeAfterReplies() {
-        inputs.clear();
+        reader.discardInput();
         closing = true;
         scheduleProgress();
     }
@@ -140,7 +122,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     void checkStall(int maxCheckCount) {
         boolean sentOutput = writer.pollProgress();
         boolean stalled =
-                writer.isBlocked() ? !sentOutput : parser.hasPartialRequest() && inputs.isEmpty() && !receivedInput;
+                writer.isBlocked() ? !sentOutput : reader.hasPartialRequest() && !reader.hasInput() && !receivedInput;
         receivedInput = false;
         stalledCheckCount = stalled ? stalledCheckCount + 1 : 0;
         if (stalledCheckCount >= maxCheckCount) {
@@ -165,8 +147,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             return;
         }
         receivedInput = true;
-        inputs.add(input, server.getClock().getTimeNanos());
-        dispatchRequests();
+        reader.addInput(input, server.getClock().getTimeNanos());
+        loop.scheduler().runTask(this);
+        updateAutoRead();
     }
 
     @Override
@@ -186,6 +169,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     public void channelInactive(ChannelHandlerContext context) {
         closeAfterReplies();
         requests.clear();
+        operations.discardGroup();
+        blockingWait.cancel();
         writer.discardBacklog();
         account.close();
     }
@@ -200,79 +185,84 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     private void makeProgress() {
         progressScheduled = false;
-        if (!channel.isActive()) {
-            return;
-        }
-        writeReplies();
-        Runnable command = deferredCommand;
-        if (command != null && requests.size() == 1) {
-            deferredCommand = null;
-            command.run();
-        }
-        dispatchRequests();
-        if (closing && inputs.isEmpty() && requests.isEmpty() && !writer.hasBacklog()) {
-            var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
-        }
+        loop.scheduler().runTask(this);
     }
 
-    private void writeReplies() {
+    @Override
+    public boolean runUntil(long endNanos) {
+        if (!channel.isActive()) {
+            return false;
+        }
         long nowNanos = server.getClock().getTimeNanos();
-        while (!requests.isEmpty() && requests.element().getReply() != null) {
-            Request request = requests.remove();
-            Reply reply = Objects.requireNonNull(request.getReply());
-            request.release(nowNanos);
+        boolean progressed;
+        do {
+            progressed = writeNextReply(nowNanos)
+                    || operations.startNextOperation(nowNanos)
+                    || dispatchNextRequest(nowNanos);
+            nowNanos = server.getClock().getTimeNanos();
+        } while (progressed && nowNanos - endNanos < 0);
+        writer.flush();
+        updateAutoRead();
+        if (closing && !reader.hasInput() && requests.isEmpty() && !writer.hasBacklog()) {
+            var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+        }
+        return progressed || writer.canWriteMore();
+    }
+
+    /** Writes the next reply or a part of it. Returns false if none is ready. */
+    private boolean writeNextReply(long nowNanos) {
+        Request request = requests.peek();
+        Reply result = request == null ? null : request.getReply();
+        if (request == null || result == null || (writer.hasPartialReply() && writer.isBlocked() && !canBufferMore())) {
+            return false;
+        }
+        if (writer.hasPartialReply()) {
+            writer.continueReply();
+        } else {
+            boolean hasUnseenCommands =
+                    reader.hasInput() || reader.hasPartialRequest() || operations.hasUnstartedOperation();
+            Reply reply = redirector.selectReply(request, result, hasUnseenCommands, nowNanos);
             writer.writeReply(reply, request.isResp3());
             if (reply instanceof Reply.Failure failure) {
                 server.getMetrics().countError(failure.code());
             }
         }
-        writer.flush();
-    }
-
-    private void dispatchRequests() {
-        while (!inputs.isEmpty() && !parser.isAwaitingMemory() && canDispatch()) {
-            long arrivalNanos = inputs.getFirstArrivalNanos();
-            try {
-                List<byte[]> arguments = readRequest();
-                if (arguments != null) {
-                    commands.execute(addRequest(arguments, arrivalNanos));
-                } else if (parser.isAwaitingMemory()) {
-                    scheduleMemoryPoll(MAX_MEMORY_POLLS);
-                }
-            } catch (CommandException e) {
-                addRequest(List.of(), arrivalNanos).refuse(e);
-            } catch (ProtocolException e) {
-                closeWithError(e.toReply());
+        if (!writer.hasPartialReply()) {
+            requests.remove().release(nowNanos);
+            if (request.equals(blockingRequest)) {
+                blockingRequest = null;
+                blockingWait = () -> {};
             }
         }
-        channel.config()
-                .setAutoRead(inputs.isEmpty()
-                        || (session.access != ClientSession.Access.NONE
-                                && !parser.isAwaitingMemory()
-                                && inputs.canReadAhead()));
+        return true;
     }
 
-    private void scheduleMemoryPoll(int remainingPollCount) {
-        getLoop().schedule(MEMORY_POLL_INTERVAL, () -> {
-            try {
-                parser.resume(remainingPollCount == 0 || !channel.isActive());
-            } catch (CommandException e) {
-                addRequest(List.of(), 0).refuse(e);
-            }
-            if (parser.isAwaitingMemory()) {
-                scheduleMemoryPoll(remainingPollCount - 1);
-            } else {
-                scheduleProgress();
-            }
-        });
-    }
-
-    private @Nullable List<byte[]> readRequest() throws ProtocolException {
+    /** Parses and runs the next command, or a part of it. Returns false if there is none, or it has to wait. */
+    private boolean dispatchNextRequest(long nowNanos) {
+        if (!reader.canReadRequest() || !canDispatch()) {
+            return false;
+        }
+        long arrivalNanos = reader.getArrivalNanos();
         try {
-            return parser.readRequest(inputs.getFirstBytes(), session.access != ClientSession.Access.NONE);
-        } finally {
-            inputs.removeFirstIfConsumed();
+            List<byte[]> arguments = reader.readRequest(isAuthenticated());
+            if (arguments != null) {
+                commands.execute(addRequest(arguments, arrivalNanos));
+            }
+        } catch (CommandException e) {
+            addRequest(List.of(), arrivalNanos).refuse(e);
+        } catch (ProtocolException e) {
+            closeWithError(e.toReply());
         }
+        operations.startNextOperation(nowNanos);
+        return true;
+    }
+
+    private void updateAutoRead() {
+        channel.config().setAutoRead(!reader.hasInput() || (isAuthenticated() && reader.canReadAhead()));
+    }
+
+    private boolean isAuthenticated() {
+        return session.access != ClientSession.Access.NONE;
     }
 
     private Request addRequest(List<byte[]> arguments, long arrivalNanos) {
@@ -285,17 +275,20 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         if (requests.isEmpty() && !writer.hasBacklog()) {
             return true;
         }
-        return !dispatchSuspended
-                && unansweredKeyCount < MAX_UNANSWERED_KEYS
-                && !readWindow.isFull()
-                && account.getUsedBytes() < getMaxBufferedBytes()
-                && account.canReserve(0);
+        return blockingRequest == null
+                && !operations.hasUnstartedOperation()
+                && requests.size() < MAX_UNANSWERED_COMMANDS
+                && canBufferMore();
+    }
+
+    private boolean canBufferMore() {
+        return account.getUsedBytes() < getMaxBufferedBytes() && account.hasRoomForCommand();
     }
 
     private long getMaxBufferedBytes() {
-        if (session.access == ClientSession.Access.NONE) {
+        if (!isAuthenticated()) {
             return MAX_UNAUTHENTICATED_BYTES;
         }
-        return writer.hasBacklog() ? MAX_BLOCKED_BYTES : MAX_UNANSWERED_BYTES;
+        return writer.isBlocked() ? MAX_BLOCKED_BYTES : MAX_UNANSWERED_BYTES;
     }
 }

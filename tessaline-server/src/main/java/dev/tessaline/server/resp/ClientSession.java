@@ -1,5 +1,6 @@
 package dev.tessaline.server.resp;
 
+import dev.tessaline.server.resp.limits.ValueSizeEstimator;
 import dev.tessaline.server.resp.slots.RedirectPolicy;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ final class ClientSession {
 
     final long id;
     final RedirectPolicy redirectPolicy = new RedirectPolicy();
+    final ValueSizeEstimator valueSizes = new ValueSizeEstimator();
     Access access;
     boolean resp3;
     boolean inTransaction;

@@ -25,16 +25,18 @@ final class ClusterCommands {
                         defineQuery("nodes", ClusterTopology::getNodes),
                         defineQuery("info", ClusterTopology::getInfo),
                         defineQuery("myid", ClusterTopology::getLocalId),
-                        new Command(
-                                "keyslot",
-                                3,
-                                request -> request.complete(
-                                        Reply.ofInteger(KeyTokens.computeSlot(request.getBytes(2))))))));
+                        new Command("keyslot", 3, ClusterCommands::runKeySlot))));
+    }
+
+    private static void runKeySlot(Request request) {
+        request.checkKeyLength(2);
+        request.complete(Reply.ofInteger(KeyTokens.computeSlot(request.getBytes(2))));
     }
 
     private Command defineQuery(String name, Function<ClusterTopology, Reply> query) {
         return new Command(name, 2, request -> {
             SlotHints hints = server.getBackend().slotHints();
+            request.getConnection().suspendDispatchUntilComplete(request);
             EventLoop dataLoop = request.getConnection().getLoop();
             server.getControlLoop()
                     .execute(() -> hints.loadTopology(topology -> {

@@ -31,6 +31,16 @@ record Command(String name, int arity, Category category, KeyLayout keys, Consum
         static final KeyLayout FIRST = new KeyLayout(1, 1, 1);
         static final KeyLayout ALL = new KeyLayout(1, -1, 1);
         static final KeyLayout PAIRS = new KeyLayout(1, -1, 2);
+
+        /** Returns the number of keys of a command that has at least one. */
+        int countKeys(int argumentCount) {
+            return lastIndex < 0 ? (argumentCount - firstIndex) / step : 1;
+        }
+
+        /** Returns the argument index of the key that {@code precedingKeyCount} keys precede. */
+        int getArgumentIndex(int precedingKeyCount) {
+            return firstIndex + precedingKeyCount * step;
+        }
     }
 
     Command(String name, int arity, Category category, Consumer<Request> handler) {

@@ -1,55 +1,56 @@
 package dev.tessaline.server.resp;
 
 import dev.tessaline.server.resp.protocol.Reply;
+import dev.tessaline.server.resp.protocol.ReplyEncoder;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** {@code COMMAND}, through which cluster clients learn where the keys of each command are. */
+/** {@code COMMAND}, through which cluster clients learn where the keys of each command are. Its replies are encoded once. Thread-safe. */
 final class CommandCatalog {
-    private final Supplier<List<Command>> commands;
+    private final Command definition = new Command("command", -1, this::runCommand);
+    private final Map<String, Reply> descriptionsByName = new LinkedHashMap<>();
+    private final Reply allDescriptions;
+    private final Command subcommands;
 
-    CommandCatalog(Supplier<List<Command>> commands) {
-        this.commands = commands;
-    }
-
-    List<Command> getCommands() {
-        Command container = Command.createContainer(
+    CommandCatalog(List<Command> otherCommands) {
+        Stream.concat(otherCommands.stream(), Stream.of(definition))
+                .forEach(command ->
+                        descriptionsByName.put(command.name(), ReplyEncoder.encodeInAdvance(describeCommand(command))));
+        allDescriptions = ReplyEncoder.encodeInAdvance(Reply.ofArray(List.copyOf(descriptionsByName.values())));
+        Reply names = ReplyEncoder.encodeInAdvance(Reply.ofArray(
+                descriptionsByName.keySet().stream().map(Reply::ofText).toList()));
+        subcommands = Command.createContainer(
                 "command",
                 List.of(
                         new Command(
-                                "count",
-                                2,
-                                request -> request.complete(
-                                        Reply.ofInteger(commands.get().size()))),
+                                "count", 2, request -> request.complete(Reply.ofInteger(descriptionsByName.size()))),
                         new Command("docs", -2, request -> request.complete(Reply.ofMap(List.of()))),
                         new Command("info", -2, this::describeCommands),
-                        new Command("list", 2, this::listNames)));
-        return List.of(new Command("command", -1, request -> {
-            if (request.getArgumentCount() == 1) {
-                describeCommands(request);
-            } else {
-                container.handler().accept(request);
-            }
-        }));
+                        new Command("list", 2, request -> request.complete(names))));
     }
 
-    private void listNames(Request request) {
-        request.complete(Reply.ofArray(commands.get().stream()
-                .map(command -> Reply.ofText(command.name()))
-                .toList()));
+    Command getCommand() {
+        return definition;
+    }
+
+    private void runCommand(Request request) {
+        if (request.getArgumentCount() == 1) {
+            describeCommands(request);
+        } else {
+            subcommands.handler().accept(request);
+        }
     }
 
     private void describeCommands(Request request) {
-        Map<String, Reply> descriptions = new LinkedHashMap<>();
-        commands.get().forEach(command -> descriptions.put(command.name(), describeCommand(command)));
-        request.completeIfFits(Reply.ofArray(
+        request.completeIfFits(
                 request.getArgumentCount() <= 2
-                        ? List.copyOf(descriptions.values())
-                        : IntStream.range(2, request.getArgumentCount())
-                                .mapToObj(index -> descriptions.getOrDefault(request.getKeyword(index), Reply.NULL))
+                        ? allDescriptions
+                        : Reply.ofArray(IntStream.range(2, request.getArgumentCount())
+                                .mapToObj(
+                                        index -> descriptionsByName.getOrDefault(request.getKeyword(index), Reply.NULL))
                                 .toList()));
     }
 

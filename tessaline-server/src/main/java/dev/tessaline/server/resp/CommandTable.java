@@ -4,26 +4,31 @@ import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.server.resp.ClientSession.Access;
 import dev.tessaline.server.resp.Command.Category;
 import dev.tessaline.server.resp.protocol.CommandException;
-import dev.tessaline.server.resp.protocol.RequestParser;
+import dev.tessaline.server.resp.protocol.Reply;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Looks up the command of a request, checks its arity and the session's access, and runs it. Thread-safe. */
 final class CommandTable {
+    private static final Logger LOG = LoggerFactory.getLogger(CommandTable.class);
     private static final int MAX_QUOTED_ARGUMENTS_LENGTH = 128;
+    /** Only commands with several keys run in steps. The work of any other on its loop is bounded by this count. */
+    private static final int MAX_SINGLE_STEP_ARGUMENTS = 1024;
 
     private final Map<String, Registration> registrations = new LinkedHashMap<>();
 
     private record Registration(Command command, Metrics.@Nullable Timer timer) {}
 
     CommandTable(ServerState server, AdminHandler adminHandler) {
-        KeyAccess keyAccess = new KeyAccess(server);
+
         Stream.of(
-                        new ReadCommands(server, keyAccess).getCommands(),
-                        new WriteCommands(server, keyAccess).getCommands(),
+                        new ReadCommands(server).getCommands(),
+                        new WriteCommands(server).getCommands(),
                         ScanCommand.getCommands())
                 .flatMap(List::stream)
                 .forEach(command -> register(command, server.getMetrics().registerCommandTimer(command.name())));
@@ -31,10 +36,10 @@ final class CommandTable {
                         new ConnectionCommands(server.getAuthenticator()).getCommands(),
                         new ServerCommands(server, adminHandler).getCommands(),
                         new ClusterCommands(server).getCommands(),
-                        new CommandCatalog(this::getCommands).getCommands(),
                         UnsupportedCommands.getCommands())
                 .flatMap(List::stream)
                 .forEach(command -> register(command, null));
+        register(new CommandCatalog(getCommands()).getCommand(), null);
     }
 
     private void register(Command command, Metrics.@Nullable Timer timer) {
@@ -52,28 +57,25 @@ final class CommandTable {
                 throw refuseUnknownCommand(request);
             }
             checkRequest(registration.command, request);
-            request.setTimer(registration.timer);
-            request.runWhenAdmitted(estimateValueBytes(registration.command, request), registration.command.handler());
+            request.setCommand(registration.command, registration.timer);
+            registration.command.handler().accept(request);
         } catch (CommandException e) {
             request.refuse(e);
+        } catch (RuntimeException e) {
+            // A handler only validates and formats, so its failure leaves the node intact, and must not stop the loop.
+            LOG.error("Command '{}' failed", request.getKeyword(0), e);
+            request.complete(Reply.ofError("ERR internal error; see the log of the node"));
         }
-    }
-
-    private static long estimateValueBytes(Command command, Request request) {
-        return switch (command.category()) {
-            case WRITE -> RequestParser.getSizeBytes(request.getArguments());
-            case READ ->
-                command.keys().equals(Command.KeyLayout.NONE)
-                        ? 0
-                        : request.getConnection().getReadWindow().predictValueBytes();
-            default -> 0;
-        };
     }
 
     private static void checkRequest(Command command, Request request) {
         ClientSession session = request.getSession();
         if (!command.acceptsArgumentCount(request.getArgumentCount())) {
             throw CommandException.createArityError(command.name());
+        }
+        if (command.keys().lastIndex() >= 0 && request.getArgumentCount() > MAX_SINGLE_STEP_ARGUMENTS) {
+            throw new CommandException("ERR '%s' must have at most %d arguments, got %d"
+                    .formatted(command.name(), MAX_SINGLE_STEP_ARGUMENTS, request.getArgumentCount()));
         }
         if (session.access == Access.NONE && command.category() != Category.HANDSHAKE) {
             throw new CommandException("NOAUTH Authentication required.");

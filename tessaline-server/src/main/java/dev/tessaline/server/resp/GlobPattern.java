@@ -1,66 +1,97 @@
 package dev.tessaline.server.resp;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A glob over bytes with the syntax of Redis: {@code *}, {@code ?}, {@code [a-z]}, {@code [^a-z]} and backslash
- * escapes. Only the last {@code *} is ever backtracked, so a match takes at most pattern length times input length
- * steps.
+ * escapes. It runs as a bit-parallel automaton (Baeza-Yates and Gonnet's shift-and) that never backtracks, so a match takes
+ * one step per input byte for every 64 pattern elements. State {@code n} means that the first {@code n} elements other than
+ * {@code *} have matched. Not thread-safe.
  */
 final class GlobPattern {
-    private static final int MISMATCH = -1;
-
     private final byte[] pattern;
+    /** The index in the pattern of each element that matches one byte. */
+    private final List<Integer> elementIndexes = new ArrayList<>();
+    /** The states that a {@code *} follows, and that therefore survive any byte. */
+    private final long[] starStates;
+    /** For each byte value that has occurred, the states whose next element matches it. */
+    private final long[] @Nullable [] advancingStatesByValue = new long[1 << Byte.SIZE][];
+
+    /** Whether a value matches an element, and the index after that element. */
+    private record ElementMatch(boolean matched, int endIndex) {}
 
     GlobPattern(byte[] pattern) {
         this.pattern = pattern;
+        this.starStates = new long[pattern.length / Long.SIZE + 1];
+        int index = 0;
+        while (index < pattern.length) {
+            if (pattern[index] == '*') {
+                starStates[elementIndexes.size() / Long.SIZE] |= 1L << elementIndexes.size();
+                index++;
+            } else {
+                elementIndexes.add(index);
+                index = matchElement(index, (byte) 0).endIndex;
+            }
+        }
     }
 
     boolean matches(byte[] input) {
-        int patternIndex = 0;
-        int inputIndex = 0;
-        int retryPatternIndex = MISMATCH;
-        int retryInputIndex = 0;
-        while (inputIndex < input.length) {
-            if (isStar(patternIndex)) {
-                retryPatternIndex = ++patternIndex;
-                retryInputIndex = inputIndex;
-                continue;
+        int finalState = elementIndexes.size();
+        if (input.length < finalState) {
+            return false;
+        }
+        long[] states = new long[starStates.length];
+        states[0] = 1;
+        for (byte value : input) {
+            if (!advanceStates(states, getAdvancingStates(value))) {
+                return false;
             }
-            patternIndex = matchElement(patternIndex, input[inputIndex++]);
-            if (patternIndex == MISMATCH) {
-                if (retryPatternIndex == MISMATCH) {
-                    return false;
+        }
+        return (states[finalState / Long.SIZE] & (1L << finalState)) != 0;
+    }
+
+    /** Returns whether any state remains. */
+    private boolean advanceStates(long[] states, long[] advancingStates) {
+        long carry = 0;
+        long union = 0;
+        for (int word = 0; word < states.length; word++) {
+            long advancing = states[word] & advancingStates[word];
+            states[word] = (advancing << 1) | carry | (states[word] & starStates[word]);
+            carry = advancing >>> (Long.SIZE - 1);
+            union |= states[word];
+        }
+        return union != 0;
+    }
+
+    private long[] getAdvancingStates(byte value) {
+        long[] states = advancingStatesByValue[value & 0xff];
+        if (states == null) {
+            states = new long[starStates.length];
+            for (int state = 0; state < elementIndexes.size(); state++) {
+                if (matchElement(elementIndexes.get(state), value).matched) {
+                    states[state / Long.SIZE] |= 1L << state;
                 }
-                patternIndex = retryPatternIndex;
-                inputIndex = ++retryInputIndex;
             }
+            advancingStatesByValue[value & 0xff] = states;
         }
-        while (isStar(patternIndex)) {
-            patternIndex++;
-        }
-        return patternIndex == pattern.length;
+        return states;
     }
 
-    private boolean isStar(int index) {
-        return index < pattern.length && pattern[index] == '*';
-    }
-
-    /** Returns the index after the element at {@code index} if that element matches {@code value}. */
-    private int matchElement(int index, byte value) {
-        if (index == pattern.length) {
-            return MISMATCH;
-        }
+    private ElementMatch matchElement(int index, byte value) {
         if (pattern[index] == '?') {
-            return index + 1;
+            return new ElementMatch(true, index + 1);
         }
         if (pattern[index] == '[') {
             return matchClass(index + 1, value);
         }
         int literalIndex = pattern[index] == '\\' && index + 1 < pattern.length ? index + 1 : index;
-        return pattern[literalIndex] == value ? literalIndex + 1 : MISMATCH;
+        return new ElementMatch(pattern[literalIndex] == value, literalIndex + 1);
     }
 
     /** An unterminated class extends to the end of the pattern. */
-    private int matchClass(int startIndex, byte value) {
+    private ElementMatch matchClass(int startIndex, byte value) {
         boolean negated = startIndex < pattern.length && pattern[startIndex] == '^';
         boolean matched = false;
         int index = negated ? startIndex + 1 : startIndex;
@@ -75,7 +106,7 @@ final class GlobPattern {
                 matched |= pattern[index++] == value;
             }
         }
-        return matched != negated ? Math.min(index + 1, pattern.length) : MISMATCH;
+        return new ElementMatch(matched != negated, Math.min(index + 1, pattern.length));
     }
 
     private static boolean isBetween(int value, int firstBound, int secondBound) {

@@ -1,7 +1,6 @@
 package dev.tessaline.server.resp;
 
 import dev.tessaline.core.replication.Versions;
-import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.resp.Command.Category;
 import dev.tessaline.server.resp.Command.KeyLayout;
@@ -17,11 +16,9 @@ final class ReadCommands {
     private static final long NOT_SET = -1;
 
     private final ServerState server;
-    private final KeyAccess keyAccess;
 
-    ReadCommands(ServerState server, KeyAccess keyAccess) {
+    ReadCommands(ServerState server) {
         this.server = server;
-        this.keyAccess = keyAccess;
     }
 
     List<Command> getCommands() {
@@ -33,27 +30,31 @@ final class ReadCommands {
                 defineSingleKeyRead("ttl", value -> formatTimeToLive(value, 1000)),
                 defineSingleKeyRead("pttl", value -> formatTimeToLive(value, 1)),
                 defineMultiKeyRead("mget", ReadCommands::formatValue, Reply::ofArray),
-                defineMultiKeyRead(
-                        "exists", value -> Reply.ofInteger(value == null ? 0 : 1), MultiKeyRequest::sumIntegers));
+                defineMultiKeyRead("exists", value -> Reply.ofInteger(value == null ? 0 : 1), KeyCommand::sumIntegers));
     }
 
-    private Command defineSingleKeyRead(String name, Function<@Nullable VersionedValue, Reply> formatter) {
+    private static Command defineSingleKeyRead(String name, Function<@Nullable VersionedValue, Reply> formatter) {
         return new Command(
-                name,
-                2,
-                Category.READ,
-                KeyLayout.FIRST,
-                request -> KeyAccess.readKey(request, keyAccess.getFirstKey(request), formatter, request::complete));
+                name, 2, Category.READ, KeyLayout.FIRST, request -> readKeys(request, formatter, List::getFirst));
     }
 
-    private Command defineMultiKeyRead(
+    private static Command defineMultiKeyRead(
             String name, Function<@Nullable VersionedValue, Reply> formatter, Function<List<Reply>, Reply> combiner) {
-        return new Command(name, -2, Category.READ, KeyLayout.ALL, request -> {
-            List<Key> keys = keyAccess.getKeys(request, 1);
-            MultiKeyRequest.KeyOperation read =
-                    (keyIndex, destination) -> KeyAccess.readKey(request, keys.get(keyIndex), formatter, destination);
-            new MultiKeyRequest(request, Category.READ, keys.size(), read, combiner).start();
-        });
+        return new Command(name, -2, Category.READ, KeyLayout.ALL, request -> readKeys(request, formatter, combiner));
+    }
+
+    private static void readKeys(
+            Request request,
+            Function<@Nullable VersionedValue, Reply> formatter,
+            Function<List<Reply>, Reply> combiner) {
+        KeyCommand.<@Nullable VersionedValue>run(
+                request,
+                (service, key, _, call) -> service.get(key, call),
+                value -> {
+                    request.getSession().valueSizes.recordValue(value == null ? 0 : value.getValueLength());
+                    return formatter.apply(value);
+                },
+                combiner);
     }
 
     private static Reply formatValue(@Nullable VersionedValue value) {

@@ -1,9 +1,7 @@
 package dev.tessaline.server.resp;
 
-import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.Key;
-import dev.tessaline.server.resp.limits.LargeValueAdmission;
 import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.Decimals;
 import dev.tessaline.server.resp.protocol.Reply;
@@ -12,16 +10,16 @@ import dev.tessaline.server.resp.protocol.RequestParser;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.Consumer;
-import java.util.function.LongConsumer;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One command of a connection, from its arrival until its reply is written. Confined to that connection's loop. */
 final class Request {
     private static final int MAX_QUOTED_BYTES = 128;
     private static final int MAX_REPLY_BYTES = 512 << 20;
-    private static final Reply REPLY_TOO_LARGE =
-            Reply.ofError("ERR reply must be at most %d bytes; split the command".formatted(MAX_REPLY_BYTES));
+    /** An estimate of the heap that a request holds beyond its arguments and its reply. */
+    private static final int OVERHEAD_BYTES = 192;
+
     private static final Reply BUFFERS_FULL =
             Reply.ofError("OVERLOADED the reply does not fit in the node's client buffers");
 
@@ -29,12 +27,9 @@ final class Request {
     private final List<byte[]> arguments;
     private final long arrivalNanos;
 
-    /** The part of the timeout that had passed when the command was started. */
-    private long elapsedNanos;
-
-    private long admittedBytes;
+    private @Nullable Command command;
     private long reservedBytes;
-    private int keyCount = 1;
+
     private boolean resp3;
     private @Nullable Reply reply;
     private Metrics.@Nullable Timer timer;
@@ -43,52 +38,18 @@ final class Request {
         this.connection = connection;
         this.arguments = arguments;
         this.arrivalNanos = arrivalNanos;
-        this.elapsedNanos = connection.getTimeouts().getElapsedNanos(arrivalNanos);
-        this.reservedBytes = RequestParser.getSizeBytes(arguments);
+
+        this.reservedBytes = OVERHEAD_BYTES + RequestParser.getSizeBytes(arguments);
         this.resp3 = connection.getSession().resp3;
         connection.getAccount().reserve(reservedBytes);
-        connection.addUnansweredKeys(keyCount);
     }
 
     ClientConnection getConnection() {
         return connection;
     }
 
-    /** Returns the coordinator, with what remains of this command's timeout. */
-    KeyValueService getService() {
-        return elapsedNanos == 0
-                ? connection.getService()
-                : connection.getService().withElapsedTime(elapsedNanos);
-    }
-
-    /** Runs {@code handler}, and later commands of the connection, once the node admits {@code valueBytes} of values. */
-    void runWhenAdmitted(long valueBytes, Consumer<Request> handler) {
-        if (valueBytes < LargeValueAdmission.MIN_BYTES) {
-            run(handler);
-            return;
-        }
-        admittedBytes = valueBytes;
-        LongConsumer onAdmitted = elapsedInQueueNanos -> {
-            elapsedNanos = Math.max(elapsedNanos, elapsedInQueueNanos);
-            connection.setDispatchSuspended(false);
-            run(handler);
-        };
-        if (connection
-                .getServer()
-                .getLargeValueAdmission()
-                .acquire(valueBytes, arrivalNanos, connection.getLoop(), onAdmitted)) {
-            run(handler);
-        } else {
-            connection.setDispatchSuspended(true);
-        }
-    }
-
-    private void run(Consumer<Request> handler) {
-        try {
-            handler.accept(this);
-        } catch (CommandException e) {
-            refuse(e);
-        }
+    long getArrivalNanos() {
+        return arrivalNanos;
     }
 
     ClientSession getSession() {
@@ -128,23 +89,22 @@ final class Request {
         return Decimals.parseLong(bytes, 0, bytes.length).orElseThrow(() -> new CommandException(errorMessage));
     }
 
-    Key getKey(int index) {
+    void checkKeyLength(int index) {
         try {
-            return Key.of(getBytes(index));
+            Key.checkLength(getBytes(index));
         } catch (IllegalArgumentException e) {
             throw new CommandException("ERR " + e.getMessage());
         }
     }
 
-    /** Selects the histogram that receives this request's latency. */
-    void setTimer(Metrics.@Nullable Timer latencyTimer) {
+    /** Sets the definition of the command, and the histogram that receives this request's latency. */
+    void setCommand(Command definition, Metrics.@Nullable Timer latencyTimer) {
+        command = definition;
         timer = latencyTimer;
     }
 
-    /** Sets how many concurrent operations this request counts as in the connection's limit. */
-    void setKeyCount(int newKeyCount) {
-        connection.addUnansweredKeys(newKeyCount - keyCount);
-        keyCount = newKeyCount;
+    Command getCommand() {
+        return Objects.requireNonNull(command);
     }
 
     /** Selects the protocol of this reply and all later ones. Earlier pipelined replies keep theirs. */
@@ -160,8 +120,9 @@ final class Request {
     /** Reserves memory for {@code part} until the reply is written and returns it, or returns an error instead. */
     Reply reserveReply(Reply part) {
         long sizeBytes = ReplyEncoder.getMaxSizeBytes(part);
-        if (reservedBytes + sizeBytes > MAX_REPLY_BYTES) {
-            return REPLY_TOO_LARGE;
+        long maxBytes = Math.min(MAX_REPLY_BYTES, connection.getAccount().getMaxBytes());
+        if (reservedBytes + sizeBytes > maxBytes) {
+            return Reply.ofError("ERR reply must be at most %d bytes; split the command".formatted(maxBytes));
         }
         if (!connection.getAccount().tryReserve(sizeBytes)) {
             return BUFFERS_FULL;
@@ -172,7 +133,7 @@ final class Request {
 
     /** Completes a request whose reply may be much larger than its arguments. */
     void completeIfFits(Reply result) {
-        complete(reserveReply(result));
+        completeWithReserved(reserveReply(result));
     }
 
     void refuse(CommandException cause) {
@@ -180,25 +141,18 @@ final class Request {
         complete(cause.toReply());
     }
 
+    /** Completes a request whose reply is small, or no larger than its arguments. */
     void complete(Reply result) {
-        reply = result;
-        recordIfTimeout(result);
-        if (admittedBytes > 0) {
-            connection.getServer().getLargeValueAdmission().release(admittedBytes);
-        }
-        connection.scheduleProgress();
+        long sizeBytes = ReplyEncoder.getMaxSizeBytes(result);
+        connection.getAccount().reserve(sizeBytes);
+        reservedBytes += sizeBytes;
+        completeWithReserved(result);
     }
 
-    /** If {@code result}, of this command or one of its keys, is a timeout, charges it to the commands that wait behind it. */
-    void recordIfTimeout(Reply result) {
-        if (!(result instanceof Reply.Failure failure && KeyAccess.isTimeout(failure))) {
-            return;
-        }
-        long nowNanos = connection.getServer().getClock().getTimeNanos();
-        connection.getTimeouts().recordTimeout(nowNanos);
-        if (admittedBytes > 0) {
-            connection.getServer().getLargeValueAdmission().recordTimeout(nowNanos);
-        }
+    /** Completes a request with a reply whose memory is already counted. */
+    void completeWithReserved(Reply result) {
+        reply = result;
+        connection.scheduleProgress();
     }
 
     @Nullable
@@ -209,7 +163,7 @@ final class Request {
     /** Records the latency and releases the memory once the reply is written. */
     void release(long nowNanos) {
         connection.getAccount().release(reservedBytes);
-        connection.addUnansweredKeys(-keyCount);
+
         if (timer != null) {
             timer.recordNanos(nowNanos - arrivalNanos);
         }

@@ -13,6 +13,7 @@ import dev.tessaline.server.transport.NettyEventLoop;
 import dev.tessaline.server.transport.PeerReachability;
 import dev.tessaline.server.transport.Sockets;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
@@ -28,13 +29,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Listens on the client port and spreads connections over the data loops. Until {@link #startServing}, data commands
- * get a NOTREADY error and all others work. {@link #bind}, {@link #drain} and {@link #close} block, so they must not be
+ * wait for one request timeout and then get NOTREADY, and all others work. {@link #bind}, {@link #drain} and {@link #close} block, so they must not be
  * called on an event loop.
  */
 public final class RespServer implements AutoCloseable {
     private static final Duration STALL_CHECK_INTERVAL = Duration.ofSeconds(2);
     private static final int MAX_STALLED_CHECKS = 30;
     private static final int MAX_STALLED_CHECKS_UNDER_PRESSURE = 2;
+    /**
+     * A connection can hold three chunks of direct memory. Its chunks get this size divided by the number of open connections, so
+     * that 10,000 connections hold less than 200 MiB.
+     */
+    private static final int SHARED_CHUNK_BYTES = 8 << 20;
+
+    private static final int MAX_CHUNK_BYTES = 64 << 10;
+    private static final int MIN_CHUNK_BYTES = 4 << 10;
+    private static final int MIN_READ_BYTES = 64;
 
     private final RespSettings settings;
     private final EventLoops loops;
@@ -114,7 +124,13 @@ public final class RespServer implements AutoCloseable {
                 .map(NettyEventLoop::getNettyLoop)
                 .toList()
                 .indexOf(channel.eventLoop());
-        ClientConnection connection = new ClientConnection(state, commands, channel, loopIndex);
+        int connectionCount = state.getConnectionCount().incrementAndGet();
+        int chunkBytes = Math.clamp(
+                Integer.highestOneBit(SHARED_CHUNK_BYTES / connectionCount), MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+        channel.config()
+                .setRecvByteBufAllocator(
+                        new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_CHUNK_BYTES / 2, chunkBytes));
+        ClientConnection connection = new ClientConnection(state, commands, channel, loopIndex, chunkBytes);
         channel.pipeline().addLast(connection);
         Cancellable stallCheck = connection
                 .getLoop()
@@ -128,7 +144,7 @@ public final class RespServer implements AutoCloseable {
             stallCheck.cancel();
             state.getConnectionCount().decrementAndGet();
         });
-        if (state.getConnectionCount().incrementAndGet() > settings.maxConnections()) {
+        if (connectionCount > settings.maxConnections()) {
             state.getMetrics().countRefusedConnection();
             connection.closeWithError(Reply.ofError("ERR max number of clients reached"));
         }

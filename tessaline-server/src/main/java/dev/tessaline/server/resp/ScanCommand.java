@@ -1,9 +1,11 @@
 package dev.tessaline.server.resp;
 
+import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.ScanPage;
-import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.server.resp.limits.OperationBudget;
 import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.Reply;
 import java.util.List;
@@ -13,19 +15,21 @@ import org.jspecify.annotations.Nullable;
  * {@code SCAN cursor [MATCH pattern] [COUNT count] [TYPE type]} over the whole cluster. A cursor is the unsigned distance
  * of the next token from the start of the ring, so any node can continue a scan.
  */
-final class ScanCommand {
+final class ScanCommand extends OperationGroup<ScanPage> {
     /** Redis uses 10, but here each page costs a round trip to two replicas and a seek on each. */
     private static final int DEFAULT_COUNT = 250;
-    /** Matching takes up to pattern length times key length steps on the event loop. */
+    /** The most heap that one unit of COUNT takes in a replica's reply: its key bytes and the rest of a header. */
+    private static final int BYTES_PER_RECORD = Key.BYTES_PER_SCAN_WEIGHT + 128;
+    /** Matching takes one step per key byte for every 64 bytes of the pattern. */
     private static final int MAX_PATTERN_BYTES = 256;
 
-    private final Request request;
     private @Nullable GlobPattern pattern;
+    private long firstToken;
     private int recordCount = DEFAULT_COUNT;
     private boolean matchesStrings = true;
 
     private ScanCommand(Request request) {
-        this.request = request;
+        super(request, 1);
     }
 
     static List<Command> getCommands() {
@@ -33,19 +37,35 @@ final class ScanCommand {
     }
 
     private void start() {
-        long firstToken = parseCursor() ^ Long.MIN_VALUE;
+        firstToken = parseCursor() ^ Long.MIN_VALUE;
         for (int index = 2; index < request.getArgumentCount(); index += 2) {
             parseOption(index);
         }
         // A scan reads every key, so it runs after the connection's earlier commands and before its later ones.
-        KeyValueService service = request.getService();
-        request.getConnection().setDispatchSuspended(true);
-        request.getConnection()
-                .runAfterEarlierRequests(() -> service.scan(
-                        firstToken,
-                        recordCount,
-                        Callback.of(
-                                page -> finish(formatPage(page)), cause -> finish(KeyAccess.getFailureReply(cause)))));
+        request.getConnection().suspendDispatchUntilComplete(request);
+        request.getConnection().getOperations().submitGroup(this);
+    }
+
+    @Override
+    boolean isAfterEarlierOperations() {
+        return true;
+    }
+
+    /** Every page counts as large, because it takes a seek on two replicas, and commands on keys should not wait behind it. */
+    @Override
+    int estimateTransferBytes(int index) {
+        return Math.max(OperationBudget.MIN_LARGE_SHARE_BYTES, recordCount * BYTES_PER_RECORD);
+    }
+
+    /** The coordinator holds the replies of two replicas. */
+    @Override
+    int estimateResultBytes() {
+        return 2 * recordCount * BYTES_PER_RECORD;
+    }
+
+    @Override
+    void startOperation(int index, KeyValueService service, ClientCall<ScanPage> call) {
+        service.scan(firstToken, recordCount, call);
     }
 
     private long parseCursor() {
@@ -59,7 +79,8 @@ final class ScanCommand {
     private void parseOption(int index) {
         switch (index + 1 < request.getArgumentCount() ? request.getKeyword(index) : "") {
             case "match" -> pattern = parsePattern(request.getBytes(index + 1));
-            case "count" -> recordCount = Math.clamp(request.getLong(index + 1), 0, Integer.MAX_VALUE);
+            case "count" ->
+                recordCount = Math.clamp(request.getLong(index + 1), 0, ReplicaRequest.Scan.MAX_RECORD_COUNT);
             case "type" -> matchesStrings = request.getKeyword(index + 1).equals("string");
             default -> throw CommandException.createSyntaxError();
         }
@@ -76,7 +97,8 @@ final class ScanCommand {
         return new GlobPattern(bytes);
     }
 
-    private Reply formatPage(ScanPage page) {
+    @Override
+    Reply formatResult(ScanPage page) {
         long nextCursor = page.isLast() ? 0 : (page.lastToken() + 1) ^ Long.MIN_VALUE;
         List<Reply> keys = page.keys().stream()
                 .map(Key::getBytes)
@@ -86,8 +108,8 @@ final class ScanCommand {
         return Reply.ofArray(Reply.ofText(Long.toUnsignedString(nextCursor)), Reply.ofArray(keys));
     }
 
-    private void finish(Reply reply) {
-        request.completeIfFits(reply);
-        request.getConnection().setDispatchSuspended(false);
+    @Override
+    Reply combineResults(List<Reply> replies) {
+        return replies.getFirst();
     }
 }

@@ -1,12 +1,17 @@
 package dev.tessaline.server.resp;
 
+import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.server.resp.limits.AdmissionQueue;
+import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.Reply;
+import dev.tessaline.server.resp.protocol.RequestParser;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -15,6 +20,9 @@ import java.util.stream.IntStream;
 /** The commands that describe or administer this node. */
 final class ServerCommands {
     private static final long MICROS_PER_SECOND = 1_000_000;
+    private static final int MAX_ADMIN_COMMAND_BYTES = 256 << 10;
+    private static final Reply TOO_MANY_ADMIN_COMMANDS = Reply.ofError(
+            "OVERLOADED the node has too many administrative commands in progress; this attempt was not applied");
     private static final Set<String> ALL_SECTIONS = Set.of("all", "default", "everything");
     /** The Redis settings that tools ask for, with the values that describe this server's behavior. */
     private static final List<Map.Entry<String, String>> CONFIGURATION = List.of(
@@ -100,11 +108,33 @@ final class ServerCommands {
     }
 
     private void runAdminCommand(Request request) {
-        var _ = adminHandler
-                .execute(request.getArguments().subList(1, request.getArgumentCount()))
+        long sizeBytes = RequestParser.getSizeBytes(request.getArguments());
+        if (sizeBytes > MAX_ADMIN_COMMAND_BYTES) {
+            throw new CommandException("ERR an administrative command must be at most %d bytes, got %d"
+                    .formatted(MAX_ADMIN_COMMAND_BYTES, sizeBytes));
+        }
+
+        Cancellable wait = server.getAdminCommands()
+                .acquire(1, false, request.getConnection().getLoop(), AdmissionQueue.MAX_WAIT, refusal -> {
+                    if (refusal == null) {
+                        startAdminCommand(request);
+                    } else {
+                        request.complete(TOO_MANY_ADMIN_COMMANDS);
+                    }
+                });
+        request.getConnection().suspendDispatchUntilComplete(request, wait);
+    }
+
+    private void startAdminCommand(Request request) {
+        var _ = CompletableFuture.completedStage(request.getArguments().subList(1, request.getArgumentCount()))
+                .thenCompose(adminHandler::execute)
                 .exceptionally(ServerCommands::describeFailure)
                 .thenAcceptAsync(
-                        request::completeIfFits, request.getConnection().getLoop());
+                        reply -> {
+                            server.getAdminCommands().release(1);
+                            request.completeIfFits(reply);
+                        },
+                        request.getConnection().getLoop());
     }
 
     private static Reply describeFailure(Throwable failure) {

@@ -1,18 +1,24 @@
 package dev.tessaline.server.resp;
 
 import dev.tessaline.core.replication.KeyValueService;
+import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.runtime.Metrics;
-import dev.tessaline.server.resp.limits.LargeValueAdmission;
+import dev.tessaline.server.resp.limits.AdmissionQueue;
+import dev.tessaline.server.resp.limits.OperationBudget;
+import dev.tessaline.server.resp.limits.TurnScheduler;
 import dev.tessaline.server.resp.protocol.BufferBudget;
 import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.slots.SlotHints;
 import dev.tessaline.server.transport.EventLoops;
+import dev.tessaline.server.transport.NettyEventLoop;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What the connections of one server share. Thread-safe. */
@@ -20,31 +26,50 @@ final class ServerState {
     /** The version of Redis whose replies this server follows. Clients choose features by it. */
     static final String REDIS_VERSION = "7.0.0";
 
-    /** A value is sent to up to three peers, and the transport's budget for large frames is at least a quarter of the clients'. */
-    private static final int LARGE_VALUE_DIVISOR = 12;
+    /** Each costs time on the control loop, which also sends the heartbeats. */
+    private static final int MAX_CONCURRENT_ADMIN_COMMANDS = 16;
 
     private final EventLoops loops;
     private final Clock clock;
     private final Authenticator authenticator;
     private final BufferBudget budget;
-    private final LargeValueAdmission largeValueAdmission;
+    private final List<DataLoop> dataLoops;
+    private final Duration requestTimeout;
+    private final AdmissionQueue adminCommands = new AdmissionQueue(MAX_CONCURRENT_ADMIN_COMMANDS);
     private final ClientMetrics metrics;
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final AtomicLong lastSessionId = new AtomicLong();
     private volatile @Nullable Backend backend;
+    private volatile long lastTimeoutNanos;
 
     ServerState(RespSettings settings, EventLoops loops, Clock clock, Metrics metrics) {
         this.loops = loops;
         this.clock = clock;
         this.authenticator = new Authenticator(settings);
-        this.budget = new BufferBudget(settings.maxBufferedBytes());
-        this.largeValueAdmission =
-                new LargeValueAdmission(Math.ceilDiv(settings.maxBufferedBytes(), LARGE_VALUE_DIVISOR));
+        this.budget = new BufferBudget(settings.maxBufferedBytes(), settings.maxConnections());
+        List<NettyEventLoop> eventLoops = loops.getDataLoops();
+        List<OperationBudget> budgets = OperationBudget.createForLoops(settings.maxBufferedBytes(), eventLoops.size());
+        this.dataLoops = IntStream.range(0, eventLoops.size())
+                .mapToObj(index -> new DataLoop(
+                        index,
+                        eventLoops.get(index),
+                        new TurnScheduler(eventLoops.get(index), clock),
+                        budgets.get(index)))
+                .toList();
+        this.requestTimeout = settings.requestTimeout();
+        this.lastTimeoutNanos = clock.getTimeNanos();
         this.metrics = new ClientMetrics(metrics, connectionCount);
     }
 
     /** The parts of a node that exist only once it belongs to a cluster. {@code services} is indexed by data loop. */
     record Backend(List<? extends KeyValueService> services, SlotHints slotHints) {}
+
+    /** What the connections of one data loop share. */
+    record DataLoop(int index, EventLoop eventLoop, TurnScheduler scheduler, OperationBudget budget) {}
+
+    boolean isServing() {
+        return backend != null;
+    }
 
     void setBackend(Backend newBackend) {
         backend = newBackend;
@@ -54,8 +79,8 @@ final class ServerState {
     Backend getBackend() {
         Backend current = backend;
         if (current == null) {
-            throw new CommandException("NOTREADY this node is starting or does not belong to a cluster yet;"
-                    + " 'tessaline status' shows whether it needs 'tessaline init' or the --seeds of a cluster");
+            RequestException.Kind kind = RequestException.Kind.NOTREADY;
+            throw new CommandException(kind + " " + kind.getDescription());
         }
         return current;
     }
@@ -68,8 +93,8 @@ final class ServerState {
         return loops.getControlLoop();
     }
 
-    EventLoop getDataLoop(int loopIndex) {
-        return loops.getDataLoops().get(loopIndex);
+    DataLoop getDataLoop(int loopIndex) {
+        return dataLoops.get(loopIndex);
     }
 
     Clock getClock() {
@@ -88,8 +113,23 @@ final class ServerState {
         return budget;
     }
 
-    LargeValueAdmission getLargeValueAdmission() {
-        return largeValueAdmission;
+    AdmissionQueue getAdminCommands() {
+        return adminCommands;
+    }
+
+    Duration getRequestTimeout() {
+        return requestTimeout;
+    }
+
+    /** Notes that an operation has timed out, and returns the present time. */
+    long recordTimeout() {
+        long nowNanos = clock.getTimeNanos();
+        lastTimeoutNanos = nowNanos;
+        return nowNanos;
+    }
+
+    long getLastTimeoutNanos() {
+        return lastTimeoutNanos;
     }
 
     ClientMetrics getMetrics() {

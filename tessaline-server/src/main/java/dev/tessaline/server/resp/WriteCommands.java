@@ -1,10 +1,7 @@
 package dev.tessaline.server.resp;
 
-import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.Report;
 import dev.tessaline.core.replication.WriteResult;
-import dev.tessaline.core.runtime.Callback;
-import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.resp.Command.Category;
 import dev.tessaline.server.resp.Command.KeyLayout;
@@ -13,19 +10,18 @@ import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.Reply;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** The commands that change keys. Each validates all of its arguments before it submits anything. */
 final class WriteCommands {
+    static final String SET_NEWER = "setnewer";
+
     /** An event time far in the future, such as one in microseconds, would hide every later report of its key. */
     private static final Duration MAX_EVENT_TIME_LEAD = Duration.ofDays(1);
 
     private final ServerState server;
-    private final KeyAccess keyAccess;
 
-    WriteCommands(ServerState server, KeyAccess keyAccess) {
+    WriteCommands(ServerState server) {
         this.server = server;
-        this.keyAccess = keyAccess;
     }
 
     List<Command> getCommands() {
@@ -43,7 +39,7 @@ final class WriteCommands {
                         Category.WRITE,
                         KeyLayout.FIRST,
                         request -> runSetWithExpiry(request, ExpiryOption.PX)),
-                new Command("setnewer", -4, Category.WRITE, KeyLayout.FIRST, this::runSetNewer),
+                new Command(SET_NEWER, -4, Category.WRITE, KeyLayout.FIRST, this::runSetNewer),
                 new Command("restorereport", -4, Category.WRITE, KeyLayout.FIRST, this::runRestoreReport),
                 new Command("mset", -3, Category.WRITE, KeyLayout.PAIRS, this::runMultiSet),
                 new Command("del", -2, Category.WRITE, KeyLayout.ALL, this::runDelete),
@@ -58,28 +54,25 @@ final class WriteCommands {
         storeValue(request, request.getBytes(3), option.parseExpiry(request, 2, server.getWallTimeMillis()));
     }
 
-    private void storeValue(Request request, byte[] value, Expiry expiry) {
-        request.getService()
-                .set(
-                        keyAccess.getFirstKey(request),
-                        value,
-                        expiry.expiresAtMillis(),
-                        createOkCallback(request::complete));
+    private static void storeValue(Request request, byte[] value, Expiry expiry) {
+        KeyCommand.<WriteResult>run(
+                request,
+                (service, key, _, call) -> service.set(key, value, expiry.expiresAtMillis(), call),
+                _ -> Reply.OK);
     }
 
     private void runSetNewer(Request request) {
         Report report = parseReport(request);
-        request.getService().setNewer(keyAccess.getFirstKey(request), report, createOkCallback(request::complete));
+        KeyCommand.<WriteResult>run(
+                request, (service, key, _, call) -> service.setNewer(key, report, call), _ -> Reply.OK);
     }
 
     private void runRestoreReport(Request request) {
         Report report = parseReport(request);
-        request.getService()
-                .restoreReport(
-                        keyAccess.getFirstKey(request),
-                        report,
-                        KeyAccess.createWriteCallback(
-                                restored -> Reply.ofInteger(restored ? 1 : 0), request::complete));
+        KeyCommand.<Boolean>run(
+                request,
+                (service, key, _, call) -> service.restoreReport(key, report, call),
+                restored -> Reply.ofInteger(restored ? 1 : 0));
     }
 
     private Report parseReport(Request request) {
@@ -98,26 +91,19 @@ final class WriteCommands {
         if (request.getArgumentCount() % 2 == 0) {
             throw CommandException.createArityError("mset");
         }
-        List<Key> keys = keyAccess.getKeys(request, 2);
-        KeyValueService service = request.getService();
-        MultiKeyRequest.KeyOperation write = (keyIndex, destination) -> service.set(
-                keys.get(keyIndex),
-                request.getBytes(2 * keyIndex + 2),
-                VersionedValue.NO_EXPIRY,
-                createOkCallback(destination));
-        new MultiKeyRequest(request, Category.WRITE, keys.size(), write, _ -> Reply.OK).start();
+        KeyCommand.<WriteResult>run(
+                request,
+                (service, key, keyIndex, call) ->
+                        service.set(key, request.getBytes(keyIndex + 1), VersionedValue.NO_EXPIRY, call),
+                _ -> Reply.OK,
+                _ -> Reply.OK);
     }
 
     private void runDelete(Request request) {
-        List<Key> keys = keyAccess.getKeys(request, 1);
-        KeyValueService service = request.getService();
-        MultiKeyRequest.KeyOperation delete = (keyIndex, destination) -> service.delete(
-                keys.get(keyIndex),
-                KeyAccess.createWriteCallback(result -> Reply.ofInteger(result.keyExisted() ? 1 : 0), destination));
-        new MultiKeyRequest(request, Category.WRITE, keys.size(), delete, MultiKeyRequest::sumIntegers).start();
-    }
-
-    private static Callback<WriteResult> createOkCallback(Consumer<Reply> destination) {
-        return KeyAccess.createWriteCallback(_ -> Reply.OK, destination);
+        KeyCommand.<WriteResult>run(
+                request,
+                (service, key, _, call) -> service.delete(key, call),
+                result -> Reply.ofInteger(result.keyExisted() ? 1 : 0),
+                KeyCommand::sumIntegers);
     }
 }

@@ -117,6 +117,11 @@ final class StorageSession implements RecordStore, MetadataStore {
     }
 
     @Override
+    public void scanKeys(TokenRange range, int maxWeight, Callback<Page<RecordHeader>> callback) {
+        backend.scanReader().submit(loop, () -> records.scan(ScanKind.KEYS, range, null, maxWeight), callback);
+    }
+
+    @Override
     public void scanPurgeCandidates(
             TokenRange range, @Nullable Key afterKey, int maxCount, Callback<Page<RecordHeader>> callback) {
         backend.scanReader()

@@ -41,6 +41,16 @@ class GlobPatternTest {
         assertThat(matches("a*".repeat(120) + "b", "a".repeat(4096))).isFalse();
     }
 
+    @Test
+    void matchesPatternsOfMoreThan64Elements() {
+        for (int length : new int[] {63, 64, 65, 128, 250}) {
+            assertThat(matches("*" + "a".repeat(length) + "*b", "a".repeat(300) + "cb"))
+                    .isTrue();
+            assertThat(matches("*" + "a".repeat(length) + "*b", ("a".repeat(length - 1) + "b").repeat(2)))
+                    .isFalse();
+        }
+    }
+
     private static boolean matches(String glob, String input) {
         return new GlobPattern(glob.getBytes(StandardCharsets.UTF_8)).matches(input.getBytes(StandardCharsets.UTF_8));
     }

@@ -1,31 +1,36 @@
 package dev.tessaline.server.resp;
 
+import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.Report;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.ScanPage;
 import dev.tessaline.core.replication.WriteResult;
-import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
 /**
  * A map behind the interface of the coordinator. Results arrive out of order. A key that is the name of a {@link
- * RequestException.Kind} fails with it, and the results for the key {@code blocked} wait for {@link #releaseBlocked}.
+ * RequestException.Kind} fails with it, and the results for keys that start with {@code blocked} wait for {@link #releaseBlocked}.
  */
 final class MemoryService implements KeyValueService {
     final AtomicInteger requestCount = new AtomicInteger();
-    final AtomicInteger delayedRequestCount = new AtomicInteger();
+    final Map<String, Long> deadlinesByKey = new ConcurrentHashMap<>();
     final CountDownLatch blockedRequestArrived = new CountDownLatch(1);
+    /** If set, it replaces the blocked results. */
+    volatile RequestException.Kind blockedFailure;
+
     private final EventLoop loop;
     private final NavigableMap<Key, VersionedValue> values = new TreeMap<>();
     private final List<Runnable> pendingResults = new ArrayList<>();
@@ -40,64 +45,65 @@ final class MemoryService implements KeyValueService {
     }
 
     @Override
-    public KeyValueService withElapsedTime(long elapsedNanos) {
-        delayedRequestCount.incrementAndGet();
-        return this;
+    public void get(Key key, ClientCall<VersionedValue> call) {
+        runRequest(key, call, () -> values.get(key));
     }
 
     @Override
-    public void get(Key key, Callback<VersionedValue> callback) {
-        runRequest(key, callback, () -> values.get(key));
+    public void set(Key key, byte[] value, long expiresAtMillis, ClientCall<WriteResult> call) {
+        storeValue(key, new VersionedValue(new Version(1, 1), value, expiresAtMillis), call);
     }
 
     @Override
-    public void set(Key key, byte[] value, long expiresAtMillis, Callback<WriteResult> callback) {
-        storeValue(key, new VersionedValue(new Version(1, 1), value, expiresAtMillis), callback);
+    public void delete(Key key, ClientCall<WriteResult> call) {
+        runRequest(key, call, () -> new WriteResult(new Version(1, 1), values.remove(key) != null));
     }
 
     @Override
-    public void delete(Key key, Callback<WriteResult> callback) {
-        runRequest(key, callback, () -> new WriteResult(new Version(1, 1), values.remove(key) != null));
+    public void setNewer(Key key, Report report, ClientCall<WriteResult> call) {
+        storeValue(key, report.toRecord(), call);
     }
 
     @Override
-    public void setNewer(Key key, Report report, Callback<WriteResult> callback) {
-        storeValue(key, report.toRecord(), callback);
+    public void restoreReport(Key key, Report report, ClientCall<Boolean> call) {
+        runRequest(key, call, () -> values.putIfAbsent(key, report.toRecord()) == null);
     }
 
     @Override
-    public void restoreReport(Key key, Report report, Callback<Boolean> callback) {
-        runRequest(key, callback, () -> values.putIfAbsent(key, report.toRecord()) == null);
-    }
-
-    @Override
-    public void scan(long firstToken, int recordCount, Callback<ScanPage> callback) {
+    public void scan(long firstToken, int recordCount, ClientCall<ScanPage> call) {
         List<Key> keys = values.tailMap(new Key(firstToken, new byte[0])).keySet().stream()
                 .limit(recordCount)
                 .toList();
-        callback.onSuccess(new ScanPage(
+        call.onSuccess(new ScanPage(
                 keys,
                 keys.size() < recordCount ? Long.MAX_VALUE : keys.getLast().getToken()));
     }
 
-    private void storeValue(Key key, VersionedValue value, Callback<WriteResult> callback) {
-        runRequest(key, callback, () -> new WriteResult(value.version(), values.put(key, value) != null));
+    private void storeValue(Key key, VersionedValue value, ClientCall<WriteResult> call) {
+        runRequest(key, call, () -> new WriteResult(value.version(), values.put(key, value) != null));
     }
 
-    private <T> void runRequest(Key key, Callback<T> callback, Supplier<T> operation) {
+    private <T> void runRequest(Key key, ClientCall<T> call, Supplier<T> operation) {
         requestCount.incrementAndGet();
+        deadlinesByKey.put(key.toString(), call.getDeadlineNanos());
         for (RequestException.Kind kind : RequestException.Kind.values()) {
             if (key.toString().equals(kind.name())) {
-                callback.onFailure(new RequestException(kind));
+                call.onFailure(new RequestException(kind));
                 return;
             }
         }
         T result = operation.get();
-        if (key.toString().equals("blocked")) {
-            blockedResults.add(() -> callback.onSuccess(result));
+        if (key.toString().startsWith("blocked")) {
+            blockedResults.add(() -> {
+                if (blockedFailure == null) {
+                    call.onSuccess(result);
+                } else {
+                    call.onFailure(new RequestException(blockedFailure));
+                }
+            });
             blockedRequestArrived.countDown();
         } else {
-            pendingResults.add(() -> callback.onSuccess(result));
+            pendingResults.add(() -> call.onSuccess(result));
             loop.execute(() -> runInReverse(pendingResults));
         }
     }

@@ -4,6 +4,7 @@ import static dev.tessaline.server.resp.TestServer.encodeCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.TestClusterView;
@@ -77,7 +78,9 @@ class RespServerTest {
     @Test
     void errorCodeSaysWhetherAWriteMayBeApplied() throws IOException {
         Client client = startAndConnect(RespSettings.DEFAULT);
-        assertThat(client.runInline("SET NOQUORUM v")).startsWith("-NOQUORUM ");
+        assertThat(client.runInline("SET NOQUORUM v"))
+                .startsWith("-NOQUORUM ")
+                .endsWith("this attempt was not applied");
         assertThat(client.runInline("SET UNCERTAIN v")).startsWith("-UNCERTAIN ");
         assertThat(client.runInline("MSET OVERLOADED v a v")).startsWith("-OVERLOADED ");
         assertThat(client.runInline("GET a")).isEqualTo("$-1");
@@ -119,7 +122,8 @@ class RespServerTest {
 
     @Test
     void dataAndAdministrationNeedSeparatePasswords() throws IOException {
-        Client client = startAndConnect(new RespSettings("data-password", "admin-password", 10, 1 << 20));
+        Client client = startAndConnect(
+                new RespSettings("data-password", "admin-password", 10, 1 << 20, Duration.ofSeconds(1)));
         assertThat(client.runInline("GET a")).startsWith("-NOAUTH ");
         assertThat(client.runInline("TESSALINE status")).startsWith("-NOAUTH ");
         assertThat(client.runInline("AUTH admin data-password")).startsWith("-WRONGPASS ");
@@ -165,7 +169,7 @@ class RespServerTest {
 
     @Test
     void clientThatNeverReadsIsThrottledAndThenDisconnected() throws IOException {
-        Client client = startAndConnect(new RespSettings(null, null, 10, 4 << 20));
+        Client client = startAndConnect(TestServer.createSettings(10, 4 << 20));
         assertThat(client.runInline(encodeCommand("SET", "a", "x".repeat(100_000))))
                 .isEqualTo("+OK");
         String reads = "GET a\r\n".repeat(10_000);
@@ -181,7 +185,7 @@ class RespServerTest {
 
     @Test
     void refusesConnectionsBeyondTheLimit() throws IOException {
-        assertThat(startAndConnect(new RespSettings(null, null, 1, 1 << 20)).runInline("PING"))
+        assertThat(startAndConnect(TestServer.createSettings(1, 1 << 20)).runInline("PING"))
                 .isEqualTo("+PONG");
         assertThat(server.connect().readReply()).isEqualTo("-ERR max number of clients reached");
     }
@@ -204,7 +208,7 @@ class RespServerTest {
 
     @Test
     void explainsThatTheNodeHasNoClusterYet() throws IOException {
-        server = new TestServer(RespSettings.DEFAULT);
+        server = new TestServer(new RespSettings(null, null, 10, 1 << 20, Duration.ofMillis(50)));
         Client client = server.connect();
         for (String command : List.of("GET a", "SET a v", "DEL a", "SCAN 0", "CLUSTER SLOTS")) {
             assertThat(client.runInline(command)).startsWith("-NOTREADY ").contains("tessaline init");
@@ -250,25 +254,40 @@ class RespServerTest {
     }
 
     @Test
-    void onlyCommandsThatWaitedBehindATimeoutHaveAShorterOne() throws IOException {
+    void onlyCommandsThatWaitedBehindATimeoutHaveAShorterOne() throws Exception {
         Client client = startAndConnect(RespSettings.DEFAULT);
-        assertThat(client.runInline("GET NOQUORUM\r\nGET a")).startsWith("-NOQUORUM ");
-        assertThat(client.readReply()).isEqualTo("$-1");
-        assertThat(client.runInline("GET a")).isEqualTo("$-1");
-        assertThat(server.service.delayedRequestCount).hasValue(1);
+        client.send("MGET" + " blocked".repeat(1000) + "\r\nGET waiting\r\n");
+        server.service.blockedRequestArrived.await();
+
+        server.service.blockedFailure = RequestException.Kind.NOQUORUM;
+        assertThat(server.connect().runInline("PING")).isEqualTo("+PONG");
+        server.advanceClock(Duration.ofHours(1));
+        long timeoutNanos = server.getTimeNanos();
+        server.service.releaseBlocked();
+
+        assertThat(client.readReply()).startsWith("-NOQUORUM ");
+        assertThat(client.readReply() + client.runInline("GET later")).isEqualTo("$-1$-1");
+        assertThat(server.service.deadlinesByKey.get("waiting")).isLessThan(timeoutNanos);
+        assertThat(server.service.deadlinesByKey.get("later"))
+                .isGreaterThan(
+                        timeoutNanos + RespSettings.DEFAULT.requestTimeout().toNanos());
     }
 
     @Test
-    void aTimeoutOfOneKeyCountsBeforeItsCommandEnds() throws Exception {
-        Client client = startAndConnect(RespSettings.DEFAULT);
-        client.send("MGET a NOQUORUM\r\nGET blocked\r\n");
-        server.service.blockedRequestArrived.await();
-        assertThat(server.service.delayedRequestCount).hasValue(1);
+    void commandsWaitInOrderForANodeThatIsAboutToServe() throws IOException {
+        server = new TestServer(new RespSettings(null, null, 10, 1 << 20, Duration.ofSeconds(20)));
+        Client client = server.connect();
+        assertThat(client.runInline("PING\r\nSET a 1\r\nSET a 2")).isEqualTo("+PONG");
+
+        server.startServing(new TestClusterView(3));
+
+        assertThat(client.runInline("GET a") + client.readReply() + client.readReply())
+                .isEqualTo("+OK+OK2");
     }
 
     @Test
     void largeWritesWaitForMemoryAndAdmissionWhileSmallCommandsPass() throws Exception {
-        Client blocker = startAndConnect(new RespSettings(null, null, 20, 2 << 20));
+        Client blocker = startAndConnect(TestServer.createSettings(20, 2 << 20));
         String value = "x".repeat(512 << 10);
         blocker.send(encodeCommand("SET", "blocked", value));
         server.service.blockedRequestArrived.await();

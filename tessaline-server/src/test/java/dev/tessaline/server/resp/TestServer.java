@@ -16,10 +16,12 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -32,6 +34,7 @@ public final class TestServer implements AutoCloseable, Clock, PeerReachability 
     private final EventLoops loops = new EventLoops(1, fatalError::set);
     private final List<Client> clients = new ArrayList<>();
     final MemoryService service = new MemoryService(loops.getDataLoops().getFirst());
+    private final AtomicLong clockOffsetNanos = new AtomicLong();
     final RespServer server;
     final InetSocketAddress address;
     volatile Set<NodeAddress> disconnectedPeers = Set.of();
@@ -47,6 +50,14 @@ public final class TestServer implements AutoCloseable, Clock, PeerReachability 
     void startServing(TestClusterView cluster) {
         runOnControlLoop(() -> server.startServing(
                 cluster, this, cluster.getMembers().getFirst().id(), List.of(service)));
+    }
+
+    void advanceClock(Duration duration) {
+        clockOffsetNanos.addAndGet(duration.toNanos());
+    }
+
+    static RespSettings createSettings(int maxConnections, long maxBufferedBytes) {
+        return new RespSettings(null, null, maxConnections, maxBufferedBytes, RespSettings.DEFAULT.requestTimeout());
     }
 
     void runOnControlLoop(Runnable task) {
@@ -73,7 +84,7 @@ public final class TestServer implements AutoCloseable, Clock, PeerReachability 
 
     @Override
     public long getTimeNanos() {
-        return System.nanoTime();
+        return System.nanoTime() + clockOffsetNanos.get();
     }
 
     @Override

@@ -4,10 +4,10 @@ import dev.tessaline.checker.HistoryChecker;
 import dev.tessaline.checker.Operation;
 import dev.tessaline.checker.OperationType;
 import dev.tessaline.checker.Outcome;
+import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.Report;
 import dev.tessaline.core.replication.WriteResult;
-import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
@@ -118,7 +118,7 @@ public final class CheckedClient {
     }
 
     private Call sendWrite(
-            SimulatedNode coordinator, Key key, Call call, BiConsumer<KeyValueService, Callback<WriteResult>> write) {
+            SimulatedNode coordinator, Key key, Call call, BiConsumer<KeyValueService, ClientCall<WriteResult>> write) {
         ReplicaMonitor.Request request = monitor.beginRequest(key);
         connections.sendRequest(coordinator, call, write, result -> request.completeWrite(result.version()));
         return call;

@@ -1,10 +1,13 @@
 package dev.tessaline.simulator.client;
 
 import dev.tessaline.checker.Outcome;
+import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.runtime.EventLoop;
+import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.simulator.check.ReplyOutcomeChecker;
 import dev.tessaline.simulator.environment.SimulatedLoop;
 import dev.tessaline.simulator.node.NodeObserver;
@@ -21,9 +24,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries requests to coordinators, and fails those of a process that crashes as a closed connection would. */
 final class Connections implements NodeObserver {
+    /** Every this many calls, one starts without room for any value, and so has to reserve it and query again. */
+    private static final int CALLS_PER_SMALL_READ_LIMIT = 7;
+
     private final RandomGenerator random;
     private final Duration requestTimeout;
     private final Map<Call, SimulatedNode> openCalls = new LinkedHashMap<>();
+    private int callCount;
 
     Connections(NodeRegistry nodes) {
         this.random = nodes.getSimulation().createRandom();
@@ -32,7 +39,7 @@ final class Connections implements NodeObserver {
 
     /** Runs {@code request} on a random data loop of {@code node}, and completes {@code call} after {@code onSuccess}. */
     <T extends @Nullable Object> void sendRequest(
-            SimulatedNode node, Call call, BiConsumer<KeyValueService, Callback<T>> request, Consumer<T> onSuccess) {
+            SimulatedNode node, Call call, BiConsumer<KeyValueService, ClientCall<T>> request, Consumer<T> onSuccess) {
         if (!node.isMember()) {
             call.complete(Outcome.REFUSED);
             return;
@@ -51,8 +58,12 @@ final class Connections implements NodeObserver {
                     node.getHost().getProcess().info("request failed: " + failure.getMessage());
                     call.complete(getOutcome((RequestException) failure));
                 });
+        int maxReadBytes = ++callCount % CALLS_PER_SMALL_READ_LIMIT == 0 ? 1 : VersionedValue.MAX_VALUE_BYTES;
+        Environment environment = dataLoops.get(loopIndex).environment();
         loop.execute(() -> {
-            request.accept(node.getNode().getCoordinator(loopIndex), callback);
+            request.accept(
+                    node.getNode().getCoordinator(loopIndex),
+                    new SimulatedCall<T>(environment, requestTimeout, maxReadBytes, callback));
             ReplyOutcomeChecker.watchDeadline(loop, requestTimeout, call::isDone);
         });
     }

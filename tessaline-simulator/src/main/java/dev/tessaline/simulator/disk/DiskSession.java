@@ -132,6 +132,14 @@ public final class DiskSession implements RecordStore, MetadataStore {
     }
 
     @Override
+    public void scanKeys(TokenRange range, int maxWeight, Callback<Page<RecordHeader>> callback) {
+        readLater(
+                () -> readPage(
+                        streamHeaders(range, null), header -> header.key().getScanWeight(), maxWeight),
+                callback);
+    }
+
+    @Override
     public void scanPurgeCandidates(
             TokenRange range, @Nullable Key afterKey, int maxCount, Callback<Page<RecordHeader>> callback) {
         Predicate<RecordHeader> isCandidate =

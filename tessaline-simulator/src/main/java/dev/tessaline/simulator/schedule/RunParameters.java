@@ -39,7 +39,7 @@ record RunParameters(
         ProtocolSettings protocol = new ProtocolSettings(
                 MembershipSettings.DEFAULT,
                 drawOwnership(random),
-                drawReplication(random, severe),
+                ReplicationSettings.DEFAULT.withRequestTimeout(random.drawMillis(1000, 10_000)),
                 drawRepair(random, severe));
         return new RunParameters(
                 profile,
@@ -66,11 +66,6 @@ record RunParameters(
                 random.drawMillis(300, 4000),
                 random.drawMillis(1000, 60_000),
                 false);
-    }
-
-    private static ReplicationSettings drawReplication(RandomChoices random, boolean severe) {
-        ReplicationSettings settings = ReplicationSettings.DEFAULT.withRequestTimeout(random.drawMillis(1000, 10_000));
-        return (severe && random.drawBoolean(0.2)) ? settings.withMaxPendingBytes(random.drawInt(50, 400)) : settings;
     }
 
     private static RepairSettings drawRepair(RandomChoices random, boolean severe) {

@@ -10,7 +10,9 @@ import dev.tessaline.core.messaging.MessageDispatcher;
 import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.messaging.Sender;
 import dev.tessaline.core.node.AdminException;
+import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.KeyValueService;
+import dev.tessaline.core.replication.ReplicationSettings;
 import dev.tessaline.core.replication.Report;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.Key;
@@ -19,6 +21,7 @@ import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.wire.WireFormatException;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
+import dev.tessaline.simulator.client.SimulatedCall;
 import dev.tessaline.simulator.disk.SimulatedDisk;
 import dev.tessaline.simulator.environment.Packet;
 import dev.tessaline.simulator.environment.SimulatedLoop;
@@ -154,11 +157,11 @@ class MessageFuzzTest {
             for (SimulatedNode node : cluster.getNodes().getRunningMembers()) {
                 KeyValueService service = node.getNode().getCoordinator(0);
                 for (int index = 0; index < 5; index++) {
-                    service.set(drawKey(), new byte[8], VersionedValue.NO_EXPIRY, ignoreResult());
-                    service.setNewer(drawKey(), new Report(index, new byte[8]), ignoreResult());
-                    service.delete(drawKey(), ignoreResult());
-                    service.get(drawKey(), ignoreResult());
-                    service.scan(random.nextLong(), 5, ignoreResult());
+                    service.set(drawKey(), new byte[8], VersionedValue.NO_EXPIRY, createCall(node));
+                    service.setNewer(drawKey(), new Report(index, new byte[8]), createCall(node));
+                    service.delete(drawKey(), createCall(node));
+                    service.get(drawKey(), createCall(node));
+                    service.scan(random.nextLong(), 5, createCall(node));
                 }
             }
             cluster.runFor(STEP_DURATION);
@@ -236,8 +239,12 @@ class MessageFuzzTest {
             return Key.of("key-" + random.nextInt(100));
         }
 
-        private static <T> Callback<T> ignoreResult() {
-            return Callback.of(_ -> {}, _ -> {});
+        private static <T> ClientCall<T> createCall(SimulatedNode node) {
+            return new SimulatedCall<>(
+                    node.getHost().getProcess().getDataLoops().getFirst().environment(),
+                    ReplicationSettings.DEFAULT.requestTimeout(),
+                    VersionedValue.MAX_VALUE_BYTES,
+                    Callback.of(_ -> {}, _ -> {}));
         }
     }
 }

@@ -8,13 +8,14 @@ import dev.tessaline.core.ownership.descriptor.ProcessRef;
 import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
-import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.ReplicationSettings;
 import dev.tessaline.core.replication.Report;
+import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.RequestException.Kind;
 import dev.tessaline.core.replication.ScanPage;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Version;
@@ -190,10 +191,10 @@ class CoordinatorTest {
         network.partition(List.of(first.host));
         Duration timeout = ReplicationSettings.DEFAULT.requestTimeout();
         for (Duration elapsed = Duration.ZERO; elapsed.compareTo(timeout) < 0; elapsed = elapsed.plusMillis(250)) {
-            KeyValueService service = first.coordinator.withElapsedTime(elapsed.toNanos());
-            CompletableFuture<VersionedValue> read = StaticCluster.startRequest(callback -> service.get(KEY, callback));
+            CompletableFuture<VersionedValue> read =
+                    first.startRequest(timeout.minus(elapsed), call -> first.coordinator.get(KEY, call));
             CompletableFuture<WriteResult> write =
-                    StaticCluster.startRequest(callback -> service.delete(Key.of("other"), callback));
+                    first.startRequest(timeout.minus(elapsed), call -> first.coordinator.delete(Key.of("other"), call));
             assertThat(cluster.awaitCompletion(CompletableFuture.allOf(read, write)))
                     .isLessThan(timeout.minus(elapsed));
             assertThat(List.of(cluster.awaitFailure(read), cluster.awaitFailure(write)))
@@ -245,48 +246,70 @@ class CoordinatorTest {
     }
 
     @Test
-    void hotKeyCostsTwoBatchesAndExcessIsRefused() {
+    void hotKeyCostsTwoBatches() {
         List<Packet> packets = new ArrayList<>();
         network.addSendListener(packets::add);
-        int limit = ReplicationSettings.DEFAULT.maxPendingRequests();
-        List<CompletableFuture<WriteResult>> writes = IntStream.rangeClosed(1, limit)
+        int writeCount = 8192;
+        List<CompletableFuture<WriteResult>> writes = IntStream.rangeClosed(1, writeCount)
                 .mapToObj(index -> first.set(KEY, "v" + index))
                 .toList();
-        assertThat(cluster.awaitFailure(first.set(KEY, "excess"))).isEqualTo(Kind.OVERLOADED);
+
         writes.forEach(cluster::awaitResult);
         assertThat(packets.stream().filter(packet -> packet.type() == STORE_TYPE))
                 .hasSize(4);
-        assertThat(cluster.awaitResult(second.get(KEY))).isEqualTo("v" + limit);
+        assertThat(cluster.awaitResult(second.get(KEY))).isEqualTo("v" + writeCount);
     }
 
     @Test
-    void unexpectedlyLargeValuesAreReadAFewAtATime() {
-        String value = "x".repeat(4 << 20);
-        List<Key> keys = IntStream.range(0, 12)
-                .mapToObj(index -> Key.of("large" + index))
-                .toList();
-        keys.forEach(key -> List.of(first, second, third).forEach(node -> node.plantRecord(key, 5, value)));
-        NetworkRule heldValues = network.hold(packet ->
-                packet.payload().length > value.length() && packet.source().equals(first.host));
-        second.host.crash();
-        List<CompletableFuture<String>> reads = keys.stream().map(outsider::get).toList();
-        third.host.pause(Duration.ofMillis(100));
-        cluster.simulation.runFor(Duration.ofMillis(90));
-        assertThat(heldValues.getMatchCount()).isBetween(1L, 2L);
+    void largeValueIsNotSentUntilItsCallHasRoom() {
+        String value = "x".repeat(100_000);
+        List.of(first, second, third).forEach(node -> node.plantRecord(KEY, 5, value));
+        NetworkRule heldValues = network.hold(packet -> packet.payload().length > value.length());
+        List<Completion> reservations = new ArrayList<>();
+        outsider.reservationHandler = reservations::add;
+
+        CompletableFuture<String> read = outsider.get(KEY);
+        cluster.simulation.runFor(Duration.ofMillis(300));
+        assertThat(heldValues.getMatchCount()).isZero();
+
         heldValues.release();
-        reads.forEach(read -> assertThat(cluster.awaitResult(read)).hasSameSizeAs(value));
+        reservations.getFirst().onComplete(null);
+        assertThat(cluster.awaitResult(read)).isEqualTo(value);
     }
 
     @Test
-    void smallRequestsDoNotWaitBehindLargeValues() {
-        String largeValue = "x".repeat(VersionedValue.MAX_VALUE_BYTES);
-        NetworkRule heldValues = network.hold(packet -> packet.payload().length > largeValue.length());
-        List<CompletableFuture<WriteResult>> largeWrites =
-                List.of(first.set(Key.of("large0"), largeValue), first.set(Key.of("large1"), largeValue));
+    void refusedReservationFailsTheReadAndFreesItsKey() {
+        first.plantRecord(KEY, 5, "x".repeat(100_000));
+        first.reservationHandler = completion -> completion.onComplete(new RequestException(Kind.OVERLOADED));
+
+        CompletableFuture<String> read = first.get(KEY);
         cluster.awaitResult(first.set(KEY, "small"));
-        assertThat(heldValues.getMatchCount()).isEqualTo(2);
-        heldValues.release();
-        largeWrites.forEach(cluster::awaitResult);
+
+        assertThat(cluster.awaitFailure(read)).isEqualTo(Kind.OVERLOADED);
+        assertThat(cluster.awaitResult(second.get(KEY))).isEqualTo("small");
+    }
+
+    @Test
+    void scanPagesOfLongKeysAreBoundedInBytes() {
+        List<Key> keys = plantKeys(300, "k".repeat(4000), "value", List.of(first, second, third));
+
+        for (int recordCount : new int[] {1, 2000}) {
+            List<List<Key>> pages = scanPages(recordCount);
+            assertThat(pages).allMatch(page -> page.size() * 4000 < 256 << 10);
+            assertThat(pages.stream().flatMap(List::stream)).containsExactlyElementsOf(keys);
+        }
+    }
+
+    @Test
+    void scanReadsLargeUndecidedValuesOneAtATimeAndEndsSlowPagesEarly() {
+        third.host.crash();
+        List<Key> keys = plantKeys(200, "key", "x".repeat(5000), List.of(first));
+        second.host.getDisk().setLatency(Duration.ofMillis(10));
+
+        List<List<Key>> pages = scanPages(2000);
+
+        assertThat(pages).hasSizeGreaterThan(1);
+        assertThat(pages.stream().flatMap(List::stream)).containsExactlyElementsOf(keys);
     }
 
     @Test
@@ -386,15 +409,30 @@ class CoordinatorTest {
             }
         }
         cluster.awaitResult(first.set(KEY, "expired", 1));
-        List<Key> found = new ArrayList<>();
+        assertThat(scanPages(3).stream().flatMap(List::stream))
+                .isSorted()
+                .containsExactlyInAnyOrderElementsOf(expected);
+    }
+
+    private static List<Key> plantKeys(int keyCount, String prefix, String value, List<TestNode> replicas) {
+        List<Key> keys = IntStream.range(0, keyCount)
+                .mapToObj(index -> Key.of(prefix + index))
+                .sorted()
+                .toList();
+        replicas.forEach(node -> keys.forEach(key -> node.plantRecord(key, 5, value)));
+        return keys;
+    }
+
+    private List<List<Key>> scanPages(int recordCount) {
+        List<List<Key>> pages = new ArrayList<>();
         ScanPage page = null;
         while (page == null || !page.isLast()) {
             long firstToken = page == null ? Long.MIN_VALUE : page.lastToken() + 1;
-            page = cluster.awaitResult(StaticCluster.<ScanPage>startRequest(
-                    callback -> outsider.coordinator.scan(firstToken, 3, callback)));
-            found.addAll(page.keys());
+            page = cluster.awaitResult(
+                    outsider.<ScanPage>startRequest(call -> outsider.coordinator.scan(firstToken, recordCount, call)));
+            pages.add(page.keys());
         }
-        assertThat(found).isSorted().containsExactlyInAnyOrderElementsOf(expected);
+        return pages;
     }
 
     private NetworkRule dropRequestsToNonOwners(int type) {

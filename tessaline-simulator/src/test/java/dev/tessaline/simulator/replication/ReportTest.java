@@ -90,12 +90,11 @@ class ReportTest {
 
     private boolean restore(long eventTimeMillis) {
         Report report = new Report(eventTimeMillis, ("at" + eventTimeMillis).getBytes(StandardCharsets.UTF_8));
-        return cluster.awaitResult(StaticCluster.<Boolean>startRequest(
-                callback -> second.coordinator.restoreReport(KEY, report, callback)));
+        return cluster.awaitResult(
+                second.<Boolean>startRequest(callback -> second.coordinator.restoreReport(KEY, report, callback)));
     }
 
     private VersionedValue readRecord(TestNode node) {
-        return cluster.awaitResult(
-                StaticCluster.<VersionedValue>startRequest(callback -> node.coordinator.get(KEY, callback)));
+        return cluster.awaitResult(node.<VersionedValue>startRequest(callback -> node.coordinator.get(KEY, callback)));
     }
 }

@@ -7,6 +7,7 @@ import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
+import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.Coordinator;
 import dev.tessaline.core.replication.PurgeFence;
 import dev.tessaline.core.replication.Replica;
@@ -20,10 +21,13 @@ import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.TestClusterView;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.simulator.client.SimulatedCall;
 import dev.tessaline.simulator.environment.SimulatedHost;
 import dev.tessaline.simulator.environment.SimulatedLoop;
 import dev.tessaline.simulator.environment.SimulatedProcess;
@@ -66,12 +70,6 @@ final class StaticCluster {
                 List.of());
     }
 
-    static <T> CompletableFuture<T> startRequest(Consumer<Callback<T>> request) {
-        CompletableFuture<T> result = new CompletableFuture<>();
-        request.accept(Callback.of(result::complete, result::completeExceptionally));
-        return result;
-    }
-
     /** Returns the latency of a request, at a finer resolution than {@link Simulation#runUntil} has. */
     Duration awaitCompletion(CompletableFuture<?> result) {
         Duration elapsed = Duration.ZERO;
@@ -96,6 +94,10 @@ final class StaticCluster {
         final SimulatedHost host;
         final Member member;
         final Coordinator coordinator;
+        /** Decides each reservation of room for a value above 1 KiB. */
+        Consumer<Completion> reservationHandler = completion -> completion.onComplete(null);
+
+        private final Environment environment;
         long replicatedRound;
         long purgedRound;
         private final PublishedRanges ranges = new PublishedRanges();
@@ -107,6 +109,7 @@ final class StaticCluster {
             SimulatedProcess process = host.startProcess(1);
             process.getLocalProcess().setIdentity(1, member.id(), 1);
             SimulatedLoop loop = process.getDataLoops().getFirst();
+            environment = loop.environment();
             Replica replica = new Replica(loop.environment(), loop.dispatcher(), loop.store(), view, ranges, this);
             coordinator = new Coordinator(
                     ReplicationSettings.DEFAULT,
@@ -119,18 +122,31 @@ final class StaticCluster {
                     replica);
         }
 
+        <T> CompletableFuture<T> startRequest(Consumer<ClientCall<T>> request) {
+            return startRequest(ReplicationSettings.DEFAULT.requestTimeout(), request);
+        }
+
+        <T> CompletableFuture<T> startRequest(Duration timeout, Consumer<ClientCall<T>> request) {
+            CompletableFuture<T> result = new CompletableFuture<>();
+            request.accept(
+                    new SimulatedCall<T>(
+                            environment, timeout, 1024, Callback.of(result::complete, result::completeExceptionally)) {
+                        @Override
+                        public void reserveReadBytes(int valueBytes, Completion completion) {
+                            super.reserveReadBytes(valueBytes, _ -> reservationHandler.accept(completion));
+                        }
+                    });
+            return result;
+        }
+
         void publishState(TokenRange range, ReplicaState state) {
             states.put(range, state);
             ranges.publish(states.createSnapshot(Function.identity()));
         }
 
         CompletableFuture<String> get(Key key) {
-            return startRequest(callback -> coordinator.get(
-                    key,
-                    Callback.of(
-                            value -> callback.onSuccess(
-                                    value == null ? null : new String(value.value(), StandardCharsets.UTF_8)),
-                            callback::onFailure)));
+            return this.<VersionedValue>startRequest(call -> coordinator.get(key, call))
+                    .thenApply(value -> value == null ? null : new String(value.value(), StandardCharsets.UTF_8));
         }
 
         CompletableFuture<WriteResult> set(Key key, String value) {

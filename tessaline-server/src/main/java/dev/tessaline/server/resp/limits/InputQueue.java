@@ -11,7 +11,7 @@ import java.util.Queue;
  *
  * <p>A connection reads ahead of its parser, because the arrival time of bytes in the socket buffer is unknown.
  */
-public final class InputQueue {
+final class InputQueue {
     private static final int MAX_READ_AHEAD_BYTES = 1 << 20;
     private static final int INPUT_OVERHEAD_BYTES = 128;
 
@@ -21,13 +21,13 @@ public final class InputQueue {
 
     private record Input(ByteBuf bytes, long arrivalNanos, int reservedBytes) {}
 
-    public InputQueue(BufferBudget budget) {
+    InputQueue(BufferBudget budget) {
         this.budget = budget;
         this.account = budget.openAccount();
     }
 
     /** Takes ownership of {@code bytes}. Behind other input they move to the heap, where the budget bounds them. */
-    public void add(ByteBuf bytes, long arrivalNanos) {
+    void add(ByteBuf bytes, long arrivalNanos) {
         if (inputs.isEmpty()) {
             inputs.add(new Input(bytes, arrivalNanos, 0));
             return;
@@ -39,29 +39,29 @@ public final class InputQueue {
         inputs.add(copy);
     }
 
-    public boolean isEmpty() {
+    boolean isEmpty() {
         return inputs.isEmpty();
     }
 
-    public boolean canReadAhead() {
+    boolean canReadAhead() {
         return account.getUsedBytes() < MAX_READ_AHEAD_BYTES && !budget.isOverQuarterFull();
     }
 
-    public ByteBuf getFirstBytes() {
+    ByteBuf getFirstBytes() {
         return inputs.element().bytes;
     }
 
-    public long getFirstArrivalNanos() {
+    long getFirstArrivalNanos() {
         return inputs.element().arrivalNanos;
     }
 
-    public void removeFirstIfConsumed() {
+    void removeFirstIfConsumed() {
         if (!getFirstBytes().isReadable()) {
             removeFirst();
         }
     }
 
-    public void clear() {
+    void clear() {
         while (!inputs.isEmpty()) {
             removeFirst();
         }

@@ -1,17 +1,26 @@
 package dev.tessaline.server.resp.protocol;
 
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Bounds the heap that client connections hold for requests and replies. Thread-safe. */
 public final class BufferBudget {
-    /** Accounts draw whole units, rounded down. So small requests touch no shared state and are never refused. */
-    private static final int UNIT_BYTES = 32 << 10;
+    /** How often a connection that waits for memory checks again. */
+    public static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+    private static final int MIN_UNIT_BYTES = 4 << 10;
+    private static final int MAX_UNIT_BYTES = 32 << 10;
+
+    /** Accounts draw whole units, rounded down. So a connection with one small request is never delayed or refused. */
+    private final int unitBytes;
 
     private final long maxUnitCount;
     private final AtomicLong usedUnitCount = new AtomicLong();
 
-    public BufferBudget(long maxBytes) {
-        this.maxUnitCount = maxBytes / UNIT_BYTES;
+    /** The more connections there may be, the less each may hold without drawing on {@code maxBytes}. */
+    public BufferBudget(long maxBytes, int maxConnectionCount) {
+        this.unitBytes = Math.clamp(maxBytes / maxConnectionCount, MIN_UNIT_BYTES, MAX_UNIT_BYTES);
+        this.maxUnitCount = maxBytes / unitBytes;
     }
 
     public boolean isOverHalfFull() {
@@ -36,18 +45,23 @@ public final class BufferBudget {
         }
 
         /** Returns the most that this account can reserve, which needs all others to be empty. */
-        long getMaxBytes() {
-            return maxUnitCount * UNIT_BYTES;
+        public long getMaxBytes() {
+            return maxUnitCount * unitBytes;
         }
 
-        /** Returns whether {@code byteCount} should wait, so that half of the budget stays available for replies. */
+        /** Returns whether an argument of {@code byteCount} should wait. Large ones leave half of the budget to replies. */
         boolean shouldDefer(long byteCount) {
-            return byteCount >= UNIT_BYTES && isOverHalfFull();
+            return (byteCount >= MAX_UNIT_BYTES && isOverHalfFull()) || !canReserve(byteCount);
         }
 
-        public boolean canReserve(long byteCount) {
-            long unitCount = (usedBytes + byteCount) / UNIT_BYTES;
-            return unitCount == 0 || usedUnitCount.get() + unitCount - usedBytes / UNIT_BYTES <= maxUnitCount;
+        /** Returns whether the connection may pipeline another command. A quarter of the budget is left to those in progress. */
+        public boolean hasRoomForCommand() {
+            return usedBytes < unitBytes || usedUnitCount.get() <= maxUnitCount - maxUnitCount / 4;
+        }
+
+        boolean canReserve(long byteCount) {
+            long unitCount = (usedBytes + byteCount) / unitBytes;
+            return unitCount == 0 || usedUnitCount.get() + unitCount - usedBytes / unitBytes <= maxUnitCount;
         }
 
         public boolean tryReserve(long byteCount) {
@@ -63,7 +77,7 @@ public final class BufferBudget {
             if (closed) {
                 return;
             }
-            long unitChange = (usedBytes + byteCount) / UNIT_BYTES - usedBytes / UNIT_BYTES;
+            long unitChange = (usedBytes + byteCount) / unitBytes - usedBytes / unitBytes;
             usedBytes += byteCount;
             if (unitChange != 0) {
                 usedUnitCount.addAndGet(unitChange);

@@ -11,7 +11,7 @@ public final class ReplyEncoder {
     private static final int CRLF = '\r' << 8 | '\n';
     private static final byte[] VERBATIM_FORMAT = "txt:".getBytes(US_ASCII);
     /** A type byte, a signed 64-bit decimal, a verbatim format and two line terminators. */
-    private static final int MAX_FRAMING_BYTES = 32;
+    static final int MAX_FRAMING_BYTES = 32;
 
     private ReplyEncoder() {}
 
@@ -67,13 +67,17 @@ public final class ReplyEncoder {
         output.writeBytes(bytes).writeShort(CRLF);
     }
 
-    private static void writeAggregate(ByteBuf output, Reply.Aggregate aggregate, boolean resp3) {
+    static void writeAggregateHeader(ByteBuf output, Reply.Aggregate aggregate, boolean resp3) {
         int elementCount = aggregate.elements().size();
         switch (resp3 ? aggregate.type() : Reply.AggregateType.ARRAY) {
             case ARRAY -> writeHeader(output, '*', elementCount);
             case SET -> writeHeader(output, '~', elementCount);
             case MAP -> writeHeader(output, '%', elementCount / 2);
         }
+    }
+
+    private static void writeAggregate(ByteBuf output, Reply.Aggregate aggregate, boolean resp3) {
+        writeAggregateHeader(output, aggregate, resp3);
         for (Reply element : aggregate.elements()) {
             writeReply(output, element, resp3);
         }

@@ -60,7 +60,7 @@ public final class RequestParser {
         return remainingArgumentCount > 0 || lineLength > 0;
     }
 
-    /** Returns whether parsing is paused before a large argument, until {@link #resume} finds memory for it. */
+    /** Returns whether parsing is paused before an argument, until {@link #resume} finds memory for it. */
     public boolean isAwaitingMemory() {
         return awaitingMemory;
     }

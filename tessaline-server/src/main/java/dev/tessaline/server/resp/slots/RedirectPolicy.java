@@ -7,7 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether one connection gets MOVED. Confined to that connection's loop.
+ * Decides whether one connection needs MOVED. Confined to that connection's loop.
  *
  * <p>Cluster clients reload their slot map only on MOVED, and plain clients fail on it. Neither says which kind it is, and
  * cluster clients load the map over a separate connection. But they differ in the keys that they send: those of a
@@ -16,8 +16,7 @@ import org.jspecify.annotations.Nullable;
  * broken. Slots are counted by blocks that are longer than a node's runs of slots, so that neither repeated keys nor keys
  * in SCAN order add evidence.
  *
- * <p>Such a connection is redirected for a few of the slots that have moved, and for those always, which keeps the
- * commands on one key in order. All other keys are served as usual.
+ * <p>Such a connection is redirected for a few of the slots that have moved. All other keys are served as usual.
  */
 public final class RedirectPolicy {
     private static final int FIRST_RUN_EVIDENCE_BITS = 32;
@@ -41,27 +40,32 @@ public final class RedirectPolicy {
         enabled = newValue;
     }
 
-    /** Observes a command on {@code slot}. Returns where to redirect it, or null to serve it here. */
-    public @Nullable NodeAddress findRedirect(HintHistory history, int slot) {
-        if (!enabled) {
-            return null;
-        }
-        if (historyVersion != history.getVersion()) {
+    /** Observes a command on {@code slot}, and returns whether the connection is one that can be redirected. */
+    public boolean observeSlot(HintHistory history, int slot) {
+        if (enabled && !followsSlotMap) {
             adoptHistory(history);
+            gatherEvidence(history, slot, history.getMapMask(slot));
         }
-        int slotMapMask = history.getMapMask(slot);
-        if (!followsSlotMap) {
-            gatherEvidence(history, slot, slotMapMask);
+        return enabled && followsSlotMap;
+    }
+
+    /** Returns where to redirect a command on {@code slot}, or null to answer it here. */
+    public @Nullable NodeAddress findRedirect(HintHistory history, int slot) {
+        if (!enabled || !followsSlotMap) {
             return null;
         }
+        adoptHistory(history);
         SlotMap redirectMap = history.getRedirectMap();
-        boolean moved = (slotMapMask & 1) == 0;
+        boolean moved = (history.getMapMask(slot) & 1) == 0;
         return moved && redirectMap != null && selectForRedirect(slot)
                 ? redirectMap.getNode(slot).address()
                 : null;
     }
 
     private void adoptHistory(HintHistory history) {
+        if (historyVersion == history.getVersion()) {
+            return;
+        }
         if (mapMask != ALL_MAPS) {
             mapMask <<= Math.min(history.getVersion() - historyVersion, Integer.SIZE - 1);
         }

@@ -43,6 +43,13 @@ public record ScanKind<T>(
             KeyedValue::key,
             KeyedValue::getSizeBytes);
     public static final ScanKind<RecordHeader> HEADERS = createHeaderKind(ColdFamily.RECORDS, LogEntry::decodeHeader);
+    public static final ScanKind<RecordHeader> KEYS = new ScanKind<RecordHeader>(
+            HEADERS.family,
+            HEADERS.entryDecoder,
+            HEADERS.rowDecoder,
+            HEADERS.keyGetter,
+            header -> header.key().getScanWeight());
+
     public static final ScanKind<RecordHeader> PURGE_CANDIDATES = createHeaderKind(
             ColdFamily.PURGE_CANDIDATES, (entry, key) -> entry.isPurgeCandidate() ? entry.decodeHeader(key) : null);
 

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 class RequestParserTest {
     private final SplittableRandom random = new SplittableRandom(1);
-    private final BufferBudget budget = new BufferBudget(1 << 20);
+    private final BufferBudget budget = new BufferBudget(1 << 20, 1);
 
     @Test
     void decodesBinaryRequestsWhereverTheInputIsSplit() throws ProtocolException {

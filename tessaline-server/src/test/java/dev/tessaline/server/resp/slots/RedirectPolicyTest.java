@@ -94,7 +94,7 @@ class RedirectPolicyTest {
     }
 
     private static List<Integer> findRedirectedSlots(RedirectPolicy policy, HintHistory history, IntStream slots) {
-        return slots.filter(slot -> policy.findRedirect(history, slot) != null)
+        return slots.filter(slot -> policy.observeSlot(history, slot) && policy.findRedirect(history, slot) != null)
                 .distinct()
                 .boxed()
                 .toList();

@@ -1,0 +1,104 @@
+package dev.tessaline.server.resp;
+
+import dev.tessaline.core.replication.ClientCall;
+import dev.tessaline.core.replication.KeyValueService;
+import dev.tessaline.core.replication.RequestException;
+import dev.tessaline.server.resp.protocol.Reply;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The coordinator operations of one data command, which {@link OperationRunner} starts in order. Confined to the connection's loop.
+ *
+ * <p>The first failure stops further operations and becomes the reply. A write that may have changed any key fails with
+ * UNCERTAIN, because the other error codes promise that nothing was applied.
+ */
+abstract class OperationGroup<T extends @Nullable Object> {
+    private static final Map<RequestException.Kind, Reply> FAILURE_REPLIES = Arrays.stream(
+                    RequestException.Kind.values())
+            .collect(Collectors.toUnmodifiableMap(
+                    kind -> kind, kind -> Reply.ofError(kind + " " + kind.getDescription())));
+    private static final Reply PARTIAL_WRITE =
+            Reply.ofError("UNCERTAIN the write failed for at least one key; each key may or may not be changed");
+
+    final Request request;
+    private final boolean write;
+    private final Reply[] results;
+    private int startedCount;
+    private int finishedCount;
+    private boolean possiblyApplied;
+    private @Nullable Reply failure;
+
+    OperationGroup(Request request, int operationCount) {
+        this.request = request;
+        this.write = request.getCommand().category() == Command.Category.WRITE;
+        this.results = new Reply[operationCount];
+    }
+
+    /** Returns the bytes that the operation at {@code index} is likely to exchange with one replica. */
+    abstract int estimateTransferBytes(int index);
+
+    /** Returns the memory to reserve for a result before its operation starts. */
+    abstract int estimateResultBytes();
+
+    abstract void startOperation(int index, KeyValueService service, ClientCall<T> call);
+
+    abstract Reply formatResult(T result);
+
+    abstract Reply combineResults(List<Reply> replies);
+
+    /** Returns whether the group starts only once the earlier operations of its connection have finished. */
+    boolean isAfterEarlierOperations() {
+        return false;
+    }
+
+    final boolean isWrite() {
+        return write;
+    }
+
+    final boolean hasUnstartedOperation() {
+        return failure == null && startedCount < results.length;
+    }
+
+    final int getNextIndex() {
+        return startedCount;
+    }
+
+    /** Counts the next operation as started and returns its index. The caller reports its outcome. */
+    final int takeNextIndex() {
+        return startedCount++;
+    }
+
+    final void handleResult(int index, T result) {
+        Reply reply = formatResult(result);
+        // The reply to a write is smaller than its arguments, and an applied write must not be refused.
+        results[index] = write ? reply : request.reserveReply(reply);
+        if (results[index] instanceof Reply.Failure) {
+            failure = results[index];
+        }
+        possiblyApplied = true;
+        finishOperation();
+    }
+
+    final void handleFailure(RequestException.Kind kind) {
+        failure = FAILURE_REPLIES.get(kind);
+        possiblyApplied |= kind == RequestException.Kind.UNCERTAIN;
+        finishOperation();
+    }
+
+    private void finishOperation() {
+        if (++finishedCount == startedCount && !hasUnstartedOperation()) {
+            request.completeWithReserved(createReply());
+        }
+    }
+
+    private Reply createReply() {
+        if (failure == null) {
+            return combineResults(Arrays.asList(results));
+        }
+        return write && possiblyApplied && results.length > 1 ? PARTIAL_WRITE : failure;
+    }
+}

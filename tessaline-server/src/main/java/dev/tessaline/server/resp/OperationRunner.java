@@ -1,0 +1,281 @@
+package dev.tessaline.server.resp;
+
+import dev.tessaline.core.replication.ClientCall;
+import dev.tessaline.core.replication.RequestException;
+import dev.tessaline.core.runtime.Cancellable;
+import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.server.resp.limits.AdmissionQueue;
+import dev.tessaline.server.resp.limits.OperationBudget;
+import dev.tessaline.server.resp.protocol.BufferBudget;
+import java.time.Duration;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts the operations of one connection in command order, each once the {@link OperationBudget} and the client buffers have
+ * room for it. Later commands wait meanwhile, so an overloaded node slows its connections. Confined to the connection's loop.
+ *
+ * <p>An operation gets its deadline when it starts. Waiting behind operations that are served does not count. Once one of them
+ * times out, the wait until then does count, so a pipeline fails within one timeout of its arrival instead of one per command.
+ */
+final class OperationRunner {
+    /** The sizes of a new connection's values are unknown. Each finished operation allows one more at a time. */
+    private static final int INITIAL_CONCURRENCY = 16;
+
+    private static final long MAX_EXPECTED_RESULT_BYTES = 8 << 20;
+
+    private final ServerState server;
+    private final ServerState.DataLoop loop;
+    private final OperationBudget budget;
+    private final BufferBudget.Account account;
+    private final Runnable onProgress;
+    private final long timeoutNanos;
+    private @Nullable OperationGroup<?> group;
+    private @Nullable Cancellable pendingWait;
+    private OptionalLong waitStartNanos = OptionalLong.empty();
+    /** The share that the next operation has acquired, or 0. */
+    private int admittedBytes;
+
+    private long runningShareBytes;
+    private long expectedResultBytes;
+    private int runningCount;
+    private long maxRunningCount = INITIAL_CONCURRENCY;
+    private long lastTimeoutNanos;
+    private long lastRefusalNanos;
+
+    /** {@code onProgress} runs when an operation has finished or a wait has ended. */
+    OperationRunner(ServerState server, ServerState.DataLoop loop, BufferBudget.Account account, Runnable onProgress) {
+        this.server = server;
+        this.loop = loop;
+        this.budget = loop.budget();
+        this.account = account;
+        this.onProgress = onProgress;
+        this.timeoutNanos = server.getRequestTimeout().toNanos();
+        this.lastTimeoutNanos = server.getClock().getTimeNanos();
+        this.lastRefusalNanos = lastTimeoutNanos;
+    }
+
+    /** Requires that the previous group has no unstarted operation. */
+    void submitGroup(OperationGroup<?> newGroup) {
+        group = newGroup;
+    }
+
+    boolean hasUnstartedOperation() {
+        return group != null;
+    }
+
+    /** Gives up the operations that have not started. */
+    void discardGroup() {
+        if (pendingWait != null) {
+            pendingWait.cancel();
+            pendingWait = null;
+        }
+        releaseAdmission();
+        waitStartNanos = OptionalLong.empty();
+        group = null;
+    }
+
+    /** Starts or refuses the next operation. Returns false if there is none, or it has to wait. */
+    boolean startNextOperation(long nowNanos) {
+        OperationGroup<?> current = group;
+        if (current == null || pendingWait != null) {
+            return false;
+        }
+        if (!server.isServing()) {
+            return pollOrRefuse(current, nowNanos, server.getRequestTimeout(), RequestException.Kind.NOTREADY);
+        }
+        if (admittedBytes == 0 && (mustAwaitOwnOperation(current) || !acquireShare(current, nowNanos))) {
+            return false;
+        }
+        int resultBytes = current.estimateResultBytes();
+        if (resultBytes > 0 && !account.tryReserve(resultBytes)) {
+            if (runningCount > 0 || current.getNextIndex() == 0) {
+                releaseAdmission();
+                return runningCount == 0
+                        && pollOrRefuse(current, nowNanos, AdmissionQueue.MAX_WAIT, RequestException.Kind.OVERLOADED);
+            }
+            // Commands that hold part of their replies could deadlock if they waited for more memory.
+            resultBytes = 0;
+        }
+        startOperation(current, resultBytes, nowNanos);
+        return true;
+    }
+
+    private boolean mustAwaitOwnOperation(OperationGroup<?> current) {
+        return runningCount >= (current.isAfterEarlierOperations() ? 1 : maxRunningCount)
+                || expectedResultBytes >= MAX_EXPECTED_RESULT_BYTES
+                || budget.exceedsFairShare(runningShareBytes);
+    }
+
+    /** Returns false if the operation has to wait in its queue. */
+    private boolean acquireShare(OperationGroup<?> current, long nowNanos) {
+        int shareBytes = budget.getShareBytes(current.estimateTransferBytes(current.getNextIndex()));
+        AdmissionQueue queue = budget.getQueue(shareBytes);
+        if (queue.tryAcquire(shareBytes)) {
+            admittedBytes = shareBytes;
+            return true;
+        }
+        Duration maxWait = beginWait(current, nowNanos, AdmissionQueue.MAX_WAIT);
+        pendingWait = queue.acquire(shareBytes, false, loop.eventLoop(), maxWait, refusal -> {
+            pendingWait = null;
+            if (server.getLastTimeoutNanos() - nowNanos > 0) {
+                lastTimeoutNanos = server.getLastTimeoutNanos();
+            }
+            if (refusal == null) {
+                admittedBytes = shareBytes;
+            } else {
+                refuseOperation(current, RequestException.Kind.OVERLOADED);
+            }
+            onProgress.run();
+        });
+        return false;
+    }
+
+    private void releaseAdmission() {
+        if (admittedBytes > 0) {
+            budget.getQueue(admittedBytes).release(admittedBytes);
+            admittedBytes = 0;
+        }
+    }
+
+    /** Returns what remains of {@code maxWait}. A command that was already waiting behind a refused one has none left. */
+    private Duration beginWait(OperationGroup<?> current, long nowNanos, Duration maxWait) {
+        waitStartNanos = OptionalLong.of(waitStartNanos.orElse(nowNanos));
+        Duration remaining = maxWait.minusNanos(nowNanos - waitStartNanos.getAsLong());
+        return remaining.isNegative() || lastRefusalNanos - current.request.getArrivalNanos() > 0
+                ? Duration.ZERO
+                : remaining;
+    }
+
+    /** Returns true if the operation was refused because it has waited for {@code maxWait}. */
+    private boolean pollOrRefuse(
+            OperationGroup<?> current, long nowNanos, Duration maxWait, RequestException.Kind kind) {
+        if (beginWait(current, nowNanos, maxWait).isZero()) {
+            refuseOperation(current, kind);
+            return true;
+        }
+        pendingWait = loop.eventLoop().schedule(BufferBudget.POLL_INTERVAL, () -> {
+            pendingWait = null;
+            onProgress.run();
+        });
+        return false;
+    }
+
+    private void refuseOperation(OperationGroup<?> current, RequestException.Kind kind) {
+        lastRefusalNanos = server.getClock().getTimeNanos();
+        current.takeNextIndex();
+        current.handleFailure(kind);
+        discardGroup();
+    }
+
+    private <T extends @Nullable Object> void startOperation(
+            OperationGroup<T> current, int resultBytes, long nowNanos) {
+        long usedNanos = Math.max(0, lastTimeoutNanos - current.request.getArrivalNanos());
+        Call<T> call = new Call<T>(current, nowNanos + timeoutNanos - usedNanos);
+        call.holdShare(admittedBytes, resultBytes);
+        admittedBytes = 0;
+        waitStartNanos = OptionalLong.empty();
+        if (runningCount++ == 0) {
+            budget.addActiveConnections(1);
+        }
+        current.startOperation(call.index, server.getBackend().services().get(loop.index()), call);
+        discardGroupIfDone();
+    }
+
+    private void discardGroupIfDone() {
+        if (group != null && !group.hasUnstartedOperation()) {
+            discardGroup();
+        }
+    }
+
+    /** One running operation, with its deadline and its share of the budget. */
+    private final class Call<T extends @Nullable Object> implements ClientCall<T> {
+        private final OperationGroup<T> owner;
+        private final int index;
+        private final long deadlineNanos;
+        private int shareBytes;
+        private int resultBytes;
+        private boolean finished;
+
+        Call(OperationGroup<T> owner, long deadlineNanos) {
+            this.owner = owner;
+            this.index = owner.takeNextIndex();
+            this.deadlineNanos = deadlineNanos;
+        }
+
+        @Override
+        public long getDeadlineNanos() {
+            return deadlineNanos;
+        }
+
+        @Override
+        public int getMaxReadBytes() {
+            return budget.getMaxReadBytes(shareBytes);
+        }
+
+        /** The call gives up its share first, so waiters never hold one. It is urgent because its timeout is running. */
+        @Override
+        public void reserveReadBytes(int valueBytes, Completion completion) {
+            int newShareBytes = budget.getShareBytes(Math.max(shareBytes, valueBytes));
+            releaseShare();
+            owner.request.getSession().valueSizes.expectValue(valueBytes);
+            long maxWaitNanos = Math.max(
+                    0, deadlineNanos - timeoutNanos / 2 - server.getClock().getTimeNanos());
+            budget.getQueue(newShareBytes)
+                    .acquire(newShareBytes, true, loop.eventLoop(), Duration.ofNanos(maxWaitNanos), refusal -> {
+                        if (refusal == null) {
+                            holdShare(newShareBytes, 0);
+                        }
+                        if (finished) {
+                            // A scan can fail while some of its reads still run.
+                            releaseShare();
+                        }
+                        completion.onComplete(refusal);
+                    });
+        }
+
+        @Override
+        public void onSuccess(T result) {
+            finish();
+            owner.handleResult(index, result);
+            discardGroupIfDone();
+        }
+
+        @Override
+        public void onFailure(Exception cause) {
+            finish();
+            RequestException.Kind kind = ((RequestException) cause).getKind();
+            if (kind.isTimeout()) {
+                lastTimeoutNanos = server.recordTimeout();
+            }
+            owner.handleFailure(kind);
+            discardGroupIfDone();
+        }
+
+        /** Takes over an acquired share, and {@code reservedBytes} of the connection's account. */
+        private void holdShare(int acquiredBytes, int reservedBytes) {
+            shareBytes = acquiredBytes;
+            runningShareBytes += acquiredBytes;
+            resultBytes += reservedBytes;
+            expectedResultBytes += reservedBytes;
+        }
+
+        private void releaseShare() {
+            budget.getQueue(shareBytes).release(shareBytes);
+            runningShareBytes -= shareBytes;
+            shareBytes = 0;
+        }
+
+        private void finish() {
+            finished = true;
+            releaseShare();
+            account.release(resultBytes);
+            expectedResultBytes -= resultBytes;
+            maxRunningCount++;
+            if (--runningCount == 0) {
+                budget.addActiveConnections(-1);
+            }
+            onProgress.run();
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package dev.tessaline.server.resp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.core.ring.KeyTokens;
+import dev.tessaline.core.ring.NodeState;
+import dev.tessaline.core.ring.TestClusterView;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.server.resp.TestServer.Client;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Cluster clients whose slot map predates a join. The tests share a server, because its map takes seconds to settle. */
+@Tag("slow")
+class RedirectTest {
+    private static final int SAMPLE_KEY_COUNT = 600;
+    private static TestServer server;
+    private static List<String> keptKeys;
+    private static String movedKey;
+    private Client client;
+
+    @BeforeAll
+    static void joinNode() throws Exception {
+        TestClusterView cluster = new TestClusterView(3);
+        server = new TestServer(RespSettings.DEFAULT);
+        server.startServing(cluster);
+        List<String> formerKeys = findLocalKeys();
+        server.runOnControlLoop(() -> cluster.addMember(NodeState.NORMAL));
+        keptKeys = findLocalKeys().stream().filter(formerKeys::contains).toList();
+        movedKey = formerKeys.stream()
+                .filter(key -> !keptKeys.contains(key))
+                .findFirst()
+                .orElseThrow();
+        Client probe = connectClusterClient();
+        for (int pollCount = 0; !probe.runInline("GET " + movedKey).startsWith("-MOVED "); pollCount++) {
+            assertThat(pollCount).isLessThan(300);
+            Thread.sleep(100);
+        }
+    }
+
+    @AfterAll
+    static void stopServer() throws IOException {
+        server.close();
+    }
+
+    @BeforeEach
+    void connect() throws IOException {
+        client = connectClusterClient();
+    }
+
+    @Test
+    void neverRedirectsAWriteWhoseRepetitionCouldUndoALaterOne() throws IOException {
+        assertThat(client.runInline("SET " + movedKey + " 1")).isEqualTo("+OK");
+        assertThat(client.runInline("DEL " + movedKey)).isEqualTo(":1");
+        assertThat(client.runInline("MGET " + movedKey)).startsWith("-MOVED ");
+    }
+
+    @Test
+    void appliesAReportBeforeItRedirectsIt() throws IOException {
+        assertThat(client.runInline("SETNEWER " + movedKey + " 1 report")).startsWith("-MOVED ");
+        assertThat(server.connect().runInline("GET " + movedKey)).isEqualTo("report");
+    }
+
+    @Test
+    void servesAReadThatALaterCommandOnItsKeyFollows() throws IOException {
+        assertThat(client.runInline("SET " + movedKey + " 1")).isEqualTo("+OK");
+        assertThat(client.runInline("GET " + movedKey + "\r\nGET " + movedKey)).isEqualTo("1");
+        assertThat(client.readReply()).startsWith("-MOVED ");
+        assertThat(client.runInline("GET " + movedKey + "\r\nSET " + movedKey + " 2"))
+                .isEqualTo("1");
+        assertThat(client.readReply()).isEqualTo("+OK");
+    }
+
+    @Test
+    void servesAReadWhileALaterCommandIsArriving() throws IOException {
+        assertThat(client.runInline("EXISTS " + movedKey + "\r\n*3")).startsWith(":");
+    }
+
+    @Test
+    void doesNotRedirectAConnectionWhileItReliesOnPipelineOrder() throws IOException {
+        String key = keptKeys.getFirst();
+        assertThat(client.runInline("SET " + key + " 1\r\nSET " + key + " 2") + client.readReply())
+                .isEqualTo("+OK+OK");
+        assertThat(client.runInline("EXISTS " + movedKey)).startsWith(":");
+
+        server.advanceClock(Duration.ofMinutes(1));
+
+        assertThat(client.runInline("EXISTS " + movedKey)).startsWith("-MOVED ");
+    }
+
+    private static Client connectClusterClient() throws IOException {
+        Client newClient = server.connect();
+        for (String key : keptKeys) {
+            newClient.runInline("GET " + key);
+        }
+        return newClient;
+    }
+
+    private static List<String> findLocalKeys() throws IOException {
+        String localLine = server.connect()
+                .runInline("CLUSTER NODES")
+                .lines()
+                .filter(line -> line.contains("myself"))
+                .findFirst()
+                .orElseThrow();
+        BitSet slots = new BitSet();
+        for (String run : localLine.replaceFirst(".* connected ", "").split(" ", -1)) {
+            String[] bounds = run.split("-", -1);
+            slots.set(Integer.parseInt(bounds[0]), Integer.parseInt(bounds[bounds.length - 1]) + 1);
+        }
+        return IntStream.range(0, SAMPLE_KEY_COUNT)
+                .mapToObj(index -> "key" + index)
+                .filter(key -> slots.get(KeyTokens.getSlot(Key.of(key).getToken())))
+                .toList();
+    }
+}
