@@ -8,6 +8,7 @@ import dev.tessaline.core.replication.Coordinator;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.store.DiskInspection;
 import dev.tessaline.core.store.MetadataStore;
+import dev.tessaline.core.time.ClusterClock;
 import java.util.List;
 
 /**
@@ -65,6 +66,10 @@ public final class Node {
 
     public NodeAdmin getAdmin() {
         return admin;
+    }
+
+    public ClusterClock getClusterClock() {
+        return services.getClusterTime();
     }
 
     public ClusterView getClusterView() {

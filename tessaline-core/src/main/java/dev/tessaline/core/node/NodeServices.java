@@ -13,6 +13,7 @@ import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.store.DataPlaneBarrier;
 import dev.tessaline.core.store.DiskInspection;
+import dev.tessaline.core.time.ClusterTimeService;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,6 +23,7 @@ final class NodeServices {
     private final List<NodeAddress> seeds;
     private final RangeSet salvagedRanges;
     private final MembershipService membership;
+    private final ClusterTimeService clusterTime;
     private final RepairService repair;
     private final OwnershipService ownership;
     private final List<Replica> replicas = new ArrayList<>();
@@ -35,12 +37,14 @@ final class NodeServices {
         salvagedRanges = disk.salvagedRanges();
         membership = new MembershipService(
                 settings.membership(), environment, control.transport(), control.dispatcher(), context.metadata());
+        clusterTime = new ClusterTimeService(environment, context.rpc(), context.localProcess(), membership);
         repair = new RepairService(
                 settings.repair(),
                 environment,
                 context.localProcess(),
                 context.rpc(),
                 membership,
+                clusterTime,
                 publishedRanges,
                 new RepairService.Storage(control.store(), context.metadata(), barrier, disk),
                 this::pollClientActivity);
@@ -82,6 +86,7 @@ final class NodeServices {
                 loop.dispatcher(),
                 context.localProcess(),
                 membership,
+                clusterTime,
                 publishedRanges,
                 replica);
     }
@@ -89,12 +94,17 @@ final class NodeServices {
     /** Starts the components, and runs {@code onDurable} once the consequences of {@code mode} are on disk. */
     void start(Member local, StartMode mode, Runnable onDurable) {
         membership.start(local, seeds);
+        clusterTime.start();
         repair.start();
         ownership.start(local, mode, salvagedRanges, onDurable);
     }
 
     MembershipService getMembership() {
         return membership;
+    }
+
+    ClusterTimeService getClusterTime() {
+        return clusterTime;
     }
 
     OwnershipService getOwnership() {

@@ -25,12 +25,14 @@ import dev.tessaline.core.store.DataPlaneBarrier;
 import dev.tessaline.core.store.DiskInspection;
 import dev.tessaline.core.store.MetadataStore;
 import dev.tessaline.core.store.RecordStore;
+import dev.tessaline.core.time.ClusterClock;
 import java.util.function.BooleanSupplier;
 
 /** Assembles streaming, continuous repair and tombstone purging for one node. Confined to the control loop. */
 public final class RepairService {
     private final RepairSettings settings;
     private final Environment environment;
+    private final ClusterClock clusterClock;
     private final PeerRpc peers;
     private final LocalCopy copy;
     private final PullContext pulls;
@@ -54,11 +56,13 @@ public final class RepairService {
             LocalProcess localProcess,
             Rpc rpc,
             ClusterView cluster,
+            ClusterClock clusterClock,
             PublishedRanges publishedRanges,
             Storage storage,
             BooleanSupplier clientActivity) {
         this.settings = settings;
         this.environment = environment;
+        this.clusterClock = clusterClock;
         this.barrier = storage.barrier;
         this.peers = new PeerRpc(rpc, cluster);
         this.copy = new LocalCopy(settings, environment, storage.records, storage.metadata, publishedRanges);
@@ -75,7 +79,13 @@ public final class RepairService {
     public void start() {
         Metrics metrics = environment.metrics();
         var purging = new PurgeContext(
-                settings, environment, peers, copy.getPublishedRanges(), copy.getStore(), copy.getBounds());
+                settings,
+                environment,
+                clusterClock,
+                peers,
+                copy.getPublishedRanges(),
+                copy.getStore(),
+                copy.getBounds());
         new RecordSource(
                         settings.streaming(),
                         metrics,

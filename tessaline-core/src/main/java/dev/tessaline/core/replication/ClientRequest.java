@@ -2,6 +2,7 @@ package dev.tessaline.core.replication;
 
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.time.TimeBounds;
 import org.jspecify.annotations.Nullable;
 
 /** A request on one key. */
@@ -15,16 +16,21 @@ sealed interface ClientRequest {
 
     /** A SET, or a DEL if {@code value} is null. */
     @SuppressWarnings("ArrayRecordComponent") // Requests are never compared, and nobody modifies the array.
-    record Write(long queryDeadlineNanos, byte @Nullable [] value, long expiresAtMillis, ClientCall<WriteResult> call)
+    record Write(long queryDeadlineNanos, byte @Nullable [] value, Expiry expiry, ClientCall<WriteResult> call)
             implements ClientRequest {
 
-        VersionedValue createRecord(Version version) {
-            return new VersionedValue(version, value, expiresAtMillis);
+        VersionedValue createRecord(Version version, TimeBounds now) {
+            return new VersionedValue(version, value, expiry.toUnixTime(now.getEarliestMillis()));
         }
     }
 
-    record Restore(long queryDeadlineNanos, VersionedValue value, ClientCall<Boolean> call) implements ClientRequest {}
+    /** A request that stores a report. */
+    sealed interface WithEventTime extends ClientRequest {
+        EventTimeWrite write();
+    }
 
-    record SetNewer(long queryDeadlineNanos, VersionedValue value, ClientCall<WriteResult> call)
-            implements ClientRequest {}
+    record Restore(long queryDeadlineNanos, EventTimeWrite write, ClientCall<Boolean> call) implements WithEventTime {}
+
+    record SetNewer(long queryDeadlineNanos, EventTimeWrite write, ClientCall<WriteResult> call)
+            implements WithEventTime {}
 }

@@ -9,6 +9,7 @@ import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.time.ClusterClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,8 @@ public final class Coordinator implements KeyValueService {
 
     private final long timeoutNanos;
     private final Clock clock;
+    private final ClusterClock clusterClock;
+    private final TimeAdmission timeAdmission;
     private final Versions versions;
     private final RoundTable rounds;
     private final KeyQueue queue;
@@ -36,11 +39,14 @@ public final class Coordinator implements KeyValueService {
             MessageDispatcher dispatcher,
             LocalProcess localProcess,
             ClusterView cluster,
+            ClusterClock clusterClock,
             PublishedRanges ranges,
             Replica localReplica) {
         this.timeoutNanos = settings.requestTimeout().toNanos();
         this.clock = environment.clock();
 
+        this.clusterClock = clusterClock;
+        this.timeAdmission = new TimeAdmission(clusterClock, environment.loop(), settings.maxEventTimeLead());
         this.versions = new Versions(environment);
         PeerLatencies latencies = new PeerLatencies(settings, clock);
         Router router = new Router(transport, localProcess, cluster, ranges, localReplica, latencies);
@@ -58,32 +64,31 @@ public final class Coordinator implements KeyValueService {
     }
 
     @Override
-    public void set(Key key, byte[] value, long expiresAtMillis, ClientCall<WriteResult> call) {
+    public void set(Key key, byte[] value, Expiry expiry, ClientCall<WriteResult> call) {
         checkValueLength(value);
-        queue.submitRequest(key, new ClientRequest.Write(getQueryDeadlineNanos(call), value, expiresAtMillis, call));
+        queue.submitRequest(key, new ClientRequest.Write(getQueryDeadlineNanos(call), value, expiry, call));
     }
 
     @Override
     public void delete(Key key, ClientCall<WriteResult> call) {
-        queue.submitRequest(
-                key, new ClientRequest.Write(getQueryDeadlineNanos(call), null, VersionedValue.NO_EXPIRY, call));
+        queue.submitRequest(key, new ClientRequest.Write(getQueryDeadlineNanos(call), null, Expiry.NONE, call));
     }
 
     @Override
-    public void setNewer(Key key, Report report, ClientCall<WriteResult> call) {
+    public void setNewer(Key key, EventTimeWrite report, ClientCall<WriteResult> call) {
         checkValueLength(report.value());
-        queue.submitRequest(key, new ClientRequest.SetNewer(getQueryDeadlineNanos(call), report.toRecord(), call));
+        queue.submitRequest(key, new ClientRequest.SetNewer(getQueryDeadlineNanos(call), report, call));
     }
 
     @Override
-    public void restoreReport(Key key, Report report, ClientCall<Boolean> call) {
+    public void restoreReport(Key key, EventTimeWrite report, ClientCall<Boolean> call) {
         checkValueLength(report.value());
-        queue.submitRequest(key, new ClientRequest.Restore(getQueryDeadlineNanos(call), report.toRecord(), call));
+        queue.submitRequest(key, new ClientRequest.Restore(getQueryDeadlineNanos(call), report, call));
     }
 
     @Override
     public void scan(long firstToken, int recordCount, ClientCall<ScanPage> call) {
-        new ScanOperation(rounds, versions, this, call).start(firstToken, recordCount);
+        new ScanOperation(rounds, clusterClock, this, call).start(firstToken, recordCount);
     }
 
     private long getQueryDeadlineNanos(ClientCall<?> write) {
@@ -92,9 +97,10 @@ public final class Coordinator implements KeyValueService {
 
     private void startOperation(KeyQueue.Batch batch) {
         Operation operation = switch (batch.getRequests().getFirst()) {
-            case ClientRequest.SetNewer _ -> new SetNewerOperation(rounds, batch);
-            case ClientRequest.Restore _ -> new RestoreOperation(rounds, versions, batch);
-            case ClientRequest.Get _, ClientRequest.Write _ -> new RegisterOperation(rounds, versions, batch);
+            case ClientRequest.SetNewer _ -> new SetNewerOperation(rounds, timeAdmission, batch);
+            case ClientRequest.Restore _ -> new RestoreOperation(rounds, timeAdmission, batch);
+            case ClientRequest.Get _, ClientRequest.Write _ ->
+                new RegisterOperation(rounds, timeAdmission, versions, batch);
         };
         operation.start();
     }

@@ -3,13 +3,14 @@ package dev.tessaline.core.replication;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.Key;
-import dev.tessaline.core.store.VersionedValue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the requests of each key in order, one batch at a time. Confined to one data loop.
@@ -53,7 +54,7 @@ final class KeyQueue {
     private static boolean canShareBatch(ClientRequest previous, ClientRequest next) {
         if (previous instanceof ClientRequest.Write write && next instanceof ClientRequest.Get) {
             // A read that finds the value expired has to store a tombstone, which needs a batch of its own.
-            return write.expiresAtMillis() == VersionedValue.NO_EXPIRY;
+            return write.expiry().equals(Expiry.NONE);
         }
 
         if (previous instanceof ClientRequest.Restore || next instanceof ClientRequest.Restore) {
@@ -111,6 +112,21 @@ final class KeyQueue {
         void failBeforeStore() {
             requests.reversed().forEach(successors::addFirst);
             finish();
+        }
+
+        /** Fails each request for which {@code refusals} has a failure. Nothing was stored, so the others join the next batch. */
+        void refuseRequests(Function<ClientRequest, @Nullable RequestException> refusals) {
+            List<ClientRequest> remaining = new ArrayList<>();
+            for (ClientRequest request : requests) {
+                RequestException refusal = refusals.apply(request);
+                if (refusal == null) {
+                    remaining.add(request);
+                } else {
+                    request.call().onFailure(refusal);
+                }
+            }
+            requests = remaining;
+            failBeforeStore();
         }
 
         private void start(List<ClientRequest> newRequests) {

@@ -7,14 +7,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The client operations of the cluster. An instance is confined to one data loop, where its callbacks run, possibly
  * before the method returns. Operations on one key take effect in call order. Every failure is a {@link
- * RequestException}. An expiry is a Unix time in milliseconds or {@link VersionedValue#NO_EXPIRY}.
+ * RequestException}.
  */
 public interface KeyValueService {
 
     /** Reads a key. The result is null if the key is absent, deleted or expired, so it is never a tombstone. */
     void get(Key key, ClientCall<@Nullable VersionedValue> call);
 
-    void set(Key key, byte[] value, long expiresAtMillis, ClientCall<WriteResult> call);
+    void set(Key key, byte[] value, Expiry expiry, ClientCall<WriteResult> call);
 
     void delete(Key key, ClientCall<WriteResult> call);
 
@@ -22,13 +22,13 @@ public interface KeyValueService {
      * Stores {@code report} unless the key holds a later record; success does not say which happened. A SET or DEL counts
      * as an event at its own version's timestamp. Repeating a call has no further effect.
      */
-    void setNewer(Key key, Report report, ClientCall<WriteResult> call);
+    void setNewer(Key key, EventTimeWrite report, ClientCall<WriteResult> call);
 
     /**
      * Like {@link #setNewer}, but also stores {@code report} if the key was deleted or has expired since. The result is
      * false if the key keeps a later value.
      */
-    void restoreReport(Key key, Report report, ClientCall<Boolean> call);
+    void restoreReport(Key key, EventTimeWrite report, ClientCall<Boolean> call);
 
     /**
      * Lists keys in token order from {@code firstToken}, examining about {@code recordCount} records, or fewer with long keys. A page holds

@@ -2,6 +2,7 @@ package dev.tessaline.core.replication;
 
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.time.TimeBounds;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,21 +10,26 @@ import org.jspecify.annotations.Nullable;
  * robustly in message-passing systems", 1995).
  *
  * <p>A batch of reads queries a quorum, and stores what it found unless the replies prove that a quorum has it. A value
- * that has expired by this node's clock is replaced by a tombstone of the same version before it is reported absent, so
- * a coordinator with a slower clock cannot return it afterwards.
+ * that has expired at this node's cluster time is replaced by a tombstone of the same version before it is reported absent, so
+ * a coordinator whose time is behind cannot return it afterwards.
  *
  * <p>A batch with writes queries, and then stores only its last write, under a higher version. The earlier writes are
  * linearized immediately before that one, so only the reads of this batch can observe them. Reads that precede the first
  * write return the queried value without a write-back, because the store hides every older value.
  */
 final class RegisterOperation extends Operation {
+    private final TimeAdmission timeAdmission;
     private final Versions versions;
     private ClientRequest.@Nullable Write lastWrite;
     /** The value that the next request of the batch observes, or null if the key has none. */
     private @Nullable VersionedValue current;
 
-    RegisterOperation(RoundTable rounds, Versions versions, KeyQueue.Batch batch) {
+    /** The time of the query's result. It stays unknown for reads of a record without an expiry. */
+    private TimeBounds now = TimeBounds.UNKNOWN;
+
+    RegisterOperation(RoundTable rounds, TimeAdmission timeAdmission, Versions versions, KeyQueue.Batch batch) {
         super(rounds, batch);
+        this.timeAdmission = timeAdmission;
         this.versions = versions;
         for (ClientRequest request : batch.getRequests()) {
             if (request instanceof ClientRequest.Write write) {
@@ -45,10 +51,18 @@ final class RegisterOperation extends Operation {
     void handleQueryResult(QueryResult result) {
         VersionedValue latest = result.latest();
 
-        boolean expired = latest != null && versions.isExpired(latest.expiresAtMillis());
+        if (lastWrite != null || (latest != null && latest.expiresAtMillis() != VersionedValue.NO_EXPIRY)) {
+            TimeBounds admissionTime = timeAdmission.admitBatch(batch, latest);
+            if (admissionTime == null) {
+                return;
+            }
+            now = admissionTime;
+        }
+        boolean expired = latest != null && Expiry.isExpired(latest.expiresAtMillis(), now);
         current = latest == null || latest.isTombstone() || expired ? null : latest;
         if (lastWrite != null) {
-            VersionedValue value = lastWrite.createRecord(versions.createVersionAfter(result));
+            VersionedValue value =
+                    lastWrite.createRecord(versions.createVersionAfter(result, now.earliestMicros()), now);
             new StoreRound(this, StoreRound.Kind.WRITE, value, 0).start(result.descriptor());
         } else if (latest != null && (expired || !result.storedByQuorum())) {
             VersionedValue value = expired ? VersionedValue.createTombstone(latest.version()) : latest;
@@ -67,8 +81,8 @@ final class RegisterOperation extends Operation {
     private void answerRequest(ClientRequest request, Version version) {
         if (request instanceof ClientRequest.Write write) {
             WriteResult result =
-                    new WriteResult(version, current != null && !versions.isExpired(current.expiresAtMillis()));
-            current = write.value() == null ? null : write.createRecord(version);
+                    new WriteResult(version, current != null && !Expiry.isExpired(current.expiresAtMillis(), now));
+            current = write.value() == null ? null : write.createRecord(version, now);
             write.call().onSuccess(result);
         } else {
             ((ClientRequest.Get) request).call().onSuccess(current);

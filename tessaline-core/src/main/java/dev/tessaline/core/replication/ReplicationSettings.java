@@ -7,10 +7,11 @@ import java.time.Duration;
  *
  * @param requestTimeout the longest time from a request to its result; the query phase gets two thirds of it
  * @param minHedgeDelay the shortest wait for a replica before the third one is asked
+ * @param maxEventTimeLead how far an event time may be ahead of cluster time, and so how long one report can hide later ones
  */
-public record ReplicationSettings(Duration requestTimeout, Duration minHedgeDelay) {
+public record ReplicationSettings(Duration requestTimeout, Duration minHedgeDelay, Duration maxEventTimeLead) {
     public static final ReplicationSettings DEFAULT =
-            new ReplicationSettings(Duration.ofMillis(1800), Duration.ofMillis(4));
+            new ReplicationSettings(Duration.ofMillis(1800), Duration.ofMillis(4), Duration.ofMinutes(5));
 
     public ReplicationSettings {
         if (!minHedgeDelay.isPositive() || requestTimeout.compareTo(minHedgeDelay) <= 0) {
@@ -20,6 +21,10 @@ public record ReplicationSettings(Duration requestTimeout, Duration minHedgeDela
     }
 
     public ReplicationSettings withRequestTimeout(Duration timeout) {
-        return new ReplicationSettings(timeout, minHedgeDelay);
+        return new ReplicationSettings(timeout, minHedgeDelay, maxEventTimeLead);
+    }
+
+    public ReplicationSettings withMaxEventTimeLead(Duration lead) {
+        return new ReplicationSettings(requestTimeout, minHedgeDelay, lead);
     }
 }

@@ -11,9 +11,12 @@ public final class RequestException extends Exception {
         NOQUORUM("no majority of the key's replicas answered in time; this attempt was not applied"),
         /** The request has waited too long for room in the node's byte budget. The request was not applied. */
         OVERLOADED("the node is overloaded; this attempt was not applied"),
-        /** The node does not serve yet. The request was not applied. */
+        /** The node does not serve yet, or has no exact cluster time. The request was not applied. */
         NOTREADY("this node is starting or does not belong to a cluster yet;"
                 + " 'tessaline status' shows whether it needs 'tessaline init' or the --seeds of a cluster"),
+
+        /** An argument is out of range. The request was not applied. */
+        ERR("an argument is out of range"),
         /** The write was sent, but no quorum confirmed it in time. It may take effect at any later time, or never. */
         UNCERTAIN("no majority of the key's replicas confirmed the write in time; it may or may not be applied");
 
@@ -35,8 +38,20 @@ public final class RequestException extends Exception {
     private final Kind kind;
 
     public RequestException(Kind kind) {
-        super(kind.description, null, false, false);
+        this(kind, kind.description);
+    }
+
+    RequestException(Kind kind, String message) {
+        super(message, null, false, false);
         this.kind = kind;
+    }
+
+    /** Returns the failure of a request whose result depends on the time, of which the node knows only bounds. */
+    public static RequestException createClusterTimeError() {
+        return new RequestException(
+                Kind.NOTREADY,
+                "this command needs cluster time, but no two reachable racks agree on the time;"
+                        + " 'tessaline status' names the clocks that differ");
     }
 
     public Kind getKind() {

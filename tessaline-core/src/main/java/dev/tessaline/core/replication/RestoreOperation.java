@@ -2,7 +2,9 @@ package dev.tessaline.core.replication;
 
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.time.TimeBounds;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,15 +13,15 @@ import org.jspecify.annotations.Nullable;
  * tombstone rejected stays rejected, and every other one still takes effect.
  */
 final class RestoreOperation extends Operation {
-    private final Versions versions;
+    private final TimeAdmission timeAdmission;
     private final ClientRequest.Restore request;
 
     /** Chosen at the first query only: a record that was stored under two versions could take effect twice. */
     private @Nullable VersionedValue restored;
 
-    RestoreOperation(RoundTable rounds, Versions versions, KeyQueue.Batch batch) {
+    RestoreOperation(RoundTable rounds, TimeAdmission timeAdmission, KeyQueue.Batch batch) {
         super(rounds, batch);
-        this.versions = versions;
+        this.timeAdmission = timeAdmission;
         this.request = (ClientRequest.Restore) batch.getRequests().getFirst();
     }
 
@@ -31,15 +33,20 @@ final class RestoreOperation extends Operation {
     @Override
     void handleQueryResult(QueryResult result) {
         if (restored == null) {
-            VersionedValue report = request.value();
-            restored = new VersionedValue(chooseVersion(result.latest()), report.value(), report.expiresAtMillis());
+            TimeBounds now = timeAdmission.admitBatch(batch, result.latest());
+            if (now == null) {
+                return;
+            }
+            VersionedValue report = request.write().toRecord(now.getEarliestMillis());
+            restored = new VersionedValue(
+                    chooseVersion(report, result.latest(), now), report.value(), report.expiresAtMillis());
         }
         VersionedValue value = SetNewerOperation.selectLater(restored, result.latest());
         new StoreRound(this, StoreRound.Kind.EVENT, value, result.sourceReplicatedRound()).start(result.descriptor());
     }
 
-    private Version chooseVersion(@Nullable VersionedValue found) {
-        Version version = request.value().version();
+    private Version chooseVersion(VersionedValue report, @Nullable VersionedValue found, TimeBounds now) {
+        Version version = report.version();
         if (found == null) {
             return version;
         }
@@ -47,18 +54,17 @@ final class RestoreOperation extends Operation {
         if (foundMicros < version.timestampMicros()) {
             return version;
         }
-        if (found.isTombstone() || versions.isExpired(found.expiresAtMillis())) {
+        if (found.isTombstone() || Expiry.isExpired(found.expiresAtMillis(), now)) {
             return Versions.createRestoredVersion(version, foundMicros + 1);
         }
-        if (isRequestedReport(found)) {
+        if (isSameReport(found, report)) {
             return found.version();
         }
         // Restored reports with one timestamp are ordered by their event times.
         return Versions.isRestored(found.version()) ? Versions.createRestoredVersion(version, foundMicros) : version;
     }
 
-    private boolean isRequestedReport(VersionedValue record) {
-        VersionedValue report = request.value();
+    private static boolean isSameReport(VersionedValue record, VersionedValue report) {
         return Versions.getEventTimeMillis(record.version()).equals(Versions.getEventTimeMillis(report.version()))
                 && record.expiresAtMillis() == report.expiresAtMillis()
                 && Arrays.equals(record.value(), report.value());
@@ -71,6 +77,6 @@ final class RestoreOperation extends Operation {
 
     @Override
     void handleStored(VersionedValue value) {
-        batch.complete(_ -> request.call().onSuccess(isRequestedReport(value)));
+        batch.complete(_ -> request.call().onSuccess(isSameReport(value, Objects.requireNonNull(restored))));
     }
 }

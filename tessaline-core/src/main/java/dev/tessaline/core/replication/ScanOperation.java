@@ -6,6 +6,8 @@ import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.RecordHeader;
+import dev.tessaline.core.time.ClusterClock;
+import dev.tessaline.core.time.TimeBounds;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -28,7 +30,7 @@ final class ScanOperation {
     private static final long PAGE_DURATION_NANOS = Duration.ofMillis(100).toNanos();
 
     private final RoundTable rounds;
-    private final Versions versions;
+    private final ClusterClock clusterClock;
     private final KeyValueService service;
     private final long startNanos;
     private final ClientCall<ScanPage> call;
@@ -39,9 +41,9 @@ final class ScanOperation {
     private Cancellable deadlineTimer = () -> {};
     private boolean failed;
 
-    ScanOperation(RoundTable rounds, Versions versions, KeyValueService service, ClientCall<ScanPage> call) {
+    ScanOperation(RoundTable rounds, ClusterClock clusterClock, KeyValueService service, ClientCall<ScanPage> call) {
         this.rounds = rounds;
-        this.versions = versions;
+        this.clusterClock = clusterClock;
         this.service = service;
         this.startNanos = rounds.getTimeNanos();
         this.call = call;
@@ -64,7 +66,8 @@ final class ScanOperation {
         Map<Key, List<RecordHeader>> copiesByKey = Stream.concat(first.headers().stream(), second.headers().stream())
                 .filter(header -> header.key().getToken() <= lastToken)
                 .collect(Collectors.groupingBy(RecordHeader::key, LinkedHashMap::new, Collectors.toList()));
-        copiesByKey.forEach(this::classifyKey);
+        TimeBounds now = clusterClock.getTime();
+        copiesByKey.forEach((key, copies) -> classifyKey(key, copies, now));
         remainingRecordCount -=
                 copiesByKey.keySet().stream().mapToInt(Key::getScanWeight).sum();
         if (lastToken != Long.MAX_VALUE
@@ -76,9 +79,10 @@ final class ScanOperation {
         }
     }
 
-    private void classifyKey(Key key, List<RecordHeader> copies) {
+    private void classifyKey(Key key, List<RecordHeader> copies, TimeBounds now) {
         if (copies.size() == 2
-                && copies.stream().noneMatch(copy -> copy.tombstone() || versions.isExpired(copy.expiresAtMillis()))) {
+                && copies.stream()
+                        .noneMatch(copy -> copy.tombstone() || Expiry.mayBeExpired(copy.expiresAtMillis(), now))) {
             keys.add(key);
         } else if (!copies.stream().allMatch(RecordHeader::tombstone)) {
             undecidedKeys.add(key);

@@ -2,6 +2,8 @@ package dev.tessaline.core.replication;
 
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.time.TimeBounds;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,15 +15,12 @@ import org.jspecify.annotations.Nullable;
  * record and the one that it found, under the replicated round of that query.
  */
 final class SetNewerOperation extends Operation {
-    private VersionedValue newest;
+    private final TimeAdmission timeAdmission;
+    private @Nullable VersionedValue newest;
 
-    SetNewerOperation(RoundTable rounds, KeyQueue.Batch batch) {
+    SetNewerOperation(RoundTable rounds, TimeAdmission timeAdmission, KeyQueue.Batch batch) {
         super(rounds, batch);
-        newest = ((ClientRequest.SetNewer) batch.getRequests().getFirst()).value();
-        for (ClientRequest request : batch.getRequests()) {
-            VersionedValue value = ((ClientRequest.SetNewer) request).value();
-            newest = value.supersedes(newest) ? value : newest;
-        }
+        this.timeAdmission = timeAdmission;
     }
 
     /** A sealed tombstone still rejects an earlier report here, because an unsealed copy of it may remain. */
@@ -37,13 +36,21 @@ final class SetNewerOperation extends Operation {
 
     @Override
     void start() {
-        new StoreRound(this, StoreRound.Kind.EVENT, newest, ReplicaRequest.Store.NEW_REPORT)
+        TimeBounds now = timeAdmission.admitBatch(batch, null);
+        if (now == null) {
+            return;
+        }
+        for (ClientRequest request : batch.getRequests()) {
+            VersionedValue value = ((ClientRequest.SetNewer) request).write().toRecord(now.getEarliestMillis());
+            newest = value.supersedes(newest) ? value : newest;
+        }
+        new StoreRound(this, StoreRound.Kind.EVENT, Objects.requireNonNull(newest), ReplicaRequest.Store.NEW_REPORT)
                 .start(rounds.getRouter().guessOwners(batch.getKey().getToken()));
     }
 
     @Override
     void handleQueryResult(QueryResult result) {
-        VersionedValue value = selectLater(newest, result.latest());
+        VersionedValue value = selectLater(Objects.requireNonNull(newest), result.latest());
         new StoreRound(this, StoreRound.Kind.EVENT, value, result.sourceReplicatedRound()).start(result.descriptor());
     }
 

@@ -1,7 +1,6 @@
 package dev.tessaline.core.replication;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
@@ -12,7 +11,7 @@ import java.util.OptionalLong;
  *
  * <pre>
  * Write            Timestamp                                     Write id, after the prefix that {@link Version} defines
- * SET or DEL       the clock, or just above the queried record   a counter that starts at a random value, then a 0
+ * SET or DEL       cluster time, or above the queried record     a counter that starts at a random value, then a 0
  * Report           the event time, a whole millisecond           a hash of the arguments
  * Restored report  just above a tombstone, no whole millisecond  the event time, then 20 bits of that hash
  * </pre>
@@ -23,17 +22,18 @@ public final class Versions {
     private static final int RESTORED_HASH_BITS = Long.SIZE - 1 - EVENT_TIME_BITS;
     private static final long MICROS_PER_MILLI = 1000;
 
-    private final Clock clock;
     private long nextWriteId;
 
     Versions(Environment environment) {
-        this.clock = environment.clock();
+
         this.nextWriteId = environment.random().nextLong();
     }
 
     /** Returns a version that depends only on the client's arguments, so that a repeated report has the same one. */
-    static Version createReportVersion(Report report) {
-        long statedExpiry = report.timeToLiveMillis() == 0 ? report.expiresAtMillis() : -report.timeToLiveMillis();
+    static Version createReportVersion(EventTimeWrite report) {
+        long statedExpiry = report.expiry().relative()
+                ? -report.expiry().millis()
+                : report.expiry().millis();
         long hash =
                 Hashing.xxh3_64().hashLongLongToLong(Hashing.xxh3_64().hashBytesToLong(report.value()), statedExpiry);
         return new Version(report.eventTimeMillis() * MICROS_PER_MILLI, hash | Version.REPORT_FLAG);
@@ -63,19 +63,13 @@ public final class Versions {
     }
 
     /** Returns a unique version for a SET or DEL that replaces everything that {@code query} found. */
-    Version createVersionAfter(QueryResult query) {
+    Version createVersionAfter(QueryResult query, long nowMicros) {
         VersionedValue latest = query.latest();
         long prefix = latest != null && latest.version().hasReportHistory()
                 ? Version.AFTER_REPORT_PREFIX
                 : Version.MARKABLE_PREFIX;
         return new Version(
-                Math.max(clock.getWallTimeMicros(), query.highestTimestampMicros() + 1),
+                Math.max(nowMicros, query.highestTimestampMicros() + 1),
                 prefix | ((nextWriteId++ << 1) & ~Version.PREFIX_MASK));
-    }
-
-    /** Returns whether this node's clock has reached {@code expiresAtMillis}. */
-    boolean isExpired(long expiresAtMillis) {
-        return expiresAtMillis != VersionedValue.NO_EXPIRY
-                && expiresAtMillis <= clock.getWallTimeMicros() / MICROS_PER_MILLI;
     }
 }

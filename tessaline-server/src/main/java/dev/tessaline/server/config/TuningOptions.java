@@ -15,6 +15,7 @@ public final class TuningOptions {
     private static final int MIN_REQUEST_TIMEOUT_MILLIS = 50;
     private static final int MAX_REQUEST_TIMEOUT_MILLIS = 20_000;
     private static final int MAX_PAUSE_ALLOWANCE_MILLIS = 600_000;
+    private static final long MAX_EVENT_TIME_LEAD_MILLIS = Duration.ofDays(365).toMillis();
 
     @Option(
             names = "--max-clients",
@@ -37,6 +38,13 @@ public final class TuningOptions {
             LivenessSettings.DEFAULT.pauseAllowance().toMillis();
 
     @Option(
+            names = "--max-event-time-lead-ms",
+            paramLabel = "MILLIS",
+            description = "How far the event time of SETNEWER may be ahead of cluster time. Default: ${DEFAULT-VALUE}.")
+    private long maxEventTimeLeadMillis =
+            ReplicationSettings.DEFAULT.maxEventTimeLead().toMillis();
+
+    @Option(
             names = "--stream-rate",
             paramLabel = "SIZE",
             converter = ByteSizeConverter.class,
@@ -55,6 +63,7 @@ public final class TuningOptions {
         NodeOptions.checkRange(
                 "--request-timeout-ms", requestTimeoutMillis, MIN_REQUEST_TIMEOUT_MILLIS, MAX_REQUEST_TIMEOUT_MILLIS);
         NodeOptions.checkRange("--pause-allowance-ms", pauseAllowanceMillis, 0, MAX_PAUSE_ALLOWANCE_MILLIS);
+        NodeOptions.checkRange("--max-event-time-lead-ms", maxEventTimeLeadMillis, 0, MAX_EVENT_TIME_LEAD_MILLIS);
         NodeOptions.checkRange("--stream-rate", streamBytesPerSecond, 1, Long.MAX_VALUE);
     }
 
@@ -67,7 +76,9 @@ public final class TuningOptions {
                 new MembershipSettings(
                         MembershipSettings.DEFAULT.gossip(), liveness, MembershipSettings.DEFAULT.tokenMapUpdater()),
                 OwnershipSettings.DEFAULT.withRequireBothWitnesses(requireBothWitnesses),
-                ReplicationSettings.DEFAULT.withRequestTimeout(Duration.ofMillis(requestTimeoutMillis)),
+                ReplicationSettings.DEFAULT
+                        .withRequestTimeout(Duration.ofMillis(requestTimeoutMillis))
+                        .withMaxEventTimeLead(Duration.ofMillis(maxEventTimeLeadMillis)),
                 RepairSettings.DEFAULT.fitToMemory(memoryBytes).withStreamingRate(streamBytesPerSecond));
     }
 

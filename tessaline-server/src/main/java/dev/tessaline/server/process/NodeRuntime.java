@@ -96,6 +96,7 @@ final class NodeRuntime {
                 options.getTuningOptions().createRespSettings(options.getCredentials(), heapBytes),
                 loops,
                 clock,
+                node.getClusterClock(),
                 metrics,
                 new AdminService(node.getAdmin(), loops.getControlLoop()),
                 clientTls);

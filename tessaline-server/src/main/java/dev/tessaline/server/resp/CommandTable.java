@@ -26,10 +26,7 @@ final class CommandTable {
 
     CommandTable(ServerState server, AdminHandler adminHandler) {
 
-        Stream.of(
-                        new ReadCommands(server).getCommands(),
-                        new WriteCommands(server).getCommands(),
-                        ScanCommand.getCommands())
+        Stream.of(new ReadCommands(server).getCommands(), new WriteCommands().getCommands(), ScanCommand.getCommands())
                 .flatMap(List::stream)
                 .forEach(command -> register(command, server.getMetrics().registerCommandTimer(command.name())));
         Stream.of(

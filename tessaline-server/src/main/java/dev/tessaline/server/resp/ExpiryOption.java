@@ -1,9 +1,9 @@
 package dev.tessaline.server.resp;
 
-import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.replication.EventTimeWrite;
+import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.server.resp.protocol.CommandException;
 import java.util.Locale;
-import java.util.function.LongSupplier;
 
 /** The ways in which a write states its expiry. */
 enum ExpiryOption {
@@ -11,6 +11,9 @@ enum ExpiryOption {
     PX(1, true),
     EXAT(1000, false),
     PXAT(1, false);
+
+    /** Redis refuses a time to live whose sum with the present time overflows. */
+    private static final long MAX_TIME_TO_LIVE_MILLIS = Long.MAX_VALUE - EventTimeWrite.MAX_EVENT_TIME_MILLIS;
 
     private final long unitMillis;
     private final boolean relative;
@@ -20,13 +23,8 @@ enum ExpiryOption {
         this.relative = relative;
     }
 
-    /** An expiry as a Unix time, and the relative time that the client stated, or 0 if it stated none. */
-    record Expiry(long expiresAtMillis, long timeToLiveMillis) {
-        static final Expiry NONE = new Expiry(VersionedValue.NO_EXPIRY, 0);
-    }
-
     /** Returns the expiry that the options from {@code firstIndex} state. */
-    static Expiry parseOptions(Request request, int firstIndex, LongSupplier nowMillis) {
+    static Expiry parseOptions(Request request, int firstIndex) {
         ExpiryOption chosen = null;
         for (int index = firstIndex; index < request.getArgumentCount(); index += 2) {
             ExpiryOption option = parseName(request.getKeyword(index).toUpperCase(Locale.ROOT));
@@ -35,9 +33,7 @@ enum ExpiryOption {
             }
             chosen = option;
         }
-        return chosen == null
-                ? Expiry.NONE
-                : chosen.parseExpiry(request, request.getArgumentCount() - 1, nowMillis.getAsLong());
+        return chosen == null ? Expiry.NONE : chosen.parseExpiry(request, request.getArgumentCount() - 1);
     }
 
     private static ExpiryOption parseName(String name) {
@@ -49,12 +45,12 @@ enum ExpiryOption {
     }
 
     /** Parses the argument at {@code index}. */
-    Expiry parseExpiry(Request request, int index, long nowMillis) {
+    Expiry parseExpiry(Request request, int index) {
         long amount = request.getLong(index);
-        long baseMillis = relative ? nowMillis : 0;
-        if (amount <= 0 || amount > (Long.MAX_VALUE - baseMillis) / unitMillis) {
+
+        if (amount <= 0 || amount > (relative ? MAX_TIME_TO_LIVE_MILLIS : Long.MAX_VALUE) / unitMillis) {
             throw new CommandException("ERR invalid expire time in '%s' command".formatted(request.getKeyword(0)));
         }
-        return new Expiry(baseMillis + amount * unitMillis, relative ? amount * unitMillis : 0);
+        return new Expiry(amount * unitMillis, relative);
     }
 }

@@ -6,8 +6,6 @@ import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.server.resp.protocol.Reply;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,10 +15,7 @@ import org.jspecify.annotations.Nullable;
  * UNCERTAIN, because the other error codes promise that nothing was applied.
  */
 abstract class OperationGroup<T extends @Nullable Object> {
-    private static final Map<RequestException.Kind, Reply> FAILURE_REPLIES = Arrays.stream(
-                    RequestException.Kind.values())
-            .collect(Collectors.toUnmodifiableMap(
-                    kind -> kind, kind -> Reply.ofError(kind + " " + kind.getDescription())));
+
     private static final Reply PARTIAL_WRITE =
             Reply.ofError("UNCERTAIN the write failed for at least one key; each key may or may not be changed");
 
@@ -36,6 +31,10 @@ abstract class OperationGroup<T extends @Nullable Object> {
         this.request = request;
         this.write = request.getCommand().category() == Command.Category.WRITE;
         this.results = new Reply[operationCount];
+    }
+
+    static Reply formatFailure(RequestException cause) {
+        return Reply.ofError(cause.getKind() + " " + cause.getMessage());
     }
 
     /** Returns the bytes that the operation at {@code index} is likely to exchange with one replica. */
@@ -83,9 +82,9 @@ abstract class OperationGroup<T extends @Nullable Object> {
         finishOperation();
     }
 
-    final void handleFailure(RequestException.Kind kind) {
-        failure = FAILURE_REPLIES.get(kind);
-        possiblyApplied |= kind == RequestException.Kind.UNCERTAIN;
+    final void handleFailure(RequestException cause) {
+        failure = formatFailure(cause);
+        possiblyApplied |= cause.getKind() == RequestException.Kind.UNCERTAIN;
         finishOperation();
     }
 

@@ -164,7 +164,7 @@ final class OperationRunner {
     private void refuseOperation(OperationGroup<?> current, RequestException.Kind kind) {
         lastRefusalNanos = server.getClock().getTimeNanos();
         current.takeNextIndex();
-        current.handleFailure(kind);
+        current.handleFailure(new RequestException(kind));
         discardGroup();
     }
 
@@ -244,11 +244,11 @@ final class OperationRunner {
         @Override
         public void onFailure(Exception cause) {
             finish();
-            RequestException.Kind kind = ((RequestException) cause).getKind();
-            if (kind.isTimeout()) {
+            RequestException failure = (RequestException) cause;
+            if (failure.getKind().isTimeout()) {
                 lastTimeoutNanos = server.recordTimeout();
             }
-            owner.handleFailure(kind);
+            owner.handleFailure(failure);
             discardGroupIfDone();
         }
 

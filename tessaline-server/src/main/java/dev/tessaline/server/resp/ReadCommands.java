@@ -1,7 +1,9 @@
 package dev.tessaline.server.resp;
 
+import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.Versions;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.server.resp.Command.Category;
 import dev.tessaline.server.resp.Command.KeyLayout;
 import dev.tessaline.server.resp.protocol.Reply;
@@ -76,7 +78,11 @@ final class ReadCommands {
         if (value == null || value.expiresAtMillis() == VersionedValue.NO_EXPIRY) {
             return Reply.ofInteger(value == null ? TTL_WITHOUT_KEY : NOT_SET);
         }
-        long remainingMillis = Math.max(0, value.expiresAtMillis() - server.getWallTimeMillis());
+        TimeBounds now = server.getClusterTime();
+        if (!now.isExact()) {
+            return OperationGroup.formatFailure(RequestException.createClusterTimeError());
+        }
+        long remainingMillis = Math.max(0, value.expiresAtMillis() - now.getEarliestMillis());
         return Reply.ofInteger((remainingMillis + unitMillis / 2) / unitMillis);
     }
 }

@@ -6,6 +6,7 @@ import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Metrics;
+import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.server.resp.protocol.Reply;
 import dev.tessaline.server.resp.slots.SlotHints;
 import dev.tessaline.server.transport.EventLoops;
@@ -58,13 +59,14 @@ public final class RespServer implements AutoCloseable {
             RespSettings settings,
             EventLoops loops,
             Clock clock,
+            ClusterClock clusterClock,
             Metrics metrics,
             AdminHandler adminHandler,
             @Nullable SslContext sslContext) {
         this.settings = settings;
         this.loops = loops;
         this.sslContext = sslContext;
-        this.state = new ServerState(settings, loops, clock, metrics);
+        this.state = new ServerState(settings, loops, clock, clusterClock, metrics);
         this.commands = new CommandTable(state, adminHandler);
     }
 

@@ -1,7 +1,9 @@
 package dev.tessaline.server.resp;
 
+import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.server.resp.limits.AdmissionQueue;
 import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.Reply;
@@ -90,7 +92,12 @@ final class ServerCommands {
     }
 
     private void runTime(Request request) {
-        long micros = server.getClock().getWallTimeMicros();
+        TimeBounds now = server.getClusterTime();
+        if (!now.isExact()) {
+            request.complete(OperationGroup.formatFailure(RequestException.createClusterTimeError()));
+            return;
+        }
+        long micros = now.earliestMicros();
         request.complete(Reply.ofArray(
                 Reply.ofText(Long.toString(micros / MICROS_PER_SECOND)),
                 Reply.ofText(Long.toString(micros % MICROS_PER_SECOND))));

@@ -5,6 +5,8 @@ import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.runtime.Metrics;
+import dev.tessaline.core.time.ClusterClock;
+import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.server.resp.limits.AdmissionQueue;
 import dev.tessaline.server.resp.limits.OperationBudget;
 import dev.tessaline.server.resp.limits.TurnScheduler;
@@ -15,7 +17,6 @@ import dev.tessaline.server.transport.EventLoops;
 import dev.tessaline.server.transport.NettyEventLoop;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -31,6 +32,7 @@ final class ServerState {
 
     private final EventLoops loops;
     private final Clock clock;
+    private final ClusterClock clusterClock;
     private final Authenticator authenticator;
     private final BufferBudget budget;
     private final List<DataLoop> dataLoops;
@@ -42,9 +44,10 @@ final class ServerState {
     private volatile @Nullable Backend backend;
     private volatile long lastTimeoutNanos;
 
-    ServerState(RespSettings settings, EventLoops loops, Clock clock, Metrics metrics) {
+    ServerState(RespSettings settings, EventLoops loops, Clock clock, ClusterClock clusterClock, Metrics metrics) {
         this.loops = loops;
         this.clock = clock;
+        this.clusterClock = clusterClock;
         this.authenticator = new Authenticator(settings);
         this.budget = new BufferBudget(settings.maxBufferedBytes(), settings.maxConnections());
         List<NettyEventLoop> eventLoops = loops.getDataLoops();
@@ -101,8 +104,8 @@ final class ServerState {
         return clock;
     }
 
-    long getWallTimeMillis() {
-        return TimeUnit.MICROSECONDS.toMillis(clock.getWallTimeMicros());
+    TimeBounds getClusterTime() {
+        return clusterClock.getTime();
     }
 
     Authenticator getAuthenticator() {

@@ -1,8 +1,9 @@
 package dev.tessaline.server.resp;
 
 import dev.tessaline.core.replication.ClientCall;
+import dev.tessaline.core.replication.EventTimeWrite;
+import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.KeyValueService;
-import dev.tessaline.core.replication.Report;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.ScanPage;
 import dev.tessaline.core.replication.WriteResult;
@@ -50,8 +51,8 @@ final class MemoryService implements KeyValueService {
     }
 
     @Override
-    public void set(Key key, byte[] value, long expiresAtMillis, ClientCall<WriteResult> call) {
-        storeValue(key, new VersionedValue(new Version(1, 1), value, expiresAtMillis), call);
+    public void set(Key key, byte[] value, Expiry expiry, ClientCall<WriteResult> call) {
+        storeValue(key, new VersionedValue(new Version(1, 1), value, expiry.toUnixTime(TestServer.NOW_MILLIS)), call);
     }
 
     @Override
@@ -60,13 +61,13 @@ final class MemoryService implements KeyValueService {
     }
 
     @Override
-    public void setNewer(Key key, Report report, ClientCall<WriteResult> call) {
-        storeValue(key, report.toRecord(), call);
+    public void setNewer(Key key, EventTimeWrite report, ClientCall<WriteResult> call) {
+        storeValue(key, report.toRecord(TestServer.NOW_MILLIS), call);
     }
 
     @Override
-    public void restoreReport(Key key, Report report, ClientCall<Boolean> call) {
-        runRequest(key, call, () -> values.putIfAbsent(key, report.toRecord()) == null);
+    public void restoreReport(Key key, EventTimeWrite report, ClientCall<Boolean> call) {
+        runRequest(key, call, () -> values.putIfAbsent(key, report.toRecord(TestServer.NOW_MILLIS)) == null);
     }
 
     @Override

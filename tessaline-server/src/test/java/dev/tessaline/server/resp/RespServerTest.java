@@ -107,8 +107,7 @@ class RespServerTest {
         assertThat(client.runInline("PTTL a")).isEqualTo(":10000");
         assertThat(client.runInline("SET a w")).isEqualTo("+OK");
         assertThat(client.runInline("GETRECORD a")).isEqualTo("*[w, :-1, :-1]");
-        assertThat(client.runInline("SETNEWER a " + TestServer.NOW_MILLIS * 1000 + " v"))
-                .startsWith("-ERR event_time_ms must be in");
+        assertThat(client.runInline("TIME")).startsWith("*[%d, ".formatted(TestServer.NOW_MILLIS / 1000));
     }
 
     @Test

@@ -6,6 +6,7 @@ import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.TestClusterView;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Metrics;
+import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.server.resp.protocol.Reply;
 import dev.tessaline.server.transport.EventLoops;
 import dev.tessaline.server.transport.PeerReachability;
@@ -43,7 +44,8 @@ public final class TestServer implements AutoCloseable, Clock, PeerReachability 
     TestServer(RespSettings settings) throws IOException {
         AdminHandler echoSubcommand =
                 arguments -> CompletableFuture.supplyAsync(() -> Reply.ofBytes(arguments.getFirst()));
-        server = new RespServer(settings, loops, this, Metrics.NONE, echoSubcommand, null);
+        server = new RespServer(
+                settings, loops, this, () -> TimeBounds.ofExact(NOW_MILLIS * 1000), Metrics.NONE, echoSubcommand, null);
         address = server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     }
 
@@ -89,7 +91,7 @@ public final class TestServer implements AutoCloseable, Clock, PeerReachability 
 
     @Override
     public long getWallTimeMicros() {
-        return NOW_MILLIS * 1000;
+        throw new AssertionError("commands must use cluster time, not the wall clock");
     }
 
     @Override

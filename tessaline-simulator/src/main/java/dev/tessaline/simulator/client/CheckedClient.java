@@ -5,8 +5,9 @@ import dev.tessaline.checker.Operation;
 import dev.tessaline.checker.OperationType;
 import dev.tessaline.checker.Outcome;
 import dev.tessaline.core.replication.ClientCall;
+import dev.tessaline.core.replication.EventTimeWrite;
+import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.KeyValueService;
-import dev.tessaline.core.replication.Report;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.Version;
@@ -65,7 +66,10 @@ public final class CheckedClient {
         scanChecker.recordMutation(key, call, expires ? ScanChecker.Presence.UNKNOWN : ScanChecker.Presence.PRESENT);
         byte[] value = encodeValue(key, call.getValueId());
         return sendWrite(
-                coordinator, key, call, (service, callback) -> service.set(key, value, expiresAtMillis, callback));
+                coordinator,
+                key,
+                call,
+                (service, callback) -> service.set(key, value, Expiry.ofUnixTime(expiresAtMillis), callback));
     }
 
     public Call startDelete(SimulatedNode coordinator, Key key) {
@@ -78,8 +82,8 @@ public final class CheckedClient {
     public Call startSetNewer(SimulatedNode coordinator, Key key, long eventTimeMillis) {
         Call call = new Call((int) (eventTimeMillis & Integer.MAX_VALUE));
         scanChecker.recordMutation(key, call, ScanChecker.Presence.PRESENT);
-        Report report = new Report(eventTimeMillis, encodeValue(key, call.getValueId()));
-        Version version = report.toRecord().version();
+        EventTimeWrite report = new EventTimeWrite(eventTimeMillis, encodeValue(key, call.getValueId()));
+        Version version = report.toRecord(eventTimeMillis).version();
         ReplicaMonitor.Request request = monitor.beginRequest(key);
         connections.<WriteResult>sendRequest(
                 coordinator,

@@ -1,7 +1,8 @@
 package dev.tessaline.simulator.client;
 
 import dev.tessaline.checker.HistoryChecker;
-import dev.tessaline.core.replication.Report;
+import dev.tessaline.core.replication.EventTimeWrite;
+import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.Versions;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.store.Key;
@@ -23,19 +24,18 @@ public final class ReportClient {
 
     /** Sends a SETNEWER, with a relative expiry unless {@code timeToLiveMillis} is 0. Equal arguments repeat a report. */
     public Call startReport(SimulatedNode coordinator, Key key, long eventTimeMillis, long timeToLiveMillis) {
-        long expiresAtMillis = timeToLiveMillis == 0
-                ? VersionedValue.NO_EXPIRY
-                : coordinator.getHost().getWallTimeMicros() / 1000 + timeToLiveMillis;
-        Report report = new Report(eventTimeMillis, new byte[1], expiresAtMillis, timeToLiveMillis);
+        Expiry expiry = timeToLiveMillis == 0 ? Expiry.NONE : Expiry.ofTimeToLive(timeToLiveMillis);
+        EventTimeWrite report = new EventTimeWrite(eventTimeMillis, new byte[1], expiry);
         Call call = new Call(HistoryChecker.ABSENT);
-        Consumer<WriteResult> check = getChecker(key).beginReport(report.toRecord());
+        // The coordinator chooses the time of a relative expiry, so the checker learns it from the first read.
+        Consumer<WriteResult> check = getChecker(key).beginReport(report.toRecord(Long.MAX_VALUE));
         connections.sendRequest(
                 coordinator, call, (service, callback) -> service.setNewer(key, report, callback), check);
         return call;
     }
 
     public Call startRestore(SimulatedNode coordinator, Key key, long eventTimeMillis) {
-        Report report = new Report(eventTimeMillis, new byte[1]);
+        EventTimeWrite report = new EventTimeWrite(eventTimeMillis, new byte[1]);
         Call call = new Call(HistoryChecker.ABSENT);
         Consumer<Boolean> check = getChecker(key).beginRestore();
         connections.sendRequest(

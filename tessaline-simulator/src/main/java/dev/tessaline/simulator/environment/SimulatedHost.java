@@ -2,6 +2,7 @@ package dev.tessaline.simulator.environment;
 
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.ring.NodeAddress;
+import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.simulator.disk.SimulatedDisk;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +68,11 @@ public final class SimulatedHost {
 
     public FeatureLevel getSupportedLevel() {
         return supportedLevel;
+    }
+
+    /** Returns the wall clock as a cluster time, for components that run without a whole node. */
+    public TimeBounds getUnsynchronizedTime() {
+        return TimeBounds.ofExact(getWallTimeMicros());
     }
 
     public boolean isRunning() {

@@ -11,9 +11,10 @@ import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.messaging.Sender;
 import dev.tessaline.core.node.AdminException;
 import dev.tessaline.core.replication.ClientCall;
+import dev.tessaline.core.replication.EventTimeWrite;
+import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.ReplicationSettings;
-import dev.tessaline.core.replication.Report;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
@@ -157,8 +158,8 @@ class MessageFuzzTest {
             for (SimulatedNode node : cluster.getNodes().getRunningMembers()) {
                 KeyValueService service = node.getNode().getCoordinator(0);
                 for (int index = 0; index < 5; index++) {
-                    service.set(drawKey(), new byte[8], VersionedValue.NO_EXPIRY, createCall(node));
-                    service.setNewer(drawKey(), new Report(index, new byte[8]), createCall(node));
+                    service.set(drawKey(), new byte[8], Expiry.NONE, createCall(node));
+                    service.setNewer(drawKey(), new EventTimeWrite(index, new byte[8]), createCall(node));
                     service.delete(drawKey(), createCall(node));
                     service.get(drawKey(), createCall(node));
                     service.scan(random.nextLong(), 5, createCall(node));

@@ -103,6 +103,7 @@ final class RepairOnlyCluster {
                     process.getLocalProcess(),
                     new Rpc(loop.environment(), loop.transport(), loop.dispatcher()),
                     view,
+                    host::getUnsynchronizedTime,
                     publishedRanges,
                     new RepairService.Storage(
                             loop.store(),

@@ -8,8 +8,8 @@ import dev.tessaline.core.ownership.descriptor.ProcessRef;
 import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
+import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.ReplicationSettings;
-import dev.tessaline.core.replication.Report;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.RequestException.Kind;
 import dev.tessaline.core.replication.ScanPage;
@@ -358,7 +358,7 @@ class CoordinatorTest {
     @Test
     void aReadReturnsNoReportWhoseHistoryOnlyOneReplicaKeeps() {
         third.host.crash();
-        first.host.getDisk().mergeRecord(new KeyedValue(KEY, new Report(2000, new byte[] {1}).toRecord()));
+        first.host.getDisk().mergeRecord(new KeyedValue(KEY, new EventTimeWrite(2000, new byte[] {1}).toRecord(0)));
         NetworkRule writeBacks = network.hold(packet -> packet.type() == STORE_TYPE);
         CompletableFuture<String> read = first.get(KEY);
         cluster.simulation.runFor(Duration.ofMillis(50));

@@ -2,7 +2,8 @@ package dev.tessaline.simulator.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tessaline.core.replication.Report;
+import dev.tessaline.core.replication.EventTimeWrite;
+import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.Versions;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
@@ -84,12 +85,14 @@ class ReportTest {
         long expiresAtMillis = node.host.getWallTimeMicros() / 1000 + TIME_TO_LIVE_MILLIS;
         cluster.awaitResult(node.setNewer(
                 KEY,
-                new Report(2000, "expiring".getBytes(StandardCharsets.UTF_8), expiresAtMillis, TIME_TO_LIVE_MILLIS)));
+                new EventTimeWrite(
+                        2000, "expiring".getBytes(StandardCharsets.UTF_8), Expiry.ofTimeToLive(TIME_TO_LIVE_MILLIS))));
         return expiresAtMillis;
     }
 
     private boolean restore(long eventTimeMillis) {
-        Report report = new Report(eventTimeMillis, ("at" + eventTimeMillis).getBytes(StandardCharsets.UTF_8));
+        EventTimeWrite report =
+                new EventTimeWrite(eventTimeMillis, ("at" + eventTimeMillis).getBytes(StandardCharsets.UTF_8));
         return cluster.awaitResult(
                 second.<Boolean>startRequest(callback -> second.coordinator.restoreReport(KEY, report, callback)));
     }

@@ -9,10 +9,11 @@ import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.Coordinator;
+import dev.tessaline.core.replication.EventTimeWrite;
+import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.PurgeFence;
 import dev.tessaline.core.replication.Replica;
 import dev.tessaline.core.replication.ReplicationSettings;
-import dev.tessaline.core.replication.Report;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.ring.IntervalMap;
@@ -118,6 +119,7 @@ final class StaticCluster {
                     loop.dispatcher(),
                     process.getLocalProcess(),
                     view,
+                    host::getUnsynchronizedTime,
                     ranges,
                     replica);
         }
@@ -154,15 +156,15 @@ final class StaticCluster {
         }
 
         CompletableFuture<WriteResult> set(Key key, String value, long expiresAtMillis) {
-            return startRequest(callback ->
-                    coordinator.set(key, value.getBytes(StandardCharsets.UTF_8), expiresAtMillis, callback));
+            return startRequest(callback -> coordinator.set(
+                    key, value.getBytes(StandardCharsets.UTF_8), Expiry.ofUnixTime(expiresAtMillis), callback));
         }
 
         CompletableFuture<WriteResult> setNewer(Key key, long eventTimeMillis, String value) {
-            return setNewer(key, new Report(eventTimeMillis, value.getBytes(StandardCharsets.UTF_8)));
+            return setNewer(key, new EventTimeWrite(eventTimeMillis, value.getBytes(StandardCharsets.UTF_8)));
         }
 
-        CompletableFuture<WriteResult> setNewer(Key key, Report report) {
+        CompletableFuture<WriteResult> setNewer(Key key, EventTimeWrite report) {
             return startRequest(callback -> coordinator.setNewer(key, report, callback));
         }
 

@@ -66,7 +66,7 @@ public final class PurgeProtocol {
     }
 
     /** Whether the step is durable, with the replica's highest promise in the ranges and its clock. */
-    public record Reply(boolean accepted, long promise, long wallTimeMicros) implements Encodable {
+    public record Reply(boolean accepted, long promise, long clusterTimeMicros) implements Encodable {
         static Reply decode(WireReader reader) {
             return new Reply(reader.readBoolean(), reader.readVarLong(), reader.readLong());
         }
@@ -75,7 +75,7 @@ public final class PurgeProtocol {
         public void encode(WireWriter writer) {
             writer.writeBoolean(accepted);
             writer.writeVarLong(promise);
-            writer.writeLong(wallTimeMicros);
+            writer.writeLong(clusterTimeMicros);
         }
     }
 

@@ -166,6 +166,6 @@ public final class PurgeParticipant {
 
     private Reply createReply(Request request, boolean accepted) {
         long promise = getBounds(request).mapToLong(PurgeBounds::promise).max().orElse(0);
-        return new Reply(accepted, promise, context.environment().clock().getWallTimeMicros());
+        return new Reply(accepted, promise, context.clusterClock().getTime().earliestMicros());
     }
 }

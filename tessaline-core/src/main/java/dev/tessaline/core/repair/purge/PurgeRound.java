@@ -59,13 +59,13 @@ final class PurgeRound {
         this.descriptorsHash = PurgeProtocol.hashDescriptors(states);
     }
 
-    /** Returns whether {@code header} is a tombstone or an expired value that is old enough at {@code wallTimeMicros}. */
-    static boolean isPurgeable(RecordHeader header, long wallTimeMicros, RepairSettings.Purging settings) {
+    /** Returns whether {@code header} is a tombstone or an expired value that is old enough at {@code clusterTimeMicros}. */
+    static boolean isPurgeable(RecordHeader header, long clusterTimeMicros, RepairSettings.Purging settings) {
         if (header.version().isSealed()) {
             // Release 0.2.0 seals a tombstone that has inherited a report history. Its rounds would always be refused.
             return !header.isPermanentTombstone();
         }
-        long cutoffMillis = wallTimeMicros / 1000 - settings.minimumAge().toMillis();
+        long cutoffMillis = clusterTimeMicros / 1000 - settings.minimumAge().toMillis();
         return !header.isPermanentTombstone()
                 && header.version().timestampMicros() / 1000 <= cutoffMillis
                 && (header.tombstone()
@@ -79,11 +79,11 @@ final class PurgeRound {
      */
     void prepare(List<RecordHeader> candidates, IntervalSnapshot<PurgeBounds> boundsBeforeRead, Completion outcome) {
         runStep(Step.INSPECT, RecordBatch.EMPTY, outcome, replies -> {
-            long wallTimeMicros =
-                    replies.stream().mapToLong(Reply::wallTimeMicros).min().orElseThrow();
+            long clusterTimeMicros =
+                    replies.stream().mapToLong(Reply::clusterTimeMicros).min().orElseThrow();
             List<KeyedValue> tombstones = candidates.stream()
                     .filter(header -> isPurgeable(
-                            header, wallTimeMicros, context.settings().purging()))
+                            header, clusterTimeMicros, context.settings().purging()))
                     .map(header -> createTombstone(header.key(), header.version()))
                     .toList();
             erasableTombstones = tombstones.stream()

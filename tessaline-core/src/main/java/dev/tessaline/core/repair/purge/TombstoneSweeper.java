@@ -94,14 +94,14 @@ public final class TombstoneSweeper {
     }
 
     private Collection<Group> groupByOwners(List<RecordHeader> headers) {
-        long wallTimeMicros = context.environment().clock().getWallTimeMicros();
+        long clusterTimeMicros = context.clusterClock().getTime().earliestMicros();
         Map<List<NodeId>, Group> groups = new LinkedHashMap<>();
         for (RecordHeader header : headers) {
             Interval<ReplicaState> state = context.publishedRanges()
                     .getSnapshot()
                     .getInterval(header.key().getToken());
             boolean blocked = !canRunRound(state.value());
-            if (blocked || !PurgeRound.isPurgeable(header, wallTimeMicros, settings)) {
+            if (blocked || !PurgeRound.isPurgeable(header, clusterTimeMicros, settings)) {
                 // A young tombstone is purgeable soon, so it is no reason to delay the next sweep.
                 retainedRecordCount += blocked || !header.tombstone() || header.isPermanentTombstone() ? 1 : 0;
                 continue;

@@ -1,0 +1,71 @@
+package dev.tessaline.core.time;
+
+import dev.tessaline.core.ring.Member;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+
+/**
+ * What a process knows about cluster time, as an offset from its monotonic clock.
+ *
+ * <p>The samples of each rack give an interval, and a silent rack counts as unbounded. If the wall clocks of at most one rack
+ * are wrong, the median of the three intervals contains the true time. The estimate moves only as far as needed to lie in that
+ * median, so neither a wrong clock nor a delayed reply moves it away from the true time.
+ *
+ * <p>The median is wide if two racks disagree and the third is silent. The cluster times that the nodes had before then decide.
+ * If there are none, as after a start of all nodes, or if they disagree too, the time is only bounded.
+ *
+ * @param offsetMicros the last exact offset, or empty if there has been none
+ * @param bounds the offsets that are possible now
+ */
+record TimeEstimate(OptionalLong offsetMicros, TimeBounds bounds) {
+    static final TimeEstimate NONE = new TimeEstimate(OptionalLong.empty(), TimeBounds.UNKNOWN);
+
+    /** Clocks that differ by at most this much agree. */
+    static final long TOLERANCE_MICROS = 1_000_000;
+
+    /**
+     * Returns the estimate after one round. Its bounds are unknown unless {@code samples} cover two racks.
+     *
+     * @param wallOffsetMicros the offset of the local wall clock, from which the first estimate starts
+     */
+    TimeEstimate applySamples(List<ClockSample> samples, long wallOffsetMicros) {
+        TimeBounds possible = findRackMedian(samples);
+        if (possible.isKnown() && possible.getWidthMicros() > TOLERANCE_MICROS) {
+            possible = possible.clampBounds(findClusterOffsets(samples));
+        }
+        if (possible.getWidthMicros() > TOLERANCE_MICROS) {
+            return new TimeEstimate(offsetMicros, possible);
+        }
+        long newOffsetMicros = possible.clampValue(offsetMicros.orElse(wallOffsetMicros));
+        return new TimeEstimate(OptionalLong.of(newOffsetMicros), TimeBounds.ofExact(newOffsetMicros));
+    }
+
+    /** Returns an exact estimate that keeps the last offset, or else follows the local wall clock without passing it on. */
+    TimeEstimate assumeLocalClock(long wallOffsetMicros) {
+        return new TimeEstimate(offsetMicros, TimeBounds.ofExact(offsetMicros.orElse(wallOffsetMicros)));
+    }
+
+    private static TimeBounds findRackMedian(List<ClockSample> samples) {
+        return TimeBounds.findMedian(IntStream.range(0, Member.RACK_COUNT)
+                .mapToObj(rack -> TimeBounds.findMedian(samples.stream()
+                        .filter(sample -> sample.rack() == rack)
+                        .map(ClockSample::getWallOffset)
+                        .toList()))
+                .toList());
+    }
+
+    /** Spans the nodes' cluster times. Nodes whose wall clock confirms theirs take precedence, since a faulty clock may drift. */
+    private static TimeBounds findClusterOffsets(List<ClockSample> samples) {
+        List<ClockSample> established =
+                samples.stream().filter(ClockSample::hasClusterTime).toList();
+        List<ClockSample> confirmed = established.stream()
+                .filter(sample -> sample.getWallClockErrorMicros() <= TOLERANCE_MICROS)
+                .toList();
+        return (confirmed.isEmpty() ? established : confirmed)
+                .stream()
+                        .map(ClockSample::getClusterOffset)
+                        .reduce(TimeBounds::extendTo)
+                        .orElse(TimeBounds.UNKNOWN);
+    }
+}
