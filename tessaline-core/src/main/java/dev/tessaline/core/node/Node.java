@@ -1,5 +1,6 @@
 package dev.tessaline.core.node;
 
+import dev.tessaline.core.health.LocalHealth;
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.Rpc;
 import dev.tessaline.core.node.identity.PeerProgressTable;
@@ -62,6 +63,10 @@ public final class Node {
     /** Returns the coordinator that is confined to data loop {@code loopIndex}. */
     public Coordinator getCoordinator(int loopIndex) {
         return services.getCoordinator(loopIndex);
+    }
+
+    public LocalHealth getHealth() {
+        return services.getHealth();
     }
 
     public NodeAdmin getAdmin() {

@@ -1,5 +1,6 @@
 package dev.tessaline.core.node;
 
+import dev.tessaline.core.health.HealthReport;
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.RpcMethod;
@@ -42,6 +43,10 @@ final class NodeMessages {
     /** Starts a recovery of ranges; the reply is the part that the receiver rebuilds. */
     static final RpcMethod<RangeSet, RangeSet> RECOVER =
             new RpcMethod<>(7, Lane.CONTROL, RangeSet::decode, RangeSet::decode);
+
+    /** Replaces {@link #GET_SUMMARY}, which is all that release 0.3.0 asks and answers. */
+    static final RpcMethod<Empty, HealthReply> GET_HEALTH =
+            new RpcMethod<>(160, Lane.DATAGRAM, Empty::decode, HealthReply::decode);
 
     private NodeMessages() {}
 
@@ -87,6 +92,19 @@ final class NodeMessages {
         public void encode(WireWriter writer) {
             progress.encode(writer);
             writer.writeNullable(member);
+        }
+    }
+
+    /** A member's answer to the status poll. */
+    record HealthReply(StatusSummary summary, HealthReport health) implements Encodable {
+        static HealthReply decode(WireReader reader) {
+            return new HealthReply(StatusSummary.decode(reader), HealthReport.decode(reader));
+        }
+
+        @Override
+        public void encode(WireWriter writer) {
+            summary.encode(writer);
+            health.encode(writer);
         }
     }
 

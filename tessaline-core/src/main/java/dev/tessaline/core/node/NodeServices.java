@@ -1,5 +1,7 @@
 package dev.tessaline.core.node;
 
+import dev.tessaline.core.health.LocalHealth;
+import dev.tessaline.core.health.Measure;
 import dev.tessaline.core.liveness.MembershipService;
 import dev.tessaline.core.ownership.OwnershipService;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
@@ -22,6 +24,7 @@ final class NodeServices {
     private final PublishedRanges publishedRanges = new PublishedRanges();
     private final List<NodeAddress> seeds;
     private final RangeSet salvagedRanges;
+    private final LocalHealth health;
     private final MembershipService membership;
     private final ClusterTimeService clusterTime;
     private final RepairService repair;
@@ -35,6 +38,10 @@ final class NodeServices {
         DataPlaneBarrier barrier = new LoopBarrier(environment.loop(), dataLoops);
         seeds = context.settings().seeds();
         salvagedRanges = disk.salvagedRanges();
+        health = new LocalHealth(context.settings().name());
+        health.addMeasure(
+                Measure.SUPPORTED_FEATURE_LEVEL,
+                () -> context.localProcess().getSupportedLevel().getNumber());
         membership = new MembershipService(
                 settings.membership(), environment, control.transport(), control.dispatcher(), context.metadata());
         clusterTime = new ClusterTimeService(environment, context.rpc(), context.localProcess(), membership);
@@ -97,6 +104,10 @@ final class NodeServices {
         clusterTime.start();
         repair.start();
         ownership.start(local, mode, salvagedRanges, onDurable);
+    }
+
+    LocalHealth getHealth() {
+        return health;
     }
 
     MembershipService getMembership() {

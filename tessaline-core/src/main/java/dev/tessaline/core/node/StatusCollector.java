@@ -1,5 +1,9 @@
 package dev.tessaline.core.node;
 
+import dev.tessaline.core.health.HealthReport;
+import dev.tessaline.core.messaging.FeatureLevel;
+import dev.tessaline.core.messaging.LocalProcess;
+import dev.tessaline.core.node.NodeMessages.HealthReply;
 import dev.tessaline.core.node.NodeMessages.StatusSummary;
 import dev.tessaline.core.node.status.ClusterStatus;
 import dev.tessaline.core.node.status.ClusterStatus.MemberReport;
@@ -35,6 +39,8 @@ final class StatusCollector {
     private final NodeServices services;
     private final ClusterView view;
     private final MetadataStore metadata;
+    private final LocalProcess localProcess;
+    private final MemberPoll<Empty, HealthReply> healthPoll;
     private final MemberPoll<Empty, StatusSummary> summaryPoll;
     private final MemberPoll<Empty, OwnershipStatus> ownershipPoll;
     private final List<Consumer<ClusterStatus>> waitingCallers = new ArrayList<>();
@@ -44,11 +50,20 @@ final class StatusCollector {
         this.services = services;
         this.metadata = context.metadata();
         this.view = services.getMembership();
+        this.localProcess = context.localProcess();
+        this.healthPoll = context.createPoll(NodeMessages.GET_HEALTH, POLL_TIMEOUT);
         this.summaryPoll = context.createPoll(NodeMessages.GET_SUMMARY, POLL_TIMEOUT);
         this.ownershipPoll = context.createPoll(NodeMessages.GET_OWNERSHIP, POLL_TIMEOUT);
         context.rpc().register(NodeMessages.GET_SUMMARY, (_, _, reply) -> {
             if (started.getAsBoolean()) {
                 reply.accept(createSummary(context.localProcess().getNodeId()));
+            }
+        });
+        context.rpc().register(NodeMessages.GET_HEALTH, (_, _, reply) -> {
+            if (started.getAsBoolean()) {
+                reply.accept(new HealthReply(
+                        createSummary(localProcess.getNodeId()),
+                        services.getHealth().createReport()));
             }
         });
         context.rpc().register(NodeMessages.GET_OWNERSHIP, (_, _, reply) -> {
@@ -71,7 +86,7 @@ final class StatusCollector {
                 .toList();
         List<Member> upMembers =
                 members.stream().filter(member -> view.isUp(member.id())).toList();
-        summaryPoll.collectReplies(upMembers, Empty.INSTANCE, summaries -> {
+        collectHealth(upMembers, summaries -> {
             List<Member> unsettledMembers = members.stream()
                     .filter(member -> !isSettled(summaries.get(member.id()), tokenMap))
                     .toList();
@@ -85,11 +100,27 @@ final class StatusCollector {
         });
     }
 
+    private void collectHealth(List<Member> members, Consumer<Map<NodeId, HealthReply>> onComplete) {
+        healthPoll.collectReplies(members, Empty.INSTANCE, replies -> {
+            if (localProcess.isActive(FeatureLevel.LEVEL_2)) {
+                onComplete.accept(replies);
+                return;
+            }
+            List<Member> silentMembers = members.stream()
+                    .filter(member -> !replies.containsKey(member.id()))
+                    .toList();
+            summaryPoll.collectReplies(silentMembers, Empty.INSTANCE, summaries -> {
+                summaries.forEach((id, summary) -> replies.put(id, new HealthReply(summary, HealthReport.RELEASE_0_3)));
+                onComplete.accept(replies);
+            });
+        });
+    }
+
     private record Replies(
             TokenMap tokenMap,
             List<Member> members,
             List<Member> unsettledMembers,
-            Map<NodeId, StatusSummary> summaries,
+            Map<NodeId, HealthReply> summaries,
             Map<NodeId, OwnershipStatus> details) {}
 
     private StatusSummary createSummary(NodeId localId) {
@@ -99,8 +130,8 @@ final class StatusCollector {
         return new StatusSummary(tokenMap.getDigest(), status.ready(), settled, metadata.isDiskWritable());
     }
 
-    private static boolean isSettled(@Nullable StatusSummary summary, TokenMap tokenMap) {
-        return summary != null && summary.settled() && summary.tokenMapDigest() == tokenMap.getDigest();
+    private static boolean isSettled(@Nullable HealthReply reply, TokenMap tokenMap) {
+        return reply != null && reply.summary().settled() && reply.summary().tokenMapDigest() == tokenMap.getDigest();
     }
 
     private void completeCallers(ClusterStatus status) {
@@ -149,15 +180,16 @@ final class StatusCollector {
     }
 
     private MemberStatus createMemberStatus(ClusterIdentity cluster, Replies replies, Member member) {
-        StatusSummary summary = replies.summaries.get(member.id());
+        HealthReply reply = replies.summaries.get(member.id());
         OwnershipStatus detail = replies.details.get(member.id());
-        MemberReport report = summary == null
+        MemberReport report = reply == null
                 ? null
                 : new MemberReport(
-                        summary.tokenMapDigest(),
-                        summary.ready(),
-                        summary.diskWritable(),
-                        detail == null ? List.of() : detail.moves());
+                        reply.summary().tokenMapDigest(),
+                        reply.summary().ready(),
+                        reply.summary().diskWritable(),
+                        detail == null ? List.of() : detail.moves(),
+                        reply.health());
         return new MemberStatus(
                 member,
                 cluster.rackNames().get(member.rack()),

@@ -1,8 +1,11 @@
 package dev.tessaline.server.admin;
 
+import dev.tessaline.core.health.Problem;
+import dev.tessaline.core.health.Severity;
 import dev.tessaline.core.node.status.ClusterStatus;
 import dev.tessaline.core.node.status.ClusterStatus.MemberReport;
 import dev.tessaline.core.node.status.ClusterStatus.MemberStatus;
+import dev.tessaline.core.node.status.ProblemFinder;
 import dev.tessaline.core.ownership.status.MoveStatus;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
@@ -11,6 +14,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -32,10 +36,16 @@ public record StatusDocument(
         double unavailableFraction,
         int underReplicatedRanges,
         double underReplicatedFraction,
+        List<ProblemRow> problems,
         List<NodeRow> nodes,
         List<MoveRow> moves,
         List<BlankNodeRow> blankNodes) {
     private static final int MAX_MOVE_ROW_COUNT = 100;
+
+    /** A node of release 0.3.0 sends no {@code problems}. */
+    public StatusDocument {
+        problems = Objects.requireNonNullElse(problems, List.of());
+    }
 
     /** The failure detector's verdict. */
     public enum Liveness {
@@ -80,6 +90,19 @@ public record StatusDocument(
             boolean blocked,
             String cause) {}
 
+    /** A {@link Problem}. */
+    public record ProblemRow(
+            String kind,
+            Severity severity,
+            @Nullable String node,
+            String cause,
+            @Nullable String advice) {
+        static ProblemRow of(Problem problem) {
+            return new ProblemRow(
+                    problem.kind().name(), problem.getSeverity(), problem.node(), problem.cause(), problem.advice());
+        }
+    }
+
     /** A running node that belongs to no cluster. */
     public record BlankNodeRow(String name, String rack, String address) {}
 
@@ -93,6 +116,7 @@ public record StatusDocument(
                 status.unavailableRanges().getRingFraction(),
                 status.underReplicatedRanges().getRanges().size(),
                 status.underReplicatedRanges().getRingFraction(),
+                ProblemFinder.findProblems(status).stream().map(ProblemRow::of).toList(),
                 status.nodes().stream().map(StatusDocument::createNodeRow).toList(),
                 createMoveRows(status.nodes()),
                 status.candidates().stream()

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Formats cluster state for a terminal. */
 final class StatusFormatter {
@@ -20,7 +21,7 @@ final class StatusFormatter {
         if (!status.initialized()) {
             return formatBlankStatus(status);
         }
-        String text = formatSummary(status) + "\n\n" + formatNodes(status);
+        String text = formatSummary(status) + "\n\n" + formatProblems(status) + formatNodes(status);
         return status.moves().isEmpty() ? text : text + "\n\n" + formatMoves(status);
     }
 
@@ -113,6 +114,16 @@ final class StatusFormatter {
                     "WRITES FAIL on %s; check the free space and the log".formatted(formatNames(unwritableNames)));
         }
         return table.toString();
+    }
+
+    private static String formatProblems(StatusDocument status) {
+        return status.problems().stream()
+                .map(problem -> "%s: %s%s\n\n"
+                        .formatted(
+                                problem.severity(),
+                                problem.cause(),
+                                problem.advice() == null ? "" : "; " + problem.advice()))
+                .collect(Collectors.joining());
     }
 
     private static String formatAvailability(StatusDocument status) {

@@ -52,6 +52,7 @@ import org.junit.jupiter.api.Test;
 class MessageFuzzTest {
     private static final int SEED_COUNT = Integer.getInteger("fuzz.seedCount", 16);
     private static final int TYPE_COUNT = 256;
+    private static final int GET_SUMMARY_TYPE = 5;
     private static final int MUTATIONS_PER_MESSAGE = 4;
     private static final int ALWAYS_MUTATED_MESSAGE_COUNT = 40;
     private static final Duration STEP_DURATION = Duration.ofSeconds(3);
@@ -140,6 +141,7 @@ class MessageFuzzTest {
             }
             IntStream.range(0, TYPE_COUNT)
                     .forEach(type -> mutatedTypes.set(type, random.nextDouble() < mutatedTypeShare));
+            runStep(this::sendSummaryRequest);
             runStep(() -> cluster.join("b2"));
             runStep(() -> cluster.getNode("c1").crash());
             runStep(() -> cluster.getNode("c1").start());
@@ -166,6 +168,22 @@ class MessageFuzzTest {
                 }
             }
             cluster.runFor(STEP_DURATION);
+        }
+
+        /** Sends the status poll of release 0.3.0, which a cluster at a later feature level does not use. */
+        private void sendSummaryRequest() {
+            SimulatedLoop loop = cluster.getNode("a1").getHost().getProcess().getControlLoop();
+            loop.transport().send(Lane.DATAGRAM, cluster.getNode("b1").getHost().getAddress(), new Message() {
+                @Override
+                public int getType() {
+                    return GET_SUMMARY_TYPE;
+                }
+
+                @Override
+                public void encode(WireWriter writer) {
+                    writer.writeLong(0);
+                }
+            });
         }
 
         private void requestRecovery(SimulatedNode node) {

@@ -1,5 +1,6 @@
 package dev.tessaline.core.node.status;
 
+import dev.tessaline.core.health.HealthReport;
 import dev.tessaline.core.node.identity.Candidate;
 import dev.tessaline.core.ownership.status.MoveStatus;
 import dev.tessaline.core.ring.ClusterIdentity;
@@ -42,5 +43,6 @@ public record ClusterStatus(
             @Nullable MemberReport report) {}
 
     /** A member's own view: its token map digest, whether it votes on all its target ranges, and its moves. */
-    public record MemberReport(long tokenMapDigest, boolean ready, boolean diskWritable, List<MoveStatus> moves) {}
+    public record MemberReport(
+            long tokenMapDigest, boolean ready, boolean diskWritable, List<MoveStatus> moves, HealthReport health) {}
 }

@@ -1,0 +1,40 @@
+package dev.tessaline.core.health;
+
+import java.util.stream.Stream;
+
+/** The type of a {@link Problem}. The wire, the status document and the metrics carry the names. */
+public enum ProblemKind {
+    KEYS_UNAVAILABLE(Severity.CRITICAL),
+    WRITES_UNAVAILABLE(Severity.CRITICAL),
+    REQUESTS_FAILING(Severity.CRITICAL),
+    NODE_DOWN(Severity.WARNING),
+    NODE_UNREACHABLE(Severity.WARNING),
+    DISK_REFUSES_WRITES(Severity.WARNING),
+    DISK_NEARLY_FULL(Severity.WARNING),
+    DISK_SLOW(Severity.WARNING),
+    PROCESS_PAUSED(Severity.WARNING),
+    NETWORK_SLOW(Severity.WARNING),
+    CLOCK_WRONG(Severity.WARNING),
+    CERTIFICATE_EXPIRING(Severity.WARNING),
+    MOVE_BLOCKED(Severity.WARNING),
+    /** A kind that a later release reported. */
+    OTHER(Severity.WARNING),
+    FEATURE_LEVEL_HELD_BACK(Severity.NOTICE);
+
+    private final Severity severity;
+
+    ProblemKind(Severity severity) {
+        this.severity = severity;
+    }
+
+    static ProblemKind fromName(String name) {
+        return Stream.of(values())
+                .filter(kind -> kind.name().equals(name))
+                .findAny()
+                .orElse(OTHER);
+    }
+
+    public Severity getSeverity() {
+        return severity;
+    }
+}
