@@ -113,6 +113,11 @@ final class GossipMessages {
     record Deltas(List<Delta> deltas) implements Message {
         static final int TYPE = 20;
 
+        static Deltas of(GossipEntry wholeEntry) {
+            return new Deltas(List.of(Delta.compute(
+                    wholeEntry, Digest.createUnknown(wholeEntry.member().id()))));
+        }
+
         static Deltas decode(WireReader reader) {
             return new Deltas(reader.readList(Delta::decode));
         }

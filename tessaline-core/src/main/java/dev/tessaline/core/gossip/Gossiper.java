@@ -10,6 +10,7 @@ import dev.tessaline.core.gossip.GossipMessages.RootHash;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.Message;
 import dev.tessaline.core.messaging.MessageDispatcher;
+import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.messaging.Sender;
 import dev.tessaline.core.messaging.Transport;
 import dev.tessaline.core.ring.ClusterView;
@@ -149,6 +150,7 @@ public final class Gossiper {
     private <M> BiConsumer<Sender, M> createHandler(Function<M, List<Message>> computeReplies) {
         return (sender, message) -> {
             listener.onContact();
+            reportReusedGeneration(sender);
             for (Message reply : computeReplies.apply(message)) {
                 sender.reply(new CountedMessage(reply, sentBytes));
                 if (reply instanceof Deltas) {
@@ -156,6 +158,17 @@ public final class Gossiper {
                 }
             }
         };
+    }
+
+    /** The entries of two processes with one generation may have equal digests, so that no delta reveals the conflict. */
+    private void reportReusedGeneration(Sender sender) {
+        ProcessStamp stamp = sender.getStamp();
+        GossipEntry held = table.findEntry(stamp.nodeId());
+        if (held != null
+                && held.member().generation() == stamp.generation()
+                && held.member().processId() != stamp.processId()) {
+            sender.reply(new CountedMessage(Deltas.of(held), sentBytes));
+        }
     }
 
     private void applyDeltas(Sender sender, Deltas message) {
@@ -288,7 +301,7 @@ public final class Gossiper {
     }
 
     private void pushEntry(NodeId id, Member peer) {
-        send(peer.address(), new Deltas(List.of(Delta.compute(table.getEntry(id), Digest.createUnknown(id)))));
+        send(peer.address(), Deltas.of(table.getEntry(id)));
     }
 
     private boolean isPeer(Member member) {

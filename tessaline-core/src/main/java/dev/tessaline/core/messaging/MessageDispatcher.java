@@ -11,6 +11,9 @@ public final class MessageDispatcher {
     /** Types up to this one serve discovery, so they are also exchanged with processes outside the cluster. */
     private static final int LAST_DISCOVERY_TYPE = 3;
 
+    /** Reserves a founder, which has no cluster yet. */
+    private static final int RESERVE_TYPE = 12;
+
     private final @Nullable Handler[] handlers = new Handler[256];
     private final LocalProcess localProcess;
     private Consumer<Sender> senderListener = _ -> {};
@@ -61,7 +64,7 @@ public final class MessageDispatcher {
     }
 
     boolean isAccepted(Sender sender, int type) {
-        return type <= LAST_DISCOVERY_TYPE || isInCluster(sender);
+        return type <= LAST_DISCOVERY_TYPE || type == RESERVE_TYPE || isInCluster(sender);
     }
 
     private boolean isInCluster(Sender sender) {

@@ -18,8 +18,8 @@ import java.util.List;
 import java.util.Queue;
 
 /**
- * Makes the genesis record and has every founder accept it. Founders fetch the record from those that already have
- * it, so it spreads in a logarithmic number of rounds. Confined to the control loop.
+ * Reserves the founders, makes the genesis record and has every founder accept it. Founders fetch the record from
+ * those that already have it, so it spreads in a logarithmic number of rounds. Confined to the control loop.
  */
 final class ClusterCreation {
     private static final Duration INVITE_INTERVAL = Duration.ofMillis(200);
@@ -29,6 +29,7 @@ final class ClusterCreation {
 
     private final ControlContext context;
     private final Discovery discovery;
+    private final FounderReservations reservations;
     private final Queue<Member> awaitedFounders = new ArrayDeque<>();
     private final List<NodeAddress> sources = new ArrayList<>();
     private final List<String> failedNames = new ArrayList<>();
@@ -37,14 +38,16 @@ final class ClusterCreation {
     ClusterCreation(ControlContext context, Discovery discovery) {
         this.context = context;
         this.discovery = discovery;
+        this.reservations = new FounderReservations(context, discovery);
     }
 
     /** Advances creation and reports its state. The caller repeats the call until the phase is final. */
     void initialize(int expectedCount, Callback<InitProgress> callback) {
         CandidateSearch.findCandidates(context, discovery.getCandidates(), candidates -> {
             try {
-                if (discovery.isBlank() && candidates.size() >= expectedCount) {
-                    startDistribution(createGenesis(candidates, expectedCount));
+                if (discovery.canCreateCluster() && candidates.size() >= expectedCount) {
+                    checkFounders(candidates, expectedCount);
+                    reservations.startAttemptIfIdle(candidates, () -> startDistribution(createGenesis(candidates)));
                 }
                 callback.onSuccess(getProgress(candidates.size()));
             } catch (AdminException e) {
@@ -61,6 +64,14 @@ final class ClusterCreation {
                                     + "directories and run init again")
                             .formatted(failedNames));
         }
+        if (discovery.getWaitCause() != null) {
+            throw new AdminException("a seed already belongs to a cluster, and this node has not joined it: "
+                    + discovery.getWaitCause());
+        }
+        List<String> unreservedNames = reservations.listAwaitedNames();
+        if (!unreservedNames.isEmpty()) {
+            return new InitProgress(Phase.DISTRIBUTING, candidateCount, unreservedNames);
+        }
         if (founderCount == 0) {
             return new InitProgress(
                     discovery.isBlank() ? Phase.DISCOVERING : Phase.ALREADY_INITIALIZED, candidateCount, List.of());
@@ -71,7 +82,7 @@ final class ClusterCreation {
                 awaitedFounders.stream().map(Member::name).sorted().toList());
     }
 
-    private ClusterRoster createGenesis(List<Candidate> candidates, int expectedCount) throws AdminException {
+    private void checkFounders(List<Candidate> candidates, int expectedCount) throws AdminException {
         if (candidates.size() > expectedCount) {
             throw new AdminException("expected %d nodes, found %d: %s; raise --expect or stop the extra nodes"
                     .formatted(
@@ -86,14 +97,20 @@ final class ClusterCreation {
                         .formatted(previous.address(), candidates.get(index).address(), previous.name()));
             }
         }
-        List<String> rackNames =
-                candidates.stream().map(Candidate::rackName).distinct().sorted().toList();
+        List<String> rackNames = listRackNames(candidates);
         if (rackNames.size() != Member.RACK_COUNT) {
             throw new AdminException("a cluster needs exactly %d racks, found %d: %s; correct the nodes' --rack"
                     .formatted(Member.RACK_COUNT, rackNames.size(), rackNames));
         }
-        ClusterIdentity cluster =
-                new ClusterIdentity(context.environment().random().nextLong(1, Long.MAX_VALUE), rackNames);
+    }
+
+    private static List<String> listRackNames(List<Candidate> candidates) {
+        return candidates.stream().map(Candidate::rackName).distinct().sorted().toList();
+    }
+
+    private ClusterRoster createGenesis(List<Candidate> candidates) {
+        ClusterIdentity cluster = new ClusterIdentity(
+                context.environment().random().nextLong(1, Long.MAX_VALUE), listRackNames(candidates));
         List<Member> founders = new ArrayList<>();
         TokenMap tokenMap = TokenMap.EMPTY;
         for (Candidate candidate : candidates) {

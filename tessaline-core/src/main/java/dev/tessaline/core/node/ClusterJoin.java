@@ -4,6 +4,9 @@ import dev.tessaline.core.node.identity.ClusterRoster;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.TokenMap;
+import dev.tessaline.core.store.MetadataBatch;
+import dev.tessaline.core.wire.WireReader;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -12,10 +15,14 @@ import org.jspecify.annotations.Nullable;
  * Decides which member a blank process becomes: a founder, the replacement of the member with its name, or a new
  * member. Confined to the control loop.
  */
-final class ClusterJoin {
+final class ClusterJoin implements Discovery.Listener {
+    private static final String GENESIS_KEY = "node/genesis";
+    private static final int GENESIS_FORMAT_VERSION = 1;
+
     private final ControlContext context;
     private final NodeListener listener;
     private final Lifecycle lifecycle;
+    private final ClusterNameCheck nameCheck;
     private final Discovery discovery;
     private @Nullable ClusterRoster genesis;
 
@@ -38,7 +45,15 @@ final class ClusterJoin {
         this.context = context;
         this.listener = listener;
         this.lifecycle = lifecycle;
-        this.discovery = new Discovery(context, this::getRoster, this::enterCluster);
+        this.nameCheck = new ClusterNameCheck(context);
+        this.discovery = new Discovery(context, nameCheck.getName(), this);
+        byte[] bytes = context.metadata().load(GENESIS_KEY).get(GENESIS_KEY);
+        this.genesis = bytes == null ? null : new WireReader(bytes).read(ClusterJoin::decodeGenesis);
+    }
+
+    private static ClusterRoster decodeGenesis(WireReader reader) {
+        reader.readFormatVersion(GENESIS_KEY, GENESIS_FORMAT_VERSION);
+        return ClusterRoster.decode(reader);
     }
 
     void start() {
@@ -50,17 +65,47 @@ final class ClusterJoin {
         return discovery;
     }
 
-    private @Nullable ClusterRoster getRoster(long processId) {
-        return genesis != null && genesis.findFounder(processId) != null ? genesis : lifecycle.getRoster();
+    ClusterNameCheck getNameCheck() {
+        return nameCheck;
     }
 
-    private void enterCluster(ClusterRoster roster) {
+    /** Adds what a blank directory stores with its first identity. */
+    void addRecords(MetadataBatch batch, ClusterRoster roster) {
+        nameCheck.addName(batch);
+        if (roster.genesis()) {
+            // The other founders still need it if the initiator restarts before they have fetched it.
+            batch.put(GENESIS_KEY, writer -> {
+                writer.writeByte(GENESIS_FORMAT_VERSION);
+                roster.encode(writer);
+            });
+        }
+    }
+
+    /** A genesis record is offered only once it is durable, so an initiator that restarts blank has created nothing. */
+    @Override
+    public @Nullable ClusterRoster getRoster(long processId) {
+        ClusterRoster current = lifecycle.getRoster();
+        return current != null && genesis != null && genesis.findFounder(processId) != null ? genesis : current;
+    }
+
+    @Override
+    public void rejectSettings(String message) {
+        lifecycle.rejectSettings(message);
+    }
+
+    @Override
+    public void enterCluster(ClusterRoster roster) {
         Member founder = roster.findFounder(context.localProcess().getProcessId());
+        int rack = roster.cluster().rackNames().indexOf(context.settings().rackName());
         List<Member> sameName = roster.members().stream()
                 .filter(member -> member.name().equals(context.settings().name()))
                 .toList();
-        Optional<Member> existing =
-                sameName.stream().filter(member -> !member.state().isDeparted()).findAny();
+        // There are several only until a name conflict is resolved.
+        Optional<Member> existing = sameName.stream()
+                .filter(member -> !member.state().isDeparted())
+                .max(Comparator.comparing((Member member) -> member.rack() == rack)
+                        .thenComparing(member ->
+                                member.address().equals(context.settings().address())));
         if (founder != null) {
             genesis = roster;
             lifecycle.startFounder(roster, founder);
@@ -70,13 +115,15 @@ final class ClusterJoin {
             lifecycle.rejectSettings("a cluster has exactly three racks; --rack must be one of %s, got %s"
                     .formatted(roster.cluster().rackNames(), context.settings().rackName()));
         } else {
-            listener.scheduleJoin(() -> joinAsNewMember(roster, sameName.size()));
+            long departedCount =
+                    sameName.stream().filter(member -> member.rack() == rack).count();
+            listener.scheduleJoin(() -> joinAsNewMember(roster, departedCount));
         }
     }
 
-    private void joinAsNewMember(ClusterRoster roster, int departedNameCount) {
+    private void joinAsNewMember(ClusterRoster roster, long departedCount) {
         Member member = context.createCandidate(false)
-                .createMember(roster.cluster(), TokenMap.of(roster.members()), departedNameCount, NodeState.JOINING);
+                .createMember(roster.cluster(), TokenMap.of(roster.members()), departedCount, NodeState.JOINING);
         // The seed's roster may be outdated, so other members are asked whether this node existed before.
         lifecycle.startBlankMember(roster, member.withProcess(member.address(), 0, member.processId()));
     }

@@ -5,7 +5,10 @@ import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.node.NodeMessages.Description;
 import dev.tessaline.core.node.NodeMessages.Hello;
 import dev.tessaline.core.node.identity.Candidate;
+import dev.tessaline.core.node.identity.ClusterName;
 import dev.tessaline.core.node.identity.ClusterRoster;
+import dev.tessaline.core.node.identity.SeedSurvey;
+import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.wire.Empty;
 import java.time.Duration;
@@ -13,13 +16,15 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a cluster for a blank process, and answers other blank processes. While no seed belongs to a cluster, blank
+ * Finds a cluster for a blank process, and answers other blank processes. A {@link SeedSurvey} chooses the cluster.
+ * While no seed belongs to one, blank
  * processes and their seeds collect each other as candidates for cluster creation. Confined to the control loop.
  */
 final class Discovery {
@@ -30,35 +35,41 @@ final class Discovery {
     private static final Duration WARNING_INTERVAL = Duration.ofSeconds(60);
 
     private final ControlContext context;
-    private final Consumer<ClusterRoster> rosterListener;
+    private final ClusterName clusterName;
+    private final SeedSurvey survey;
+    private final Listener listener;
     private final Map<NodeAddress, Contact> contacts = new LinkedHashMap<>();
     private final Set<NodeAddress> pendingFetches = new HashSet<>();
+    private boolean started;
     private boolean blank;
     private boolean seed;
     private long warningDeadlineNanos;
+    private @Nullable String waitCause;
 
     private record Contact(Candidate candidate, long timeNanos) {}
 
-    /** Returns the roster to offer to the given process, or null while this node has none. */
-    @FunctionalInterface
-    interface RosterSource {
+    /** Supplies rosters, and receives the outcome of discovery. */
+    interface Listener {
+        /** Returns the roster to offer to the given process, or null while this node has none. */
         @Nullable
         ClusterRoster getRoster(long processId);
+
+        void enterCluster(ClusterRoster roster);
+
+        void rejectSettings(String message);
     }
 
-    Discovery(ControlContext context, RosterSource rosterSource, Consumer<ClusterRoster> rosterListener) {
+    Discovery(ControlContext context, ClusterName clusterName, Listener listener) {
         this.context = context;
-        this.rosterListener = rosterListener;
-        context.rpc().register(NodeMessages.HELLO, (_, hello, reply) -> {
-            seed |= hello.candidate() != null;
-            recordContact(hello);
-            reply.accept(createHello());
-        });
+        this.clusterName = clusterName;
+        this.survey = new SeedSurvey(clusterName);
+        this.listener = listener;
+        context.rpc().register(NodeMessages.HELLO, (_, hello, reply) -> answerHello(hello, reply));
         context.rpc()
                 .register(
                         NodeMessages.DESCRIBE,
                         (sender, _, reply) -> reply.accept(new Description(
-                                rosterSource.getRoster(sender.getStamp().processId()),
+                                listener.getRoster(sender.getStamp().processId()),
                                 getCandidates(),
                                 context.localProcess().getFeatureLevel())));
         context.rpc().register(NodeMessages.INVITE, (_, source, reply) -> {
@@ -69,6 +80,7 @@ final class Discovery {
 
     /** Contacts the seeds until a roster arrives, which goes to the listener once. */
     void start() {
+        started = true;
         blank = true;
         warningDeadlineNanos = context.getTimeNanos() + FIRST_WARNING_DELAY.toNanos();
         contactSeeds();
@@ -78,13 +90,25 @@ final class Discovery {
         return blank;
     }
 
+    /** Returns why this blank process does not join although a seed belongs to a cluster, or null. */
+    @Nullable
+    String getWaitCause() {
+        return waitCause;
+    }
+
+    /** Returns whether this process is blank, and no seed belongs to a cluster that it may be meant for. */
+    boolean canCreateCluster() {
+        return blank && survey.getPossibleClusterIds().isEmpty();
+    }
+
     /** Ends discovery with {@code roster}, whose cluster is at {@code featureLevel}. */
     void acceptRoster(ClusterRoster roster, FeatureLevel featureLevel) {
         if (blank) {
             context.localProcess().setFeatureLevel(featureLevel);
             blank = false;
             contacts.clear();
-            rosterListener.accept(roster);
+            waitCause = null;
+            listener.enterCluster(roster);
         }
     }
 
@@ -99,7 +123,16 @@ final class Discovery {
     }
 
     private Hello createHello() {
-        return new Hello(blank ? context.createCandidate(seed) : null);
+        return new Hello(blank ? context.createCandidate(seed) : null, clusterName);
+    }
+
+    private void answerHello(Hello hello, Consumer<Hello> reply) {
+        // A restarting member whose stamp has no cluster yet would pass for a blank process.
+        if (started || context.localProcess().getClusterId() != ProcessStamp.NO_CLUSTER) {
+            seed |= hello.candidate() != null;
+            recordContact(hello);
+            reply.accept(hello.equals(Hello.PROBE) ? hello : createHello());
+        }
     }
 
     private void contactSeeds() {
@@ -107,6 +140,7 @@ final class Discovery {
         if (!blank || seeds.isEmpty()) {
             return;
         }
+        survey.startRound(seeds);
         if (context.getTimeNanos() - warningDeadlineNanos > 0) {
             warningDeadlineNanos += WARNING_INTERVAL.toNanos();
             context.getLog()
@@ -130,15 +164,33 @@ final class Discovery {
     private void handleSeedReply(NodeAddress address, ProcessStamp stamp, Hello hello) {
         warningDeadlineNanos = context.getTimeNanos() + FIRST_WARNING_DELAY.toNanos();
         recordContact(hello);
-        if (stamp.clusterId() != ProcessStamp.NO_CLUSTER) {
+        if (!blank) {
+            return;
+        }
+        survey.recordAnswer(new SeedSurvey.Answer(address, stamp.processId(), stamp.clusterId(), hello.clusterName()));
+        String conflict = survey.findConflict();
+        if (survey.isNameRejected()) {
+            blank = false;
+            listener.rejectSettings(Objects.requireNonNull(conflict));
+        } else if (conflict != null || canCreateCluster()) {
+            setWaitCause(conflict);
+        } else if (survey.isAgreed(stamp.clusterId())) {
             fetchRoster(address);
         }
+    }
+
+    private void setWaitCause(@Nullable String cause) {
+        if (cause != null && !cause.equals(waitCause)) {
+            context.getLog().warn("not joining: " + cause);
+        }
+        waitCause = cause;
     }
 
     private void recordContact(Hello hello) {
         Candidate candidate = hello.candidate();
         if (blank
                 && candidate != null
+                && hello.clusterName().equals(clusterName)
                 && candidate.processId() != context.localProcess().getProcessId()) {
             contacts.put(candidate.address(), new Contact(candidate, context.getTimeNanos()));
         }
@@ -155,11 +207,43 @@ final class Discovery {
                             CALL_TIMEOUT,
                             (_, description) -> {
                                 pendingFetches.remove(source);
-                                if (description.roster() != null) {
-                                    acceptRoster(description.roster(), description.featureLevel());
-                                }
+                                handleDescription(source, description);
                             },
                             () -> pendingFetches.remove(source));
         }
+    }
+
+    private void handleDescription(NodeAddress source, Description description) {
+        ClusterRoster roster = description.roster();
+        if (!blank || roster == null) {
+            return;
+        }
+        List<Member> members = roster.members();
+        boolean founder = members.stream()
+                .anyMatch(member -> member.processId() == context.localProcess().getProcessId());
+        if (founder && !roster.genesis()) {
+            // Only founders have the genesis record, and without it this process could not vote.
+            List<NodeAddress> seeds = context.settings().seeds();
+            NodeAddress other = members.get(context.environment().random().nextInt(members.size()))
+                    .address();
+            if (seeds.contains(source) && !seeds.contains(other)) {
+                fetchRoster(other);
+            }
+        } else if (founder || checkSeedsConfirm(roster)) {
+            acceptRoster(roster, description.featureLevel());
+        }
+    }
+
+    private boolean checkSeedsConfirm(ClusterRoster roster) {
+        if (!survey.isAgreed(roster.cluster().clusterId())) {
+            return false;
+        }
+        boolean confirmed = survey.isConfirmed(roster);
+        if (!confirmed) {
+            setWaitCause(
+                    "seeds %s do not answer, and are not members of the cluster of the only seed that does; waiting 30 s for them"
+                            .formatted(survey.listUnansweredSeeds()));
+        }
+        return confirmed;
     }
 }

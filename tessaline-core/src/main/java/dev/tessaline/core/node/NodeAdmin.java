@@ -19,6 +19,7 @@ import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.Key;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,7 +47,7 @@ public final class NodeAdmin {
         this.services = services;
         this.membership = services.getMembership();
         this.creation = new ClusterCreation(context, lifecycle.getDiscovery());
-        this.statusCollector = new StatusCollector(context, services, lifecycle::isStarted);
+        this.statusCollector = new StatusCollector(context, services, lifecycle.getClusterName(), lifecycle::isStarted);
         context.rpc()
                 .register(
                         NodeMessages.RECOVER,
@@ -72,6 +73,8 @@ public final class NodeAdmin {
         } else {
             callback.accept(new ClusterStatus(
                     context.settings().name(),
+                    lifecycle.getClusterName(),
+                    lifecycle.getDiscovery().getWaitCause(),
                     null,
                     lifecycle.getDiscovery().getCandidates(),
                     0,
@@ -122,6 +125,10 @@ public final class NodeAdmin {
         if (local.state() == NodeState.JOINING) {
             startLeave(onDurable);
             return NodeState.LEAVING;
+        }
+        Member winner = NameConflictResolver.findWinner(membership.getMembers(), local);
+        if (winner != null && membership.isUp(winner.id())) {
+            throw new AdminException(NameConflictResolver.describeConflict(winner) + ", so this node must leave");
         }
         if (local.state() == NodeState.LEAVING) {
             publishState(NodeState.JOINING, onDurable);
@@ -179,20 +186,33 @@ public final class NodeAdmin {
                 .toList();
     }
 
+    /** {@code name} may be {@code NAME@HOST:PORT}, which tells the members of an unresolved name conflict apart. */
     private Member findRemovableMember(String name) throws AdminException {
         checkStarted();
-        Member member = membership.getMembers().stream()
-                .filter(candidate ->
-                        candidate.name().equals(name) && !candidate.state().isDeparted())
-                .findAny()
-                .orElseThrow(
-                        () -> new AdminException("no member is named '%s'; status lists the members".formatted(name)));
+        List<Member> matches = membership.getMembers().stream()
+                .filter(match -> !match.state().isDeparted())
+                .filter(match -> match.name().equals(name) || qualifyName(match).equals(name))
+                .sorted(Comparator.comparing(match -> membership.isUp(match.id())))
+                .toList();
+        if (matches.isEmpty()) {
+            throw new AdminException("no member is named '%s'; status lists the members".formatted(name));
+        }
+        if (matches.size() > 1 && !membership.isUp(matches.get(1).id())) {
+            throw new AdminException("several DOWN members are named %s; pass one of %s"
+                    .formatted(
+                            name, matches.stream().map(NodeAdmin::qualifyName).toList()));
+        }
+        Member member = matches.getFirst();
         if (membership.isUp(member.id())) {
             throw new AdminException(
                     "node %s is UP, and only a DOWN node can be removed; run 'tessaline leave --host %s' instead, or if it has just stopped, retry in 10 s"
                             .formatted(name, member.address()));
         }
         return member;
+    }
+
+    private static String qualifyName(Member member) {
+        return member.name() + "@" + member.address();
     }
 
     private void checkRackRemains(Member departing) throws AdminException {
@@ -208,7 +228,8 @@ public final class NodeAdmin {
     private void checkStarted() throws AdminException {
         if (!lifecycle.isStarted()) {
             String remedy = lifecycle.getDiscovery().isBlank()
-                    ? "run init, or start it with --seeds"
+                    ? Objects.requireNonNullElse(
+                            lifecycle.getDiscovery().getWaitCause(), "run init, or start it with --seeds")
                     : "it is still starting, so retry later";
             throw new AdminException("node %s is not a member of a cluster yet; %s"
                     .formatted(context.settings().name(), remedy));

@@ -2,6 +2,7 @@ package dev.tessaline.core.node;
 
 import dev.tessaline.core.liveness.MembershipService;
 import dev.tessaline.core.node.NodeListener.StopReason;
+import dev.tessaline.core.node.identity.ClusterName;
 import dev.tessaline.core.node.identity.ClusterRoster;
 import dev.tessaline.core.node.identity.IdentityRecord;
 import dev.tessaline.core.node.identity.PeerProgressTable;
@@ -65,6 +66,10 @@ final class NodeLifecycle implements ClusterJoin.Lifecycle {
     }
 
     void start() {
+        join.getNameCheck().checkName(membership.getMembers(), this::startFromDirectory, this::rejectSettings);
+    }
+
+    private void startFromDirectory() {
         NodeSettings settings = context.settings();
         if (identity == null) {
             join.start();
@@ -79,6 +84,10 @@ final class NodeLifecycle implements ClusterJoin.Lifecycle {
                     "the data directory belongs to node %s, but --name is %s"
                             .formatted(identity.member().name(), settings.name()));
         }
+    }
+
+    ClusterName getClusterName() {
+        return join.getNameCheck().getName();
     }
 
     Discovery getDiscovery() {
@@ -116,25 +125,32 @@ final class NodeLifecycle implements ClusterJoin.Lifecycle {
     }
 
     private void continueMember(ClusterRoster roster, Member known, Progress local) {
-        String rackName = roster.cluster().rackNames().get(known.rack());
-        if (!rackName.equals(context.settings().rackName())) {
-            stop(
-                    StopReason.REJECTED,
-                    "node %s is a member of rack %s, but --rack is %s"
-                            .formatted(
-                                    known.name(), rackName, context.settings().rackName()));
+        if (!checkRack(roster, known)) {
             return;
         }
         context.localProcess().setIdentity(roster.cluster().clusterId(), known.id(), 0);
-        checkPredecessors(
-                roster.members(),
-                known,
-                findings -> persistAndStart(
+        checkPredecessors(roster.members(), known, findings -> {
+            // Peers may hold a record of this id in another rack, which release 0.3.0 allowed.
+            if (checkRack(roster, findings.member())) {
+                persistAndStart(
                         roster,
                         createLocalState(
                                 findings.member(),
                                 findings.progress().max(local).generation() + 1),
-                        chooseStartMode(local, findings.progress())));
+                        chooseStartMode(local, findings.progress()));
+            }
+        });
+    }
+
+    /** Stops the process and returns false unless {@code member} is in the configured rack. */
+    private boolean checkRack(ClusterRoster roster, Member member) {
+        String rackName = roster.cluster().rackNames().get(member.rack());
+        boolean matches = rackName.equals(context.settings().rackName());
+        if (!matches) {
+            rejectSettings("node %s is a member of rack %s, but --rack is %s"
+                    .formatted(member.name(), rackName, context.settings().rackName()));
+        }
+        return matches;
     }
 
     /**
@@ -188,6 +204,7 @@ final class NodeLifecycle implements ClusterJoin.Lifecycle {
         MetadataBatch batch = record.createBatch();
         if (identity == null) {
             FeatureLevelTracker.addLevel(batch, context.localProcess().getFeatureLevel());
+            join.addRecords(batch, roster);
             MembershipService.addMembers(batch, roster.members());
             MembershipService.addMembers(batch, List.of(local));
         }
@@ -214,6 +231,7 @@ final class NodeLifecycle implements ClusterJoin.Lifecycle {
                     }));
             membership.addListener(this::stopIfDeparted);
             new FeatureLevelTracker(context, membership).start();
+            new NameConflictResolver(context, membership).start();
             context.getLoop()
                     .scheduleRepeatedly(PROGRESS_PERSIST_INTERVAL, () -> peerProgress.persistChanges(membership));
             started = true;
@@ -266,6 +284,13 @@ final class NodeLifecycle implements ClusterJoin.Lifecycle {
 
     private void stopAsDeparted(Member member) {
         boolean left = member.state() == NodeState.LEFT;
+        Member winner = NameConflictResolver.findWinner(membership.getMembers(), member);
+        if (left && winner != null) {
+            rejectSettings(
+                    NameConflictResolver.describeConflict(winner)
+                            + ", and this node has left the cluster; to join again, start it with another --name and an empty data directory");
+            return;
+        }
         stop(
                 left ? StopReason.LEFT : StopReason.REMOVED,
                 "node %s %s the cluster; to join again, start it with an empty data directory"

@@ -5,7 +5,9 @@ import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.RpcMethod;
 import dev.tessaline.core.node.identity.Candidate;
+import dev.tessaline.core.node.identity.ClusterName;
 import dev.tessaline.core.node.identity.ClusterRoster;
+import dev.tessaline.core.node.identity.CreationAttempt;
 import dev.tessaline.core.node.identity.Progress;
 import dev.tessaline.core.ownership.status.OwnershipStatus;
 import dev.tessaline.core.ring.Member;
@@ -18,13 +20,17 @@ import dev.tessaline.core.wire.WireWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The calls of this package. Types 1 to 3 also work between processes that share no cluster. */
+/** The calls of this package. Types 1 to 3 and 12 also work between processes that share no cluster. */
 final class NodeMessages {
     /** Exchanges candidates. The reply's stamp tells which process, of which cluster, listens at an address. */
     static final RpcMethod<Hello, Hello> HELLO = new RpcMethod<>(1, Lane.DATAGRAM, Hello::decode, Hello::decode);
 
     static final RpcMethod<Empty, Description> DESCRIBE =
             new RpcMethod<>(2, Lane.CONTROL, Empty::decode, Description::decode);
+
+    /** Asks a blank process to become a founder for no other attempt to create a cluster. */
+    static final RpcMethod<ReservationRequest, Reservation> RESERVE =
+            new RpcMethod<>(12, Lane.DATAGRAM, ReservationRequest::decode, Reservation::decode);
 
     /** Tells a founder the address from which it can fetch the genesis record. */
     static final RpcMethod<NodeAddress, Empty> INVITE =
@@ -50,15 +56,49 @@ final class NodeMessages {
 
     private NodeMessages() {}
 
-    /** Describes the sender if it is blank. */
-    record Hello(@Nullable Candidate candidate) implements Encodable {
+    /** Describes the sender if it is blank. A cluster name that is not set is encoded as no field. */
+    record Hello(@Nullable Candidate candidate, ClusterName clusterName) implements Encodable {
+        /** Asks only for the receiver's stamp. The reply has no cluster name, so every release can read it. */
+        static final Hello PROBE = new Hello(null, ClusterName.NONE);
+
         static Hello decode(WireReader reader) {
-            return new Hello(reader.readNullable(Candidate::decode));
+            return new Hello(
+                    reader.readNullable(Candidate::decode),
+                    reader.getRemainingBytes() == 0 ? ClusterName.NONE : ClusterName.decode(reader));
         }
 
         @Override
         public void encode(WireWriter writer) {
             writer.writeNullable(candidate);
+            if (clusterName.isSet()) {
+                clusterName.encode(writer);
+            }
+        }
+    }
+
+    /** {@code ended} is an earlier attempt whose initiator has seen {@code attempt} while blank. */
+    record ReservationRequest(
+            CreationAttempt attempt, @Nullable CreationAttempt ended) implements Encodable {
+        static ReservationRequest decode(WireReader reader) {
+            return new ReservationRequest(CreationAttempt.decode(reader), reader.readNullable(CreationAttempt::decode));
+        }
+
+        @Override
+        public void encode(WireWriter writer) {
+            attempt.encode(writer);
+            writer.writeNullable(ended);
+        }
+    }
+
+    /** The attempt that a process is reserved for, or null if the process is not blank. */
+    record Reservation(@Nullable CreationAttempt holder) implements Encodable {
+        static Reservation decode(WireReader reader) {
+            return new Reservation(reader.readNullable(CreationAttempt::decode));
+        }
+
+        @Override
+        public void encode(WireWriter writer) {
+            writer.writeNullable(holder);
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.tessaline.core.node;
 
 import dev.tessaline.core.node.identity.Candidate;
+import dev.tessaline.core.node.identity.ClusterName;
 import dev.tessaline.core.ring.NodeAddress;
 import java.util.List;
 
@@ -13,6 +14,7 @@ import java.util.List;
 public record NodeSettings(
         String name,
         String rackName,
+        ClusterName clusterName,
         NodeAddress address,
         List<NodeAddress> seeds,
         int tokenCount,

@@ -109,7 +109,7 @@ final class PredecessorCheck {
                 .call(
                         NodeMessages.HELLO,
                         member.address(),
-                        new Hello(null),
+                        Hello.PROBE,
                         HELLO_TIMEOUT,
                         (stamp, _) -> {
                             if (stamp.nodeId().equals(member.id())

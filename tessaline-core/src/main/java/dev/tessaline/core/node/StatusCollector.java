@@ -5,6 +5,7 @@ import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.node.NodeMessages.HealthReply;
 import dev.tessaline.core.node.NodeMessages.StatusSummary;
+import dev.tessaline.core.node.identity.ClusterName;
 import dev.tessaline.core.node.status.ClusterStatus;
 import dev.tessaline.core.node.status.ClusterStatus.MemberReport;
 import dev.tessaline.core.node.status.ClusterStatus.MemberStatus;
@@ -36,6 +37,7 @@ final class StatusCollector {
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(750);
 
     private final String localName;
+    private final ClusterName clusterName;
     private final NodeServices services;
     private final ClusterView view;
     private final MetadataStore metadata;
@@ -45,8 +47,9 @@ final class StatusCollector {
     private final MemberPoll<Empty, OwnershipStatus> ownershipPoll;
     private final List<Consumer<ClusterStatus>> waitingCallers = new ArrayList<>();
 
-    StatusCollector(ControlContext context, NodeServices services, BooleanSupplier started) {
+    StatusCollector(ControlContext context, NodeServices services, ClusterName clusterName, BooleanSupplier started) {
         this.localName = context.settings().name();
+        this.clusterName = clusterName;
         this.services = services;
         this.metadata = context.metadata();
         this.view = services.getMembership();
@@ -153,6 +156,8 @@ final class StatusCollector {
                 .toList();
         return new ClusterStatus(
                 localName,
+                clusterName,
+                null,
                 cluster,
                 List.of(),
                 replies.tokenMap.getDigest(),

@@ -141,7 +141,7 @@ final class LocalRange {
         Member owner = context.clusterView().getMember(getEntry().owner());
         return owner == null
                 ? getWork().awaitTimeout(RangeWork.Timeout.UNKNOWN_OWNER, UNKNOWN_OWNER_TIMEOUT)
-                : owner.state().isDeparted();
+                : owner.state().isDeparted() || context.isInOtherRack(owner.id(), context.rack());
     }
 
     /** Returns whether the procedures have seen the present state and have nothing to do. */

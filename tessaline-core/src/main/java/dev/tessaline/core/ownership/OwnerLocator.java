@@ -33,7 +33,7 @@ final class OwnerLocator {
     @Nullable
     RangeReport askOwner(LocalRange range, int rack, RangeRequest request) {
         Entry entry = range.getDescriptor().getEntry(rack);
-        RangeReport report = client.askPeer(range, entry.owner(), request);
+        RangeReport report = client.askPeer(range, entry.owner(), rack, request);
         if (report != null && report.getRole() == Role.OWNER) {
             return report.getEntry(rack).equals(entry) ? report : null;
         }
@@ -43,7 +43,7 @@ final class OwnerLocator {
             // Between steps 3 and 4 of a handoff, the named node is about to become the owner.
             return null;
         }
-        if (report != null || context.findPeer(entry.owner()) == null) {
+        if (report != null || context.findPeer(entry.owner()) == null || context.isInOtherRack(entry.owner(), rack)) {
             searchRack(range, rack, request, (int) Math.min(MIN_SEARCH_WIDTH + intervalCount, MAX_SEARCH_WIDTH));
         } else if (client.isSilent(range, entry.owner())) {
             searchRack(range, rack, request, MIN_SEARCH_WIDTH);
@@ -77,14 +77,14 @@ final class OwnerLocator {
     }
 
     private boolean askClaimant(LocalRange range, Claim claim, RangeRequest request) {
-        RangeReport report = client.askPeer(range, claim.node(), request);
+        RangeReport report = client.askPeer(range, claim.node(), claim.rack(), request);
         return report != null
                 && report.accepted()
                 && report.record().ownClaims().contains(claim);
     }
 
     private void searchRack(LocalRange range, int rack, RangeRequest request, int width) {
-        listCandidates(range, rack, width).forEach(candidate -> client.askPeer(range, candidate, request));
+        listCandidates(range, rack, width).forEach(candidate -> client.askPeer(range, candidate, rack, request));
     }
 
     /** Returns the nodes of {@code rack} that the descriptor names, and the first {@code width} nodes clockwise. */

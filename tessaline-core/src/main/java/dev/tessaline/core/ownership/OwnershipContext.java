@@ -32,6 +32,15 @@ record OwnershipContext(
         return member != null && member.state().isDeparted();
     }
 
+    /**
+     * Returns whether {@code id} is a member of another rack than {@code expectedRack}. Release 0.3.0 gave one id to nodes
+     * that joined two racks under one name. For the rack whose member record lost, that id counts as departed.
+     */
+    boolean isInOtherRack(NodeId id, int expectedRack) {
+        Member member = clusterView.getMember(id);
+        return member != null && member.rack() != expectedRack;
+    }
+
     /** Returns the member if it is another node that has not departed, whatever its liveness. */
     @Nullable
     Member findPeer(NodeId id) {

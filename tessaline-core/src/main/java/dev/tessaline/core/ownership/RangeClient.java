@@ -40,10 +40,16 @@ final class RangeClient {
         this.rpc = rpc;
     }
 
-    /** Returns the recent reply of {@code peer} to {@code request}, or null if it has none or cannot be asked. */
+    /** As {@link #askPeer(LocalRange, NodeId, int, RangeRequest)}, for a peer of the local rack. */
     @Nullable
     RangeReport askPeer(LocalRange range, NodeId peer, RangeRequest request) {
-        if (context.findPeer(peer) == null) {
+        return askPeer(range, peer, context.rack(), request);
+    }
+
+    /** Returns the recent reply of {@code peer} in {@code rack} to {@code request}, or null if it has none or cannot be asked. */
+    @Nullable
+    RangeReport askPeer(LocalRange range, NodeId peer, int rack, RangeRequest request) {
+        if (context.findPeer(peer) == null || context.isInOtherRack(peer, rack)) {
             return null;
         }
         Probe probe = getOrCreateProbe(range.getWork().probes, peer, request);

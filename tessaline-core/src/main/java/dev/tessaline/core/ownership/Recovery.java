@@ -113,7 +113,7 @@ final class Recovery implements RangeProcedure {
         CopySearch search = new CopySearch(new ArrayList<>(), new ArrayList<>());
         for (int rack = 0; rack < Member.RACK_COUNT; rack++) {
             for (NodeId node : locator.listCandidates(range, rack, SEARCHED_NODES_PER_RACK)) {
-                RangeReport report = client.askPeer(range, node, request);
+                RangeReport report = client.askPeer(range, node, rack, request);
                 if (report != null && report.record().holdsData()) {
                     // Voting copies go first, since merging a copy with a higher purged round erases what was merged
                     // before.
@@ -121,6 +121,7 @@ final class Recovery implements RangeProcedure {
                             .add(report.voting() ? 0 : search.copyHolders().size(), node);
                 } else if (report == null
                         && !context.isLocal(node)
+                        && !context.isInOtherRack(node, rack)
                         && context.clusterView().isUp(node)) {
                     search.missingNodes().add(node);
                 }

@@ -17,9 +17,9 @@ record ReplicaReply(NodeId node, int rack, ReplicaState state, ReplyBody body) {
         return state.descriptor().getEntry(rack);
     }
 
-    /** Returns whether a voting owner executed the request. */
+    /** Returns whether the voting owner of {@code rack} executed the request. */
     boolean isVote() {
-        return state.voting() && body.isSuccess();
+        return state.voting() && body.isSuccess() && getEntry().owner().equals(node);
     }
 
     boolean isOutdatedBy(ReplicaReply other) {

@@ -60,9 +60,9 @@ final class RackRing {
         return fractions;
     }
 
-    /** Returns this ring with {@code members} of its rack updated, or the same instance if none differs. */
-    RackRing withMembers(Collection<Member> members) {
-        if (members.stream().allMatch(this::isCurrent)) {
+    /** Returns this ring of {@code rack} with {@code members} updated, or the same instance if none differs. */
+    RackRing withMembers(Collection<Member> members, int rack) {
+        if (members.stream().allMatch(member -> isCurrent(member, rack))) {
             return this;
         }
         SortedMap<NodeId, Placement> updated = new TreeMap<>();
@@ -71,7 +71,7 @@ final class RackRing {
         for (Member member : members) {
             Placement previous = updated.remove(member.id());
             newDigest -= previous == null ? 0 : previous.computeHash();
-            if (hasTokens(member)) {
+            if (hasTokens(member, rack)) {
                 Placement placement = Placement.of(member);
                 updated.put(member.id(), placement);
                 newDigest += placement.computeHash();
@@ -81,13 +81,17 @@ final class RackRing {
         return new RackRing(newPlacements, updateTokens(newPlacements), newDigest);
     }
 
-    private static boolean hasTokens(Member member) {
-        return !member.state().isDeparted() && member.tokens().getTokenCount() > 0;
+    private static boolean hasTokens(Member member, int rack) {
+        return member.rack() == rack
+                && !member.state().isDeparted()
+                && member.tokens().getTokenCount() > 0;
     }
 
-    private boolean isCurrent(Member member) {
+    private boolean isCurrent(Member member, int rack) {
         int nodeIndex = findNodeIndex(member.id());
-        return nodeIndex < 0 ? !hasTokens(member) : placements.get(nodeIndex).equals(Placement.of(member));
+        return hasTokens(member, rack)
+                ? nodeIndex >= 0 && placements.get(nodeIndex).equals(Placement.of(member))
+                : nodeIndex < 0;
     }
 
     private SortedTokens updateTokens(List<Placement> newPlacements) {

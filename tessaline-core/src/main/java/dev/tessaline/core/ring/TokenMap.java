@@ -32,13 +32,10 @@ public final class TokenMap {
         return withMembers(List.of(member));
     }
 
-    /** Adds, updates or drops {@code members} by their state. Returns this instance if that changes nothing. */
+    /** Replaces whatever the map holds for the ids of {@code members}. Returns this instance if that changes nothing. */
     public TokenMap withMembers(Collection<Member> members) {
         RackRing[] updated = new RackRing[racks.length];
-        Arrays.setAll(
-                updated,
-                rack -> racks[rack].withMembers(
-                        members.stream().filter(member -> member.rack() == rack).toList()));
+        Arrays.setAll(updated, rack -> racks[rack].withMembers(members, rack));
         return Arrays.equals(updated, racks) ? this : new TokenMap(updated);
     }
 

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -22,7 +24,7 @@ class TokenMapTest {
         Map<NodeId, Member> members = new TreeMap<>();
         TokenMap map = TokenMap.EMPTY;
         for (int step = random.nextInt(1, 25); step > 0; step--) {
-            Member member = createRandomMember(random);
+            Member member = createRandomMember(random, 0);
             members.put(member.id(), member);
             map = map.withMember(member);
         }
@@ -36,6 +38,29 @@ class TokenMapTest {
                     .isCloseTo(map.getTargetRanges(member.id()).getRingFraction(), within(1e-9));
             for (long token : listBoundaryTokens(member)) {
                 assertMatchesModel(map, members.values(), token);
+            }
+        }
+    }
+
+    @Property(tries = 100, seed = "1")
+    void dependsOnlyOnTheLatestRecordOfEachId(@ForAll long seed) {
+        Random random = new Random(seed);
+        Map<NodeId, Member> members = new TreeMap<>();
+        TokenMap map = TokenMap.EMPTY;
+        for (int step = 0; step < 15; step++) {
+            List<Member> batch = Stream.generate(() -> createRandomMember(random, random.nextInt(Member.RACK_COUNT)))
+                    .limit(random.nextInt(1, 4))
+                    .toList();
+            batch.forEach(member -> members.put(member.id(), member));
+            map = map.withMembers(batch);
+
+            List<Member> shuffled = new ArrayList<>(members.values());
+            Collections.shuffle(shuffled, random);
+            TokenMap rebuilt = TokenMap.of(shuffled);
+            assertThat(map.getDigest()).isEqualTo(rebuilt.getDigest());
+            assertThat(map.getPendingRanges()).isEqualTo(rebuilt.getPendingRanges());
+            for (NodeId id : members.keySet()) {
+                assertThat(map.getTargetRanges(id)).isEqualTo(rebuilt.getTargetRanges(id));
             }
         }
     }
@@ -58,11 +83,11 @@ class TokenMapTest {
         assertThatThrownBy(() -> TokenMap.EMPTY.getTarget(5, 1)).hasMessageContaining("rack 1");
     }
 
-    private static Member createRandomMember(Random random) {
+    private static Member createRandomMember(Random random, int rack) {
         int[] choices = random.ints(random.nextInt(1, 9), 0, TokenChoices.CANDIDATE_COUNT)
                 .toArray();
         NodeState state = List.of(NodeState.values()).get(random.nextInt(NodeState.values().length));
-        return TestMembers.createMember(random.nextInt(1, 8), 0, state, TokenChoices.of(choices));
+        return TestMembers.createMember(random.nextInt(1, 8), rack, state, TokenChoices.of(choices));
     }
 
     private static long[] listBoundaryTokens(Member member) {

@@ -29,7 +29,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record StatusDocument(
         String name,
+        @Nullable String clusterName,
+        @Nullable String clusterId,
         boolean initialized,
+        @Nullable String joinWaitCause,
         String tokenMapDigest,
         String pendingRangesDigest,
         int unavailableRanges,
@@ -109,7 +112,10 @@ public record StatusDocument(
     static StatusDocument of(ClusterStatus status) {
         return new StatusDocument(
                 status.localName(),
+                status.clusterName().isSet() ? status.clusterName().text() : null,
+                status.cluster() == null ? null : formatDigest(status.cluster().clusterId()),
                 status.cluster() != null,
+                status.joinWaitCause(),
                 formatDigest(status.tokenMapDigest()),
                 formatDigest(status.pendingRangesDigest()),
                 status.unavailableRanges().getRanges().size(),

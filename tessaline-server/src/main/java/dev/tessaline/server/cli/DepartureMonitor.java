@@ -6,6 +6,7 @@ import dev.tessaline.server.admin.StatusDocument;
 import dev.tessaline.server.admin.StatusDocument.NodeRow;
 import dev.tessaline.server.client.NodeClient;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -17,6 +18,7 @@ final class DepartureMonitor {
     private final AdminClient leavingNode;
     private final Function<NodeAddress, NodeClient> clientFactory;
     private final String nodeName;
+    private Optional<String> nodeAddress = Optional.empty();
     private StatusDocument lastStatus;
     private long lastReplyTimeNanos = System.nanoTime();
 
@@ -40,14 +42,16 @@ final class DepartureMonitor {
         }
         lastStatus = status.get();
         lastReplyTimeNanos = System.nanoTime();
-        if (lastStatus
-                .findNode(nodeName)
-                .filter(node -> node.state() != NodeState.LEAVING)
-                .isPresent()) {
+        List<NodeRow> rows =
+                lastStatus.nodes().stream().filter(this::isLeavingNode).toList();
+        nodeAddress = nodeAddress.or(() -> rows.stream()
+                .filter(node -> node.state() == NodeState.LEAVING)
+                .map(NodeRow::address)
+                .findFirst());
+        if (!rows.isEmpty() && rows.stream().noneMatch(node -> node.state() == NodeState.LEAVING)) {
             throw new CommandException("the leave of %s was cancelled".formatted(nodeName));
         }
-        return StatusFormatter.describeAwaitedNodes(
-                        lastStatus, node -> node.name().equals(nodeName))
+        return StatusFormatter.describeAwaitedNodes(lastStatus, this::isLeavingNode)
                 .or(() -> Optional.of("waiting for %s to stop".formatted(nodeName)));
     }
 
@@ -56,7 +60,7 @@ final class DepartureMonitor {
                 .filter(node -> node.isUp() && !node.name().equals(nodeName))
                 .flatMap(node -> fetchPeerStatus(node).stream())
                 .findFirst();
-        if (peerStatus.isPresent() && peerStatus.get().findNode(nodeName).isEmpty()) {
+        if (peerStatus.isPresent() && peerStatus.get().nodes().stream().noneMatch(this::isLeavingNode)) {
             return Optional.empty();
         }
         if (System.nanoTime() - lastReplyTimeNanos > CONFIRMATION_TIMEOUT.toNanos()) {
@@ -65,6 +69,12 @@ final class DepartureMonitor {
                             .formatted(nodeName));
         }
         return Optional.of("waiting for a peer to confirm that %s has left".formatted(nodeName));
+    }
+
+    /** Until a name conflict is resolved, only the address tells its two members apart. */
+    private boolean isLeavingNode(NodeRow node) {
+        return node.name().equals(nodeName)
+                && nodeAddress.map(node.address()::equals).orElse(true);
     }
 
     private Optional<StatusDocument> fetchPeerStatus(NodeRow peer) {

@@ -27,7 +27,10 @@ final class RemoveCommand extends ClientCommand {
             System.out.println(StatusFormatter.formatPlan(admin.fetchPlan(AdminOperation.PLAN_REMOVE, nodeName)));
             return;
         }
-        Optional<String> rack = admin.fetchStatus().findNode(nodeName).map(NodeRow::rack);
+        Optional<String> rack = admin.fetchStatus().nodes().stream()
+                .filter(node -> node.name().equals(nodeName) && !node.isUp())
+                .map(NodeRow::rack)
+                .findFirst();
         admin.executeOperation(AdminOperation.REMOVE, nodeName);
         waiter.waitUntilDone(() -> StatusFormatter.describeUnreadyNodes(
                 admin.fetchStatus(),

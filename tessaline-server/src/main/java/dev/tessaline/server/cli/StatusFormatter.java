@@ -76,6 +76,9 @@ final class StatusFormatter {
     }
 
     private static String formatBlankStatus(StatusDocument status) {
+        if (status.joinWaitCause() != null) {
+            return "%s is not joining: %s.\n".formatted(status.name(), status.joinWaitCause());
+        }
         if (status.blankNodes().isEmpty()) {
             return "%s has found its cluster and is still starting; its log shows the progress.\n"
                     .formatted(status.name());
@@ -93,6 +96,9 @@ final class StatusFormatter {
                 .map(NodeRow::name)
                 .toList();
         TextTable table = new TextTable("Data:", formatAvailability(status));
+        if (status.clusterName() != null) {
+            table.addRow("Cluster:", status.clusterName());
+        }
         table.addRow(
                 "Nodes:",
                 "%d of %d up, as seen by %s"

@@ -1,5 +1,6 @@
 package dev.tessaline.server.config;
 
+import dev.tessaline.core.node.identity.ClusterName;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.TokenChoices;
@@ -34,6 +35,12 @@ public final class NodeOptions {
 
     @Option(names = "--rack", paramLabel = "RACK", description = "One of the cluster's three racks. Required.")
     private @Nullable String rack;
+
+    @Option(
+            names = "--cluster-name",
+            paramLabel = "NAME",
+            description = "Name of the cluster. A blank node joins only a cluster with the same name. Default: none.")
+    private @Nullable String clusterName;
 
     @Option(
             names = "--data-dir",
@@ -135,6 +142,9 @@ public final class NodeOptions {
         try {
             Member.checkName("--name", getName());
             Member.checkName("--rack", getRack());
+            if (clusterName != null) {
+                Member.checkName("--cluster-name", clusterName);
+            }
         } catch (IllegalArgumentException failure) {
             throw new ConfigurationException(String.valueOf(failure.getMessage()), failure);
         }
@@ -198,6 +208,10 @@ public final class NodeOptions {
 
     public String getRack() {
         return requireSetting("rack", rack);
+    }
+
+    public ClusterName getClusterName() {
+        return clusterName == null ? ClusterName.NONE : new ClusterName(clusterName);
     }
 
     public Path getDataDirectory() {

@@ -155,6 +155,7 @@ final class NodeRuntime {
         NodeSettings settings = new NodeSettings(
                 options.getName(),
                 options.getRack(),
+                options.getClusterName(),
                 options.getAdvertisedAddress(),
                 options.getSeeds(),
                 options.getTokenCount(),

@@ -56,6 +56,8 @@ function renderVerdict(status) {
   const failingDiskCount = nodes.filter((node) => node.disk_refuses_writes).length;
   if (!status.initialized && status.blank_nodes.length === 0) {
     showVerdict("warning", "Starting", "This node has found its cluster. Its log shows the progress.");
+  } else if (status.join_wait_cause) {
+    showVerdict("critical", "Not joining", status.join_wait_cause);
   } else if (!status.initialized) {
     showVerdict("warning", "Not in a cluster yet",
       `Blank nodes found: ${status.blank_nodes.length}. To create a cluster, run “tessaline init --expect NODE_COUNT”.`);
@@ -196,7 +198,7 @@ function renderPage([statusText, metricsText]) {
   nodes = status.nodes.sort((left, right) => compareNames(left.name, right.name));
   document.body.className = "";
   for (const id of ["ring", "nodes", "moves", "requests"]) getElement(id).hidden = !status.initialized;
-  updateChildren("viewpoint", new Text(`as seen by ${status.name}`));
+  updateChildren("viewpoint", new Text(`${status.cluster_name ?? ""} as seen by ${status.name}`));
   renderVerdict(status);
   renderSummary(status);
   renderRing(status);

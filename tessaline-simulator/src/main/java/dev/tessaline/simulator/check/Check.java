@@ -36,6 +36,10 @@ public enum Check {
     TOMBSTONES_PURGED,
     /** The feature level rises only after every member has been upgraded. */
     FEATURE_LEVEL,
+    /** Concurrent and repeated runs of {@code init} create exactly one cluster. */
+    SINGLE_CLUSTER,
+    /** Once faults stop, no two members have one name. */
+    UNIQUE_NAMES,
     /** No node throws an exception. */
     NO_EXCEPTION
 }

@@ -7,6 +7,7 @@ import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.TokenMap;
 import dev.tessaline.simulator.node.NodeRegistry;
 import dev.tessaline.simulator.node.SimulatedNode;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -32,6 +33,16 @@ final class MembershipConditions {
                         == reference.getTokenMap().getDigest()
                 ? null
                 : "the token map differs from one built from the member table";
+    }
+
+    static @Nullable String findDuplicateName(NodeRegistry nodes) {
+        Set<String> names = new HashSet<>();
+        for (SimulatedNode node : nodes.getRunningMembers()) {
+            if (!names.add(node.getMemberName())) {
+                return "two members are named " + node.getMemberName();
+            }
+        }
+        return null;
     }
 
     static @Nullable String findUnsettledMember(NodeRegistry nodes) {

@@ -6,10 +6,12 @@ import dev.tessaline.core.node.NodeAdmin;
 import dev.tessaline.core.node.NodeListener;
 import dev.tessaline.core.node.NodeSettings;
 import dev.tessaline.core.node.ProtocolSettings;
+import dev.tessaline.core.node.identity.ClusterName;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.IntervalSnapshot;
 import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
@@ -17,6 +19,7 @@ import dev.tessaline.simulator.disk.SimulatedDisk;
 import dev.tessaline.simulator.environment.SimulatedHost;
 import dev.tessaline.simulator.environment.SimulatedLoop;
 import dev.tessaline.simulator.environment.SimulatedProcess;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,10 @@ public final class SimulatedNode {
     private final NodeRegistry registry;
     private final SimulatedHost host;
     private ProtocolSettings protocol;
+    private String memberName;
+    private ClusterName clusterName = ClusterName.NONE;
+    private @Nullable List<NodeAddress> seeds;
+    private String stopMessage = "";
     private @Nullable Node node;
     private NodeId lastId = NodeId.NONE;
     private NodeListener.@Nullable StopReason stopReason;
@@ -35,6 +42,7 @@ public final class SimulatedNode {
     SimulatedNode(NodeRegistry registry, SimulatedHost host) {
         this.registry = registry;
         this.host = host;
+        this.memberName = host.getName();
         this.protocol = registry.getSettings().protocol();
         getDisk()
                 .setWriteListener(
@@ -53,10 +61,11 @@ public final class SimulatedNode {
         stopReason = null;
         node = new Node(
                 new NodeSettings(
-                        getName(),
+                        memberName,
                         getName().substring(0, 1),
+                        clusterName,
                         host.getAddress(),
-                        registry.getSeeds(),
+                        Objects.requireNonNullElseGet(seeds, registry::getSeeds),
                         settings.tokenCount(),
                         protocol),
                 process.getLocalProcess(),
@@ -78,6 +87,24 @@ public final class SimulatedNode {
                 protocol.ownership().withRequireBothWitnesses(required),
                 protocol.replication(),
                 protocol.repair());
+    }
+
+    /** Sets {@code --name} for the later processes of this node. It is the host's name by default. */
+    public void setMemberName(String name) {
+        memberName = name;
+    }
+
+    public String getMemberName() {
+        return memberName;
+    }
+
+    public void setClusterName(String name) {
+        clusterName = new ClusterName(name);
+    }
+
+    /** Sets {@code --seeds} for the later processes of this node, in place of the oldest nodes. */
+    public void setSeeds(List<SimulatedNode> seedNodes) {
+        seeds = seedNodes.stream().map(seed -> seed.getHost().getAddress()).toList();
     }
 
     /** Ends the process, if any, and drops its unsynced writes. */
@@ -143,6 +170,10 @@ public final class SimulatedNode {
     /** Returns why the last process stopped by itself, or null if it did not. */
     public NodeListener.@Nullable StopReason getStopReason() {
         return stopReason;
+    }
+
+    public String getStopMessage() {
+        return stopMessage;
     }
 
     /** Returns the id under which the node last ran as a member, or {@link NodeId#NONE}. */
@@ -214,6 +245,7 @@ public final class SimulatedNode {
     private void handleStop(NodeListener.StopReason reason, String message) {
         registry.getSimulation().log(getName(), "stops: " + message);
         stopReason = reason;
+        stopMessage = message;
         retire();
     }
 

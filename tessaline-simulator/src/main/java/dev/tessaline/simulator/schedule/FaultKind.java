@@ -32,6 +32,8 @@ public enum FaultKind {
     JOIN(3),
     /** Joins a node to each rack, so that the handoffs of one range overlap. */
     JOIN_ALL_RACKS(1),
+    /** Joins two nodes with one name to different racks, on the two sides of a partition. */
+    JOIN_NAME_TWICE(2),
     LEAVE(4),
     CANCEL_MOVE(2),
     REMOVE_DEAD_NODE(2),

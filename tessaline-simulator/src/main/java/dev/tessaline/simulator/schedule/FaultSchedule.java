@@ -143,6 +143,7 @@ final class FaultSchedule implements NodeObserver {
             case CORRUPT_DISK -> injected = disks.corruptDisk(node);
             case JOIN -> injected = operator.joinRack(context.random.drawInt(0, Member.RACK_COUNT - 1));
             case JOIN_ALL_RACKS -> injected = operator.joinAllRacks();
+            case JOIN_NAME_TWICE -> injected = operator.joinNameTwice(node.getRack());
             case LEAVE -> injected = operator.startLeave(node);
             case CANCEL_MOVE -> injected = operator.cancelMove();
             case REMOVE_DEAD_NODE -> injected = operator.removeDeadNode(node);

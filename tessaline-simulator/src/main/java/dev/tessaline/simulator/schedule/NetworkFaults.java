@@ -36,7 +36,11 @@ final class NetworkFaults {
     }
 
     void partitionNodes(List<SimulatedNode> side) {
-        context.beginFault("partition " + side, network.partition(getHosts(side))::remove);
+        partitionNodes(side, context.drawFaultDuration());
+    }
+
+    void partitionNodes(List<SimulatedNode> side, Duration duration) {
+        context.beginFault("partition " + side, duration, network.partition(getHosts(side))::remove);
     }
 
     void partitionLanes(SimulatedNode node) {

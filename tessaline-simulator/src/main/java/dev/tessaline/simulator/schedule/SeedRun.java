@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 public final class SeedRun {
     private static final int WATCHED_TOKEN_COUNT = 4;
     private static final double UPGRADE_PROBABILITY = 0.15;
+    private static final double CONTESTED_CREATION_PROBABILITY = 0.3;
     private static final double DISASTER_PROBABILITY = 0.1;
     private static final Duration UNLIMITED_DAMAGE_FINAL_DURATION = Duration.ofSeconds(15);
 
@@ -60,6 +61,10 @@ public final class SeedRun {
             RollingUpgrade upgrade = new RollingUpgrade(context);
             onInjected = onInjected.andThen(_ -> upgrade.runStep());
             counts.put("rolling upgrades", 1L);
+        } else if (context.parameters.profile().isSevere()
+                && context.random.drawBoolean(CONTESTED_CREATION_PROBABILITY)) {
+            new ContestedCreation(context).createCluster();
+            counts.put("contested creations", 1L);
         } else {
             cluster.initialize(context.parameters.founderCount());
             cluster.awaitSettled();

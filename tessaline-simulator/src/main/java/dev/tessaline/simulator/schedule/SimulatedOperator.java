@@ -5,6 +5,7 @@ import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.simulator.node.NodeRegistry;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -13,6 +14,7 @@ import java.util.Set;
 final class SimulatedOperator {
     private static final int MAX_RACK_SIZE = 4;
     private static final Duration REMOVAL_RETRY_INTERVAL = Duration.ofMillis(500);
+    private static final Duration SEED_WAIT_DURATION = Duration.ofSeconds(4);
     private static final Duration CONVICTION_DURATION = Duration.ofSeconds(8);
 
     private final FaultContext context;
@@ -30,7 +32,7 @@ final class SimulatedOperator {
     }
 
     boolean joinRack(int rack) {
-        if (nodes.getActiveNodes(rack).size() >= MAX_RACK_SIZE) {
+        if (isFull(rack)) {
             return false;
         }
         addNode(rack);
@@ -43,6 +45,24 @@ final class SimulatedOperator {
             joined |= joinRack(rack);
         }
         return joined;
+    }
+
+    boolean joinNameTwice(int firstRack) {
+        int secondRack = (firstRack + context.random.drawInt(1, Member.RACK_COUNT - 1)) % Member.RACK_COUNT;
+        if (isFull(firstRack) || isFull(secondRack)) {
+            return false;
+        }
+        List<SimulatedNode> side = new ArrayList<>(networkFaults.drawNodes());
+        SimulatedNode first = createNode(firstRack);
+        SimulatedNode second = createNode(secondRack);
+        second.setMemberName(first.getName());
+        side.add(second);
+        departingNodes.addAll(List.of(first, second));
+        networkFaults.partitionNodes(side, SEED_WAIT_DURATION.plus(context.drawFaultDuration()));
+        context.log("%s takes the name %s".formatted(second, first));
+        first.start();
+        second.start();
+        return true;
     }
 
     boolean startLeave(SimulatedNode node) {
@@ -100,10 +120,19 @@ final class SimulatedOperator {
         context.scheduler.schedule(CONVICTION_DURATION, this::superviseCluster);
     }
 
+    private boolean isFull(int rack) {
+        return nodes.getActiveNodes(rack).size() >= MAX_RACK_SIZE;
+    }
+
     private void addNode(int rack) {
-        String name = nodes.createName(rack);
-        context.log("join " + name);
-        context.cluster.join(name).getDisk().setChangeLogCapacity(context.parameters.changeLogCapacity());
+        createNode(rack).start();
+    }
+
+    private SimulatedNode createNode(int rack) {
+        SimulatedNode node = nodes.addNode(nodes.createName(rack));
+        context.log("join " + node);
+        node.getDisk().setChangeLogCapacity(context.parameters.changeLogCapacity());
+        return node;
     }
 
     private boolean tryReserveRemoval(SimulatedNode node) {
@@ -138,7 +167,8 @@ final class SimulatedOperator {
                 && context.tryCommand(
                         context.random.drawElement(members),
                         "remove " + node,
-                        admin -> admin.removeMember(node.getName(), _ -> {}));
+                        admin -> admin.removeMember(
+                                node.getMemberName() + "@" + node.getHost().getAddress(), _ -> {}));
     }
 
     private boolean runDepartureCommand(SimulatedNode node, String description, FaultContext.AdminCall call) {

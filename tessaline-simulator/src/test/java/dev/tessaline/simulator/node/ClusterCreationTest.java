@@ -5,13 +5,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessaline.core.node.status.InitProgress;
 import dev.tessaline.core.node.status.InitProgress.Phase;
+import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.simulator.check.SingleClusterChecker;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class ClusterCreationTest {
     private final SimulatedCluster cluster = new SimulatedCluster(1, ClusterSettings.DEFAULT);
+
+    @BeforeEach
+    void checkForSecondCluster() {
+        cluster.getNetwork().addSendListener(new SingleClusterChecker()::checkPacket);
+    }
 
     @Test
     void waitsForExpectedCountAndRunsOnANodeThatIsNoSeed() {
@@ -39,13 +48,73 @@ class ClusterCreationTest {
     @Test
     void founderThatRestartedFirstIsNamedAndRebuilds() {
         startBlankNodes("a1", "b1", "c1", "c2");
-        cluster.getNode("c2").crash();
         initialize("a1", 4);
-        cluster.getNode("c2").start();
+        cluster.runUntil("a1 has created the cluster", cluster.getNode("a1")::isMember);
+        cluster.getNode("c2").restart();
         cluster.awaitSettled();
 
         assertThatThrownBy(() -> initialize("a1", 4)).hasMessageContaining("founders [c2] stopped or restarted");
         assertThat(cluster.getNode("c2").getMember().generation()).isEqualTo(2);
+    }
+
+    @Test
+    void concurrentInitsCreateOneCluster() {
+        startBlankNodes("a1", "b1", "c1");
+        for (SimulatedNode node : cluster.getNodes().getAllNodes()) {
+            node.getAdmin().initialize(3, Callback.of(_ -> {}, _ -> {}));
+        }
+        cluster.awaitSettled();
+
+        assertThat(Stream.of("a1", "b1", "c1").map(name -> initialize(name, 3).phase()))
+                .filteredOn(Phase.ALREADY_INITIALIZED::equals)
+                .hasSize(2);
+    }
+
+    @Test
+    void retryThroughAnotherNodeSucceedsAfterTheInitiatorRestartsBlank() {
+        startBlankNodes("a1", "b1", "c1");
+        reserveFoundersAndCrash("a1");
+        cluster.getNode("a1").start();
+        cluster.runFor(Duration.ofSeconds(2));
+
+        initialize("b1", 3);
+        cluster.awaitSettled();
+
+        assertThat(cluster.set("a1", "vehicle").isSuccessful()).isTrue();
+    }
+
+    @Test
+    void foundersOfAnUnreachableInitiatorCreateNoOtherCluster() {
+        startBlankNodes("a1", "b1", "c1");
+        reserveFoundersAndCrash("a1");
+        startBlankNodes("a2");
+
+        initialize("a2", 3);
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThatThrownBy(() -> initialize("a2", 3)).hasMessageContaining("reserved by an init through node a1");
+        assertThat(cluster.getNodes().getRunningMembers()).isEmpty();
+    }
+
+    @Test
+    void creationFinishesAfterTheInitiatorRestartsWithTheGenesisRecord() {
+        startBlankNodes("a1", "b1", "c1");
+        initialize("a1", 3);
+        cluster.runUntil("a1 has created the cluster", cluster.getNode("a1")::isMember);
+        cluster.getNode("a1").restart();
+        cluster.awaitSettled();
+
+        assertThat(cluster.set("b1", "vehicle").isSuccessful()).isTrue();
+    }
+
+    private void reserveFoundersAndCrash(String initiatorName) {
+        SimulatedNode initiator = cluster.getNode(initiatorName);
+        initiator.getDisk().setFull(true);
+        initialize(initiatorName, 3);
+        cluster.runFor(Duration.ofSeconds(1));
+        initiator.crash();
+        initiator.getDisk().setFull(false);
+        cluster.runFor(Duration.ofSeconds(10));
     }
 
     private void startBlankNodes(String... names) {

@@ -42,17 +42,19 @@ public record Candidate(String name, String rackName, NodeAddress address, long 
     }
 
     /**
-     * Returns this process as a new member at generation 1. The id depends only on the cluster, the name and the number
-     * of departed members of that name, so two processes that join under one name are seen as one node.
+     * Returns this process as a new member at generation 1. The id depends only on the cluster, the name, the rack and
+     * the number of departed members with both. So a process replaces another of its name and rack even if it has not
+     * heard of it, and no id is ever in two racks, which quorums rely on.
      */
-    public Member createMember(ClusterIdentity cluster, TokenMap tokenMap, long departedNameCount, NodeState state) {
+    public Member createMember(ClusterIdentity cluster, TokenMap tokenMap, long departedCount, NodeState state) {
+        int rack = cluster.rackNames().indexOf(rackName);
         NodeId id = new NodeId(Hashing.xxh3_64()
                 .hashStream()
                 .putLong(cluster.clusterId())
                 .putString(name)
-                .putLong(departedNameCount)
+                .putLong(departedCount)
+                .putInt(rack)
                 .getAsLong());
-        int rack = cluster.rackNames().indexOf(rackName);
         TokenChoices tokens = TokenAllocator.chooseTokens(tokenMap, id, rack, tokenCount);
         return new Member(id, name, rack, address, state, tokens, 1, 0, processId);
     }

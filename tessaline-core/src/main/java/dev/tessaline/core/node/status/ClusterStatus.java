@@ -2,6 +2,7 @@ package dev.tessaline.core.node.status;
 
 import dev.tessaline.core.health.HealthReport;
 import dev.tessaline.core.node.identity.Candidate;
+import dev.tessaline.core.node.identity.ClusterName;
 import dev.tessaline.core.ownership.status.MoveStatus;
 import dev.tessaline.core.ring.ClusterIdentity;
 import dev.tessaline.core.ring.Member;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * One node's report on the cluster. Ranges count as maximal runs of tokens, and a node that does not answer counts as
  * not voting.
  *
+ * @param joinWaitCause why a blank node does not join although a seed belongs to a cluster
  * @param cluster null while the node has not started as a member
  * @param candidates the blank processes that a blank node knows
  * @param unavailableRanges the ranges with fewer than two voting replicas
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterStatus(
         String localName,
+        ClusterName clusterName,
+        @Nullable String joinWaitCause,
         @Nullable ClusterIdentity cluster,
         List<Candidate> candidates,
         long tokenMapDigest,

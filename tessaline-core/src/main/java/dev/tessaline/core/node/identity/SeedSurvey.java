@@ -1,0 +1,134 @@
+package dev.tessaline.core.node.identity;
+
+import dev.tessaline.core.messaging.ProcessStamp;
+import dev.tessaline.core.ring.NodeAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides from the seeds' recent answers which cluster a blank process may join. A seed's address may have passed to a
+ * node of another cluster, so the first answer is not enough.
+ *
+ * <p>Time is counted in rounds of requests, so that a pause of this process is not taken for the silence of a seed.
+ * Confined to the control loop.
+ */
+public final class SeedSurvey {
+    /** A seed that has not answered for this many rounds is silent, and its last answer is void. */
+    static final int SILENCE_ROUND_COUNT = 6;
+
+    /** The wait for silent seeds if nothing confirms the only seed that answers. */
+    static final int UNCONFIRMED_ROUND_COUNT = 60;
+
+    private final ClusterName localName;
+    private final Map<Answer, Long> answerRounds = new LinkedHashMap<>();
+    private final Map<NodeAddress, Long> lastRoundsBySeed = new HashMap<>();
+    private List<NodeAddress> seeds = List.of();
+    private long round;
+
+    /** What one process at a seed's address said. A blank process has {@link ProcessStamp#NO_CLUSTER}. */
+    public record Answer(NodeAddress seed, long processId, long clusterId, ClusterName clusterName) {}
+
+    public SeedSurvey(ClusterName localName) {
+        this.localName = localName;
+    }
+
+    public void startRound(List<NodeAddress> currentSeeds) {
+        seeds = currentSeeds;
+        round++;
+        answerRounds.values().removeIf(answerRound -> round - answerRound > SILENCE_ROUND_COUNT);
+        lastRoundsBySeed.keySet().retainAll(Set.copyOf(seeds));
+    }
+
+    public void recordAnswer(Answer answer) {
+        answerRounds.put(answer, round);
+        lastRoundsBySeed.put(answer.seed(), round);
+    }
+
+    /** Returns the clusters that may be the intended one. Without a local name, no cluster can be ruled out. */
+    public Set<Long> getPossibleClusterIds() {
+        return streamMemberAnswers()
+                .filter(answer -> !localName.isSet() || answer.clusterName().equals(localName))
+                .map(Answer::clusterId)
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns why the answers allow neither a join nor the creation of a cluster, or null if they allow one. */
+    public @Nullable String findConflict() {
+        if (getPossibleClusterIds().size() > 1) {
+            return "the seeds belong to different clusters: %s; correct --seeds, or give each cluster its own --cluster-name"
+                    .formatted(describeClusters());
+        }
+        boolean nameMissing = !localName.isSet()
+                && streamMemberAnswers().anyMatch(answer -> answer.clusterName().isSet());
+        return nameMissing || isNameRejected()
+                ? "--cluster-name is %s, but the seeds belong to %s; correct --cluster-name or --seeds"
+                        .formatted(localName, describeClusters())
+                : null;
+    }
+
+    /** Returns whether every seed is a member of a cluster with another name, so that waiting cannot help. */
+    public boolean isNameRejected() {
+        return !answerRounds.isEmpty()
+                && listUnansweredSeeds().isEmpty()
+                && answerRounds.keySet().stream()
+                        .allMatch(answer -> answer.clusterId() != ProcessStamp.NO_CLUSTER
+                                && !answer.clusterName().equals(localName));
+    }
+
+    /** Returns whether every seed has answered or is silent, and the answers leave only {@code clusterId}. */
+    public boolean isAgreed(long clusterId) {
+        return getPossibleClusterIds().contains(clusterId)
+                && findConflict() == null
+                && hasAwaitedSeeds(SILENCE_ROUND_COUNT);
+    }
+
+    /**
+     * Returns whether the agreed cluster of {@code roster} may be joined without the silent seeds: its name, a second
+     * process or a silent seed's address among its members confirms it, or the wait has expired.
+     */
+    public boolean isConfirmed(ClusterRoster roster) {
+        List<NodeAddress> silentSeeds = listUnansweredSeeds();
+        return localName.isSet()
+                || streamMemberAnswers().map(Answer::processId).distinct().count() > 1
+                || roster.members().stream().anyMatch(member -> silentSeeds.contains(member.address()))
+                || hasAwaitedSeeds(UNCONFIRMED_ROUND_COUNT);
+    }
+
+    public List<NodeAddress> listUnansweredSeeds() {
+        Set<NodeAddress> answered =
+                answerRounds.keySet().stream().map(Answer::seed).collect(Collectors.toSet());
+        return seeds.stream().filter(seed -> !answered.contains(seed)).toList();
+    }
+
+    private boolean hasAwaitedSeeds(int roundCount) {
+        return listUnansweredSeeds().stream()
+                .allMatch(seed -> round - lastRoundsBySeed.getOrDefault(seed, 0L) > roundCount);
+    }
+
+    private Stream<Answer> streamMemberAnswers() {
+        return answerRounds.keySet().stream().filter(answer -> answer.clusterId() != ProcessStamp.NO_CLUSTER);
+    }
+
+    private String describeClusters() {
+        Map<String, List<NodeAddress>> seedsByCluster = new LinkedHashMap<>();
+        streamMemberAnswers()
+                .forEach(answer -> seedsByCluster
+                        .computeIfAbsent(
+                                "cluster %s (name %s)"
+                                        .formatted(
+                                                HexFormat.of().toHexDigits(answer.clusterId()), answer.clusterName()),
+                                _ -> new ArrayList<>())
+                        .add(answer.seed()));
+        return seedsByCluster.entrySet().stream()
+                .map(entry -> entry.getKey() + " at " + entry.getValue())
+                .collect(Collectors.joining(" and "));
+    }
+}

@@ -1,0 +1,164 @@
+package dev.tessaline.simulator.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tessaline.core.node.NodeListener.StopReason;
+import dev.tessaline.core.node.status.InitProgress;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.simulator.cluster.SimulatedCluster;
+import dev.tessaline.simulator.environment.NetworkRule;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Nodes a1, b1 and c1 are the intended cluster; a2, b2 and c2 are another one. */
+class ClusterChoiceTest {
+    private final SimulatedCluster cluster = new SimulatedCluster(1, ClusterSettings.DEFAULT);
+
+    @Test
+    void doesNotJoinOrInitializeWhileSeedsDisagree() {
+        createClusters("", "");
+        SimulatedNode joiner = startJoiner("", "c2", "a1", "b1");
+        cluster.runFor(Duration.ofMinutes(2));
+
+        assertThat(joiner.isMember()).isFalse();
+        assertThatThrownBy(() -> initialize(joiner))
+                .hasMessageContainingAll("seeds belong to different clusters", "c2:", "a1:");
+
+        cluster.getNode("c2").crash();
+        assertJoinsIntendedCluster(joiner, Duration.ofSeconds(6));
+    }
+
+    @Test
+    void onlySeedThatAnswersIsNotTrustedAtOnce() {
+        createClusters("", "");
+        NetworkRule partition = cluster.partition("a1", "b1", "c1");
+        SimulatedNode joiner = startJoiner("", "c2", "a1", "b1");
+        cluster.runFor(Duration.ofSeconds(25));
+        partition.remove();
+        cluster.runFor(Duration.ofMinutes(1));
+
+        assertThat(joiner.isMember()).isFalse();
+    }
+
+    @Test
+    void deadSeedThatIsAMemberDelaysAJoinBriefly() {
+        createClusters("", "");
+        cluster.getNode("c1").crash();
+
+        assertJoinsIntendedCluster(startJoiner("", "c1", "a1"), Duration.ofSeconds(6));
+    }
+
+    @Test
+    void deadSeedsThatAreNoMembersDoNotBlockAJoin() {
+        createClusters("", "");
+        cluster.partition("a2", "b2", "c2");
+
+        assertJoinsIntendedCluster(startJoiner("", "a2", "b2", "a1"), Duration.ofSeconds(33));
+    }
+
+    @Test
+    void nameSelectsTheCluster() {
+        createClusters("fleet", "staging");
+
+        assertJoinsIntendedCluster(startJoiner("fleet", "a2", "b2", "c1"), Duration.ofSeconds(2));
+    }
+
+    @Test
+    void namedClusterIsNeverJoinedInPlaceOfAnUnreachableOne() {
+        createClusters("", "staging");
+        cluster.partition("a1", "b1", "c1");
+        SimulatedNode joiner = startJoiner("", "a2", "b2", "c1");
+        cluster.runFor(Duration.ofMinutes(2));
+
+        assertThat(joiner.isMember()).isFalse();
+    }
+
+    @Test
+    void blankNodeStopsIfEverySeedHasAnotherName() {
+        createClusters("fleet", "");
+        SimulatedNode joiner = startJoiner("fleat", "a1", "a2");
+
+        assertRejected(joiner, "--cluster-name is 'fleat'", "(name 'fleet') at [a1:", "(name not set) at [a2:");
+    }
+
+    @Test
+    void directoryKeepsItsName() {
+        createClusters("fleet", "");
+        SimulatedNode node = restartWithName("a1", "");
+        cluster.runUntil("a1 is ready", node::isReady);
+
+        assertThat(cluster.getStatus("a1").clusterName().text()).isEqualTo("fleet");
+        assertRejected(restartWithName("a1", "staging"), "belongs to cluster 'fleet', but --cluster-name is 'staging'");
+    }
+
+    @Test
+    void rollingRestartGivesAClusterOneName() {
+        createClusters("", "");
+        cluster.runUntil("a1 is ready", restartWithName("a1", "fleet")::isReady);
+
+        assertRejected(restartWithName("b1", "fleat"), "member a1 has the cluster name 'fleet'");
+
+        cluster.runUntil("b1 is ready", restartWithName("b1", "fleet")::isReady);
+        assertJoinsIntendedCluster(startJoiner("fleet", "c1", "b1", "c2"), Duration.ofSeconds(2));
+    }
+
+    @Test
+    void blankNodeWithAnotherNameIsNoFounder() {
+        List.of("a1", "b1", "c1").forEach(cluster::join);
+        startJoiner("fleet", "a1");
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThat(initialize(cluster.getNode("a1")).foundCount()).isEqualTo(3);
+    }
+
+    private void createClusters(String intendedName, String otherName) {
+        createCluster(intendedName, "a1", "b1", "c1");
+        createCluster(otherName, "a2", "b2", "c2");
+    }
+
+    private void createCluster(String clusterName, String... nodeNames) {
+        List<SimulatedNode> founders =
+                Stream.of(nodeNames).map(cluster.getNodes()::addNode).toList();
+        for (SimulatedNode founder : founders) {
+            founder.setClusterName(clusterName);
+            founder.setSeeds(founders);
+            founder.start();
+        }
+        cluster.runFor(Duration.ofSeconds(1));
+        initialize(founders.getFirst());
+        cluster.runUntil("the founders are ready", () -> founders.stream().allMatch(SimulatedNode::isReady));
+    }
+
+    private InitProgress initialize(SimulatedNode node) {
+        return cluster.runCommand("init", callback -> node.getAdmin().initialize(3, callback));
+    }
+
+    private SimulatedNode startJoiner(String clusterName, String... seedNames) {
+        cluster.getNodes()
+                .addNode("a3")
+                .setSeeds(Stream.of(seedNames).map(cluster::getNode).toList());
+        return restartWithName("a3", clusterName);
+    }
+
+    private SimulatedNode restartWithName(String nodeName, String clusterName) {
+        SimulatedNode node = cluster.getNode(nodeName);
+        node.setClusterName(clusterName);
+        node.restart();
+        return node;
+    }
+
+    private void assertJoinsIntendedCluster(SimulatedNode joiner, Duration timeout) {
+        cluster.runFor(timeout);
+        assertThat(joiner.isMember()).isTrue();
+        assertThat(joiner.getView().getMembers()).extracting(Member::name).containsOnly("a1", "b1", "c1", "a3");
+    }
+
+    private void assertRejected(SimulatedNode node, String... messageParts) {
+        cluster.runUntil(node + " stops", () -> !node.isRunning());
+        assertThat(node.getStopReason()).isEqualTo(StopReason.REJECTED);
+        assertThat(node.getStopMessage()).contains(messageParts);
+    }
+}
