@@ -2,7 +2,9 @@ package dev.tessaline.server.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tessaline.server.transport.DescriptorLimits;
 import dev.tessaline.server.transport.EventLoops;
+import dev.tessaline.server.transport.EvictingChannelSet;
 import dev.tessaline.server.transport.Sockets;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
@@ -13,6 +15,8 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -26,9 +30,8 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -36,15 +39,20 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The read-only HTTP port. It has its own thread, so that scrapes delay neither requests nor gossip. A connection
- * serves one request and has a deadline, and connections are counted, which bounds its memory.
+ * serves one request and has a deadline, and connections are counted, which bounds its memory. Concurrent requests for one
+ * path share one result, which bounds the work that they queue on the control loop.
  */
 public final class HttpServer implements Closeable {
-    private static final int MAX_CONNECTION_COUNT = 128;
+
     private static final long CONNECTION_TIMEOUT_SECONDS = 10;
     private static final String CONTENT_SECURITY_POLICY = "default-src 'self'; frame-ancestors 'none'";
 
     private final EventLoopGroup loop = EventLoops.createGroup("http", 1);
-    private final Set<Channel> connections = new LinkedHashSet<>();
+    private final EvictingChannelSet connections =
+            new EvictingChannelSet(DescriptorLimits.ofProcess().getMaxHttpConnectionCount());
+    /** For each path whose content is being computed, the open connections that wait for it. */
+    private final Map<String, ChannelGroup> waitersByPath = new HashMap<>();
+
     private final ContentSource routes;
 
     /** Supplies the response for a path. */
@@ -68,21 +76,14 @@ public final class HttpServer implements Closeable {
     }
 
     private void acceptConnection(Channel channel) {
-        if (connections.size() >= MAX_CONNECTION_COUNT) {
-            // Closing the oldest connection keeps idle ones from locking out a readiness probe.
-            var _ = connections.iterator().next().close();
-        }
-        connections.add(channel);
+        connections.addChannel(channel);
         Future<?> deadline = loop.schedule(
                 () -> {
                     var _ = channel.close();
                 },
                 CONNECTION_TIMEOUT_SECONDS,
                 TimeUnit.SECONDS);
-        var _ = channel.closeFuture().addListener(_ -> {
-            deadline.cancel(false);
-            connections.remove(channel);
-        });
+        var _ = channel.closeFuture().addListener(_ -> deadline.cancel(false));
         channel.pipeline().addLast(new HttpServerCodec(), new RequestHandler());
     }
 
@@ -91,16 +92,41 @@ public final class HttpServer implements Closeable {
         loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
-    private CompletionStage<HttpContent> handleRequest(HttpRequest request) {
+    private void handleRequest(Channel channel, HttpRequest request) {
         if (request.decoderResult().isFailure()) {
-            return CompletableFuture.completedStage(
-                    HttpContent.ofText(HttpResponseStatus.BAD_REQUEST, "malformed request"));
+            sendResponse(
+                    channel, createResponse(HttpContent.ofText(HttpResponseStatus.BAD_REQUEST, "malformed request")));
+        } else if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD)) {
+            sendResponse(
+                    channel,
+                    createResponse(
+                            HttpContent.ofText(HttpResponseStatus.METHOD_NOT_ALLOWED, "method must be GET or HEAD")));
+        } else {
+            waitersByPath
+                    .computeIfAbsent(new QueryStringDecoder(request.uri()).rawPath(), this::requestContent)
+                    .add(channel);
         }
-        if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD)) {
-            return CompletableFuture.completedStage(
-                    HttpContent.ofText(HttpResponseStatus.METHOD_NOT_ALLOWED, "method must be GET or HEAD"));
-        }
-        return routes.getContent(new QueryStringDecoder(request.uri()).rawPath(), loop);
+    }
+
+    /** Returns the group of channels that get the content of {@code path} in a later task. */
+    private ChannelGroup requestContent(String path) {
+        ChannelGroup waiters = new DefaultChannelGroup(loop.next());
+        var _ = routes.getContent(path, loop)
+                .exceptionally(
+                        failure -> HttpContent.ofText(HttpResponseStatus.INTERNAL_SERVER_ERROR, failure.toString()))
+                .thenAcceptAsync(
+                        content -> {
+                            waitersByPath.remove(path);
+                            FullHttpResponse response = createResponse(content);
+                            waiters.forEach(channel -> sendResponse(channel, response.retainedDuplicate()));
+                            response.release();
+                        },
+                        loop);
+        return waiters;
+    }
+
+    private static void sendResponse(Channel channel, FullHttpResponse response) {
+        var _ = channel.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
     }
 
     private static FullHttpResponse createResponse(HttpContent content) {
@@ -124,12 +150,7 @@ public final class HttpServer implements Closeable {
                 return;
             }
             context.channel().config().setAutoRead(false);
-            var _ = handleRequest(request)
-                    .exceptionally(
-                            failure -> HttpContent.ofText(HttpResponseStatus.INTERNAL_SERVER_ERROR, failure.toString()))
-                    .thenAccept(content -> {
-                        var _ = context.writeAndFlush(createResponse(content)).addListener(ChannelFutureListener.CLOSE);
-                    });
+            handleRequest(context.channel(), request);
         }
 
         @Override

@@ -6,7 +6,9 @@ import dev.tessaline.core.node.ProtocolSettings;
 import dev.tessaline.core.ownership.OwnershipSettings;
 import dev.tessaline.core.repair.settings.RepairSettings;
 import dev.tessaline.core.replication.ReplicationSettings;
+import dev.tessaline.core.runtime.EventLog;
 import dev.tessaline.server.resp.RespSettings;
+import dev.tessaline.server.transport.DescriptorLimits;
 import java.time.Duration;
 import picocli.CommandLine.Option;
 
@@ -82,11 +84,22 @@ public final class TuningOptions {
                 RepairSettings.DEFAULT.fitToMemory(memoryBytes).withStreamingRate(streamBytesPerSecond));
     }
 
-    public RespSettings createRespSettings(Credentials credentials, long heapBytes) {
+    public RespSettings createRespSettings(Credentials credentials, long heapBytes, EventLog log) {
+        DescriptorLimits limits = DescriptorLimits.ofProcess();
+        int clientCount = Math.min(maxClientCount, limits.getMaxClientCount());
+        if (clientCount < maxClientCount) {
+            log.warn(
+                    "the limit of %d open files allows %d clients, not --max-clients %d; raise it (ulimit -n) to at least %d"
+                            .formatted(
+                                    limits.descriptorCount(),
+                                    clientCount,
+                                    maxClientCount,
+                                    DescriptorLimits.getRequiredDescriptorCount(maxClientCount)));
+        }
         return new RespSettings(
                 credentials.clientPassword(),
                 credentials.adminPassword(),
-                maxClientCount,
+                clientCount,
                 heapBytes / 4,
                 Duration.ofMillis(requestTimeoutMillis));
     }

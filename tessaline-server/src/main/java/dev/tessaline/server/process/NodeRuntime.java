@@ -93,7 +93,7 @@ final class NodeRuntime {
         network = new PeerNetwork(networkSettings, loops, localProcess, metrics);
         node = createNode(storage);
         respServer = new RespServer(
-                options.getTuningOptions().createRespSettings(options.getCredentials(), heapBytes),
+                options.getTuningOptions().createRespSettings(options.getCredentials(), heapBytes, log),
                 loops,
                 clock,
                 node.getClusterClock(),

@@ -7,6 +7,7 @@ import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.time.ClusterClock;
+import dev.tessaline.server.resp.limits.AcceptLimiter;
 import dev.tessaline.server.resp.protocol.Reply;
 import dev.tessaline.server.resp.slots.SlotHints;
 import dev.tessaline.server.transport.EventLoops;
@@ -76,6 +77,7 @@ public final class RespServer implements AutoCloseable {
                 .group(loops.getControlLoop().getNettyLoop(), loops.getDataGroup())
                 .channel(EventLoops.SERVER_CHANNEL)
                 .option(ChannelOption.SO_REUSEADDR, true)
+                .handler(new AcceptLimiter(settings.maxConnections()))
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childHandler(Sockets.createInitializer(this::acceptConnection))

@@ -87,6 +87,11 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     /** Ties the lifetime of this connection to {@code newChannel}. */
     void attachChannel(Channel newChannel) {
+        if (!newChannel.isOpen()) {
+            // Without a free descriptor, a bootstrap returns a placeholder channel whose close() throws.
+            close();
+            return;
+        }
         channel = newChannel;
         var _ = closed ? newChannel.close() : newChannel.closeFuture().addListener(_ -> close());
     }

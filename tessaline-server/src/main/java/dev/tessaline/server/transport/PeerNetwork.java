@@ -22,6 +22,8 @@ public final class PeerNetwork implements PeerReachability {
     private final ConnectionPool controlPool;
     private final List<ConnectionPool> dataPools = new ArrayList<>();
     private final DatagramEndpoint datagrams;
+    private final EvictingChannelSet unauthenticatedChannels =
+            new EvictingChannelSet(DescriptorLimits.ofProcess().getMaxPeerHandshakeCount());
     private volatile boolean dataConnectionAccepted;
 
     /** How one event loop sends and receives. */
@@ -77,8 +79,7 @@ public final class PeerNetwork implements PeerReachability {
         Channel listener = awaitBind(new ServerBootstrap()
                 .group(controlPool.getLoop().getNettyLoop())
                 .channel(EventLoops.SERVER_CHANNEL)
-                .childHandler(Sockets.createInitializer(
-                        channel -> channel.pipeline().addLast(new Handshake(network, null, this::assignChannel))))
+                .childHandler(Sockets.createInitializer(this::startHandshake))
                 .bind(network.settings().listenAddress()));
         awaitBind(datagrams.bind());
         return () -> listener.close().awaitUninterruptibly();
@@ -97,7 +98,13 @@ public final class PeerNetwork implements PeerReachability {
         }
     }
 
+    private void startHandshake(Channel channel) {
+        unauthenticatedChannels.addChannel(channel);
+        channel.pipeline().addLast(new Handshake(network, null, this::assignChannel));
+    }
+
     private void assignChannel(Channel channel, Handshake.Purpose purpose, byte[] localProof) {
+        unauthenticatedChannels.removeChannel(channel);
         if (purpose.lane() != Lane.DATA) {
             controlPool.acceptChannel(channel, purpose.lane(), localProof);
             return;

@@ -48,7 +48,9 @@ final class PeerProbe {
                     && !(connection.cause() instanceof ConnectTimeoutException)) {
                 network.disconnectedPeers().recordFailure(peer, loop);
             }
-            var _ = connection.channel().close();
+            if (connection.isSuccess()) {
+                var _ = connection.channel().close();
+            }
             if (--remainingCount == 0) {
                 finish();
             }
