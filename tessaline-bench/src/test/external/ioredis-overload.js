@@ -16,7 +16,13 @@ async function runClient(client, clientIndex) {
 
 const clients = Array.from({ length: CLIENT_COUNT }, () => new Cluster([{ host, port: Number(port) }]));
 await Promise.all(clients.map((client) => once(client, "ready")));
-const acknowledgedKeysByClient = await Promise.all(clients.map(runClient));
+await Promise.all(clients.flatMap((client) => client.nodes()).map((node) => node.ping()));
+// One process encodes commands more slowly than the nodes serve them, so they are collected and sent as one burst.
+const sockets = clients.flatMap((client) => client.nodes()).map((node) => node.stream);
+sockets.forEach((socket) => socket.cork());
+const runs = clients.map(runClient);
+sockets.forEach((socket) => socket.uncork());
+const acknowledgedKeysByClient = await Promise.all(runs);
 let reorderedCount = 0;
 for (const keys of acknowledgedKeysByClient) {
   const values = await Promise.all(keys.map((key) => clients[0].get(key)));

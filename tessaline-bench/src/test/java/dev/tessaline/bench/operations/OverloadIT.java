@@ -16,6 +16,7 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +41,9 @@ import redis.clients.jedis.params.ScanParams;
 @Tag("slow")
 class OverloadIT {
     private static final int DESCRIPTOR_LIMIT = 1024;
+    /** Longer than a node waits for a peer connection to answer. */
+    private static final Duration EXHAUSTION_DURATION = Duration.ofSeconds(6);
+
     private static LocalCluster cluster;
     private final NodeProcess node = cluster.getNode(0);
     private final List<Socket> sockets = new ArrayList<>();
@@ -155,10 +159,11 @@ class OverloadIT {
             runProgram("prlimit", "--pid", node.getPid(), "--nofile=3:").assertSuccess();
             try {
                 restartPeer();
-                assertThat(client.set("key", "during")).isEqualTo("OK");
-                assertThat(client.clusterNodes()).contains("myself");
-                cluster.getNode(1).waitUntilListening(TIMEOUT);
-                node.checkNotCrashed();
+                long endNanos = System.nanoTime() + EXHAUSTION_DURATION.toNanos();
+                while (System.nanoTime() - endNanos < 0) {
+                    assertThat(client.set("key", "during")).isEqualTo("OK");
+                    assertThat(client.clusterNodes()).contains("myself");
+                }
             } finally {
                 runProgram("prlimit", "--pid", node.getPid(), "--nofile=" + DESCRIPTOR_LIMIT + ":");
             }

@@ -6,6 +6,7 @@ import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.server.resp.protocol.Reply;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,10 +72,11 @@ abstract class OperationGroup<T extends @Nullable Object> {
         return startedCount++;
     }
 
-    final void handleResult(int index, T result) {
+    /** {@code expectedBytes} were reserved for the result while its operation ran. */
+    final void handleResult(int index, T result, int expectedBytes) {
         Reply reply = formatResult(result);
         // The reply to a write is smaller than its arguments, and an applied write must not be refused.
-        results[index] = write ? reply : request.reserveReply(reply);
+        results[index] = write ? reply : request.reserveReply(reply, expectedBytes);
         if (results[index] instanceof Reply.Failure) {
             failure = results[index];
         }
@@ -98,6 +100,10 @@ abstract class OperationGroup<T extends @Nullable Object> {
         if (failure == null) {
             return combineResults(Arrays.asList(results));
         }
-        return write && possiblyApplied && results.length > 1 ? PARTIAL_WRITE : failure;
+        if (write) {
+            return possiblyApplied && results.length > 1 ? PARTIAL_WRITE : failure;
+        }
+        // A read that ran out of memory by itself must not get an error that invites a retry.
+        return Objects.requireNonNullElse(request.checkReplySize(estimateResultBytes()), failure);
     }
 }

@@ -4,7 +4,9 @@ import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.resp.limits.AdmissionQueue;
+import dev.tessaline.server.resp.limits.ConnectionShares;
 import dev.tessaline.server.resp.limits.OperationBudget;
 import dev.tessaline.server.resp.protocol.BufferBudget;
 import java.time.Duration;
@@ -19,15 +21,12 @@ import org.jspecify.annotations.Nullable;
  * times out, the wait until then does count, so a pipeline fails within one timeout of its arrival instead of one per command.
  */
 final class OperationRunner {
-    /** The sizes of a new connection's values are unknown. Each finished operation allows one more at a time. */
-    private static final int INITIAL_CONCURRENCY = 16;
-
-    private static final long MAX_EXPECTED_RESULT_BYTES = 8 << 20;
 
     private final ServerState server;
     private final ServerState.DataLoop loop;
     private final OperationBudget budget;
     private final BufferBudget.Account account;
+    private final ConnectionShares shares;
     private final Runnable onProgress;
     private final long timeoutNanos;
     private @Nullable OperationGroup<?> group;
@@ -36,10 +35,6 @@ final class OperationRunner {
     /** The share that the next operation has acquired, or 0. */
     private int admittedBytes;
 
-    private long runningShareBytes;
-    private long expectedResultBytes;
-    private int runningCount;
-    private long maxRunningCount = INITIAL_CONCURRENCY;
     private long lastTimeoutNanos;
     private long lastRefusalNanos;
 
@@ -49,6 +44,7 @@ final class OperationRunner {
         this.loop = loop;
         this.budget = loop.budget();
         this.account = account;
+        this.shares = new ConnectionShares(budget, account, loop.eventLoop(), server.getClock());
         this.onProgress = onProgress;
         this.timeoutNanos = server.getRequestTimeout().toNanos();
         this.lastTimeoutNanos = server.getClock().getTimeNanos();
@@ -89,9 +85,9 @@ final class OperationRunner {
         }
         int resultBytes = current.estimateResultBytes();
         if (resultBytes > 0 && !account.tryReserve(resultBytes)) {
-            if (runningCount > 0 || current.getNextIndex() == 0) {
+            if (!shares.isEmpty() || current.getNextIndex() == 0) {
                 releaseAdmission();
-                return runningCount == 0
+                return shares.isEmpty()
                         && pollOrRefuse(current, nowNanos, AdmissionQueue.MAX_WAIT, RequestException.Kind.OVERLOADED);
             }
             // Commands that hold part of their replies could deadlock if they waited for more memory.
@@ -102,9 +98,7 @@ final class OperationRunner {
     }
 
     private boolean mustAwaitOwnOperation(OperationGroup<?> current) {
-        return runningCount >= (current.isAfterEarlierOperations() ? 1 : maxRunningCount)
-                || expectedResultBytes >= MAX_EXPECTED_RESULT_BYTES
-                || budget.exceedsFairShare(runningShareBytes);
+        return current.isAfterEarlierOperations() ? !shares.isEmpty() : shares.isFull();
     }
 
     /** Returns false if the operation has to wait in its queue. */
@@ -171,13 +165,11 @@ final class OperationRunner {
     private <T extends @Nullable Object> void startOperation(
             OperationGroup<T> current, int resultBytes, long nowNanos) {
         long usedNanos = Math.max(0, lastTimeoutNanos - current.request.getArrivalNanos());
-        Call<T> call = new Call<T>(current, nowNanos + timeoutNanos - usedNanos);
-        call.holdShare(admittedBytes, resultBytes);
+        Call<T> call =
+                new Call<T>(current, nowNanos + timeoutNanos - usedNanos, shares.addShare(admittedBytes, resultBytes));
         admittedBytes = 0;
         waitStartNanos = OptionalLong.empty();
-        if (runningCount++ == 0) {
-            budget.addActiveConnections(1);
-        }
+
         current.startOperation(call.index, server.getBackend().services().get(loop.index()), call);
         discardGroupIfDone();
     }
@@ -193,14 +185,13 @@ final class OperationRunner {
         private final OperationGroup<T> owner;
         private final int index;
         private final long deadlineNanos;
-        private int shareBytes;
-        private int resultBytes;
-        private boolean finished;
+        private final ConnectionShares.Share share;
 
-        Call(OperationGroup<T> owner, long deadlineNanos) {
+        Call(OperationGroup<T> owner, long deadlineNanos, ConnectionShares.Share share) {
             this.owner = owner;
             this.index = owner.takeNextIndex();
             this.deadlineNanos = deadlineNanos;
+            this.share = share;
         }
 
         @Override
@@ -210,71 +201,48 @@ final class OperationRunner {
 
         @Override
         public int getMaxReadBytes() {
-            return budget.getMaxReadBytes(shareBytes);
+            return share.getMaxReadBytes();
         }
 
-        /** The call gives up its share first, so waiters never hold one. It is urgent because its timeout is running. */
+        /** Leaves half of the timeout for the repeated query. */
         @Override
         public void reserveReadBytes(int valueBytes, Completion completion) {
-            int newShareBytes = budget.getShareBytes(Math.max(shareBytes, valueBytes));
-            releaseShare();
             owner.request.getSession().valueSizes.expectValue(valueBytes);
-            long maxWaitNanos = Math.max(
-                    0, deadlineNanos - timeoutNanos / 2 - server.getClock().getTimeNanos());
-            budget.getQueue(newShareBytes)
-                    .acquire(newShareBytes, true, loop.eventLoop(), Duration.ofNanos(maxWaitNanos), refusal -> {
-                        if (refusal == null) {
-                            holdShare(newShareBytes, 0);
-                        }
-                        if (finished) {
-                            // A scan can fail while some of its reads still run.
-                            releaseShare();
-                        }
-                        completion.onComplete(refusal);
-                    });
+            share.growShare(valueBytes, deadlineNanos - timeoutNanos / 2, completion);
         }
 
         @Override
         public void onSuccess(T result) {
-            finish();
-            owner.handleResult(index, result);
+            // A read that shared the query of another one has had no chance to reserve memory for the value.
+            if (result instanceof VersionedValue value && !share.tryReserveResult(value.getValueLength())) {
+                reserveReadBytes(value.getValueLength(), refusal -> {
+                    if (refusal == null) {
+                        reportResult(result);
+                    } else {
+                        onFailure(refusal);
+                    }
+                });
+            } else {
+                reportResult(result);
+            }
+        }
+
+        private void reportResult(T result) {
+            share.close();
+            owner.handleResult(index, result, share.getResultBytes());
             discardGroupIfDone();
+            onProgress.run();
         }
 
         @Override
         public void onFailure(Exception cause) {
-            finish();
+            share.close();
             RequestException failure = (RequestException) cause;
             if (failure.getKind().isTimeout()) {
                 lastTimeoutNanos = server.recordTimeout();
             }
             owner.handleFailure(failure);
             discardGroupIfDone();
-        }
-
-        /** Takes over an acquired share, and {@code reservedBytes} of the connection's account. */
-        private void holdShare(int acquiredBytes, int reservedBytes) {
-            shareBytes = acquiredBytes;
-            runningShareBytes += acquiredBytes;
-            resultBytes += reservedBytes;
-            expectedResultBytes += reservedBytes;
-        }
-
-        private void releaseShare() {
-            budget.getQueue(shareBytes).release(shareBytes);
-            runningShareBytes -= shareBytes;
-            shareBytes = 0;
-        }
-
-        private void finish() {
-            finished = true;
-            releaseShare();
-            account.release(resultBytes);
-            expectedResultBytes -= resultBytes;
-            maxRunningCount++;
-            if (--runningCount == 0) {
-                budget.addActiveConnections(-1);
-            }
             onProgress.run();
         }
     }

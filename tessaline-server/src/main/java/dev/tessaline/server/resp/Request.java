@@ -117,23 +117,35 @@ final class Request {
         return resp3;
     }
 
-    /** Reserves memory for {@code part} until the reply is written and returns it, or returns an error instead. */
-    Reply reserveReply(Reply part) {
+    /** Reserves memory for {@code part} until the reply is written and returns it, or returns an error instead. A payload
+     * of up to {@code promisedBytes} always fits. */
+    Reply reserveReply(Reply part, int promisedBytes) {
         long sizeBytes = ReplyEncoder.getMaxSizeBytes(part);
-        long maxBytes = Math.min(MAX_REPLY_BYTES, connection.getAccount().getMaxBytes());
-        if (reservedBytes + sizeBytes > maxBytes) {
-            return Reply.ofError("ERR reply must be at most %d bytes; split the command".formatted(maxBytes));
+        Reply sizeError = checkReplySize(sizeBytes);
+        if (sizeError != null) {
+            return sizeError;
         }
-        if (!connection.getAccount().tryReserve(sizeBytes)) {
+        if (promisedBytes > 0 && sizeBytes <= promisedBytes + OVERHEAD_BYTES) {
+            connection.getAccount().reserve(sizeBytes);
+        } else if (!connection.getAccount().tryReserve(sizeBytes)) {
             return BUFFERS_FULL;
         }
         reservedBytes += sizeBytes;
         return part;
     }
 
+    /** Returns an error if the reply could never fit with {@code additionalBytes} more, and otherwise null. */
+    @Nullable
+    Reply checkReplySize(long additionalBytes) {
+        long maxBytes = Math.min(MAX_REPLY_BYTES, connection.getAccount().getMaxBytes());
+        return reservedBytes + additionalBytes <= maxBytes
+                ? null
+                : Reply.ofError("ERR reply must be at most %d bytes; split the command".formatted(maxBytes));
+    }
+
     /** Completes a request whose reply may be much larger than its arguments. */
     void completeIfFits(Reply result) {
-        completeWithReserved(reserveReply(result));
+        completeWithReserved(reserveReply(result, 0));
     }
 
     void refuse(CommandException cause) {

@@ -149,6 +149,18 @@ class RespServerTest {
     }
 
     @Test
+    void refusesForGoodACommandThatCouldNeverFit() throws IOException {
+        Client client = startAndConnect(TestServer.createSettings(10, 1 << 20));
+        assertThat(client.runInline(encodeCommand("SET", "a", "x".repeat(100_000))))
+                .isEqualTo("+OK");
+
+        assertThat(client.runInline("MGET" + " a".repeat(100))).startsWith("-ERR reply must be at most 1048576 bytes");
+        assertThat(client.runInline("INFO" + " a".repeat(2000)))
+                .isEqualTo("-ERR 'info' must have at most 1024 arguments, got 2001");
+        assertThat(client.runInline("MGET" + " a".repeat(9))).hasSizeGreaterThan(900_000);
+    }
+
+    @Test
     void closesAfterNestedInputOrHttp() throws IOException {
         Client client = startAndConnect(RespSettings.DEFAULT);
         assertThat(client.runInline("*1\r\n".repeat(100))).isEqualTo("-ERR Protocol error: expected '$', got '*'");

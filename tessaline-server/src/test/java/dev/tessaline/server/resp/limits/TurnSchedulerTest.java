@@ -1,0 +1,48 @@
+package dev.tessaline.server.resp.limits;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TurnSchedulerTest {
+    private static final long STEP_NANOS = 100_000;
+    private final ManualLoop loop = new ManualLoop();
+    private final TurnScheduler scheduler = new TurnScheduler(loop, loop);
+
+    @Test
+    void busyConnectionsShareShortTurnsEvenly() {
+        int[] stepCounts = new int[100];
+        IntStream.range(0, stepCounts.length)
+                .forEach(index -> scheduler.runTask(endNanos -> {
+                    do {
+                        stepCounts[index]++;
+                        loop.timeNanos += STEP_NANOS;
+                    } while (loop.timeNanos < endNanos);
+                    return true;
+                }));
+        assertThat(loop.timeNanos).isLessThan(Duration.ofMillis(3).toNanos());
+
+        for (int turn = 0; turn < 100; turn++) {
+            long startNanos = loop.timeNanos;
+            loop.runTurn();
+            assertThat(loop.timeNanos - startNanos)
+                    .isLessThan(Duration.ofMillis(3).toNanos());
+        }
+
+        assertThat(IntStream.of(stepCounts)).allMatch(count -> count >= 20 && count <= 50);
+    }
+
+    @Test
+    void workOnAHalfIdleLoopIsNeverDeferred() {
+        for (int count = 1; count <= 1000; count++) {
+            scheduler.runTask(_ -> {
+                loop.timeNanos += STEP_NANOS;
+                return false;
+            });
+            loop.timeNanos += STEP_NANOS;
+            assertThat(loop.timeNanos).isEqualTo(2 * STEP_NANOS * count);
+        }
+    }
+}
