@@ -29,6 +29,7 @@ class ArchitectureTest {
     @CsvSource({
         "org.rocksdb.., ..server.storage..",
         "io.prometheus.., ..server.admin..",
+        "software.amazon.., ..server.backup.store..",
         "redis.clients.., ..server.client..",
         "picocli.., ..server.cli.. ..server.config.."
     })

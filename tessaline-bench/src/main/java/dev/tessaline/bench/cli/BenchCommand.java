@@ -1,6 +1,7 @@
 package dev.tessaline.bench.cli;
 
 import dev.tessaline.bench.audit.AuditCommand;
+import dev.tessaline.bench.backup.BackupBenchCommand;
 import dev.tessaline.bench.colddata.ColdDataCommand;
 import dev.tessaline.bench.compare.CompareCommand;
 import dev.tessaline.bench.jmh.MicrobenchmarkCommand;
@@ -41,6 +42,7 @@ import picocli.CommandLine.Option;
             ColdDataCommand.class,
             CatchUpCommand.class,
             StreamingCommand.class,
+            BackupBenchCommand.class,
             ScenarioCommand.class,
             FaultsCommand.class,
             AuditCommand.class,

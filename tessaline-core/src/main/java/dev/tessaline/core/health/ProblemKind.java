@@ -17,6 +17,7 @@ public enum ProblemKind {
     CLOCK_WRONG(Severity.WARNING),
     CERTIFICATE_EXPIRING(Severity.WARNING),
     MOVE_BLOCKED(Severity.WARNING),
+    RESTORE_UNFINISHED(Severity.WARNING),
     /** A kind that a later release reported. */
     OTHER(Severity.WARNING),
     FEATURE_LEVEL_HELD_BACK(Severity.NOTICE);

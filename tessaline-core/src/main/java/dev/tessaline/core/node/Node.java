@@ -1,5 +1,6 @@
 package dev.tessaline.core.node;
 
+import dev.tessaline.core.backup.BackupService;
 import dev.tessaline.core.health.LocalHealth;
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.Rpc;
@@ -75,6 +76,10 @@ public final class Node {
 
     public ClusterClock getClusterClock() {
         return services.getClusterTime();
+    }
+
+    public BackupService getBackupService() {
+        return services.getBackup();
     }
 
     public ClusterView getClusterView() {

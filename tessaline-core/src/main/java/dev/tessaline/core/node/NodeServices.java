@@ -1,5 +1,7 @@
 package dev.tessaline.core.node;
 
+import dev.tessaline.core.backup.BackupService;
+import dev.tessaline.core.backup.KeyReplacer;
 import dev.tessaline.core.health.LocalHealth;
 import dev.tessaline.core.health.Measure;
 import dev.tessaline.core.liveness.MembershipService;
@@ -18,6 +20,7 @@ import dev.tessaline.core.store.DiskInspection;
 import dev.tessaline.core.time.ClusterTimeService;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Constructs and connects the protocol components of a node. They stay passive until {@link #start}. */
 final class NodeServices {
@@ -31,6 +34,7 @@ final class NodeServices {
     private final OwnershipService ownership;
     private final List<Replica> replicas = new ArrayList<>();
     private final List<Coordinator> coordinators;
+    private final BackupService backup;
 
     NodeServices(ControlContext context, LoopContext control, List<LoopContext> dataLoops, DiskInspection disk) {
         ProtocolSettings settings = context.settings().protocol();
@@ -67,6 +71,15 @@ final class NodeServices {
                 publishedRanges);
         coordinators =
                 dataLoops.stream().map(loop -> createCoordinator(context, loop)).toList();
+        List<KeyReplacer> replacers = IntStream.range(0, dataLoops.size())
+                .mapToObj(index -> new KeyReplacer(
+                        dataLoops.get(index).environment(),
+                        clusterTime,
+                        coordinators.get(index),
+                        settings.replication().requestTimeout()))
+                .toList();
+        backup = new BackupService(repair, context.localProcess(), barrier, replacers);
+        health.addCheck(backup.getRestore()::findProblem);
     }
 
     private boolean pollClientActivity() {
@@ -84,7 +97,8 @@ final class NodeServices {
                 loop.store(),
                 membership,
                 publishedRanges,
-                repair.getPurgeFence());
+                repair.getPurgeFence(),
+                repair.getLoadFence());
         replicas.add(replica);
         return new Coordinator(
                 context.settings().protocol().replication(),
@@ -116,6 +130,10 @@ final class NodeServices {
 
     ClusterTimeService getClusterTime() {
         return clusterTime;
+    }
+
+    BackupService getBackup() {
+        return backup;
     }
 
     OwnershipService getOwnership() {

@@ -9,6 +9,7 @@ import dev.tessaline.core.repair.copy.LocalCopy;
 import dev.tessaline.core.repair.copy.SharedRanges;
 import dev.tessaline.core.repair.pacing.StreamingRate;
 import dev.tessaline.core.repair.pacing.Throttle;
+import dev.tessaline.core.repair.persistence.RestoreMarker;
 import dev.tessaline.core.repair.protocol.PeerRpc;
 import dev.tessaline.core.repair.pull.PullContext;
 import dev.tessaline.core.repair.purge.PurgeContext;
@@ -17,8 +18,10 @@ import dev.tessaline.core.repair.purge.TombstoneSweeper;
 import dev.tessaline.core.repair.settings.RepairSettings;
 import dev.tessaline.core.repair.source.RecordSource;
 import dev.tessaline.core.repair.transfer.TransferManager;
+import dev.tessaline.core.replication.LoadFence;
 import dev.tessaline.core.replication.PurgeFence;
 import dev.tessaline.core.ring.ClusterView;
+import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.DataPlaneBarrier;
@@ -41,6 +44,7 @@ public final class RepairService {
     private final StreamingRate rate;
     private final SharedRanges sharedRanges;
     private final TransferManager transfers;
+    private final RestoreMarker restoreMarker;
 
     /** The storage of the node, as its control loop sees it. */
     public record Storage(RecordStore records, MetadataStore metadata, DataPlaneBarrier barrier, DiskInspection disk) {}
@@ -73,10 +77,17 @@ public final class RepairService {
         this.pulls = PullContext.create(streaming, environment, peers, copy, rate);
         this.sharedRanges = new SharedRanges(localProcess, publishedRanges);
         this.transfers = new TransferManager(pulls, sendThrottle);
+        this.restoreMarker = new RestoreMarker(storage.metadata, environment);
     }
 
     /** Starts to serve peers, to follow them, and to purge. */
     public void start() {
+        if (restoreMarker.getBackupId() != null) {
+            restoreMarker.recordActivity();
+            // The previous process may have stopped between a commit and its gap.
+            copy.getLoads().openGap(TokenRange.ALL);
+            copy.getLoads().closeGap(TokenRange.ALL, () -> {});
+        }
         Metrics metrics = environment.metrics();
         var purging = new PurgeContext(
                 settings,
@@ -93,11 +104,11 @@ public final class RepairService {
                         copy,
                         sharedRanges,
                         sendThrottle,
-                        transfers::isTransferring)
+                        this::isCopyingRanges)
                 .registerHandlers();
-        new PurgeParticipant(purging, barrier).registerHandler();
+        new PurgeParticipant(purging, barrier, restoreMarker).registerHandler();
         copy.getFeed().detectEmptyStore();
-        new ContinuousRepair(pulls, settings.polling().interval(), sharedRanges, transfers::isTransferring).start();
+        new ContinuousRepair(pulls, settings.polling().interval(), sharedRanges, this::isCopyingRanges).start();
         new TombstoneSweeper(purging).scheduleSweep();
         metrics.registerGauge(
                 "streaming_limit_bytes_per_second",
@@ -112,5 +123,27 @@ public final class RepairService {
     /** Returns the fence, which any thread may read. */
     public PurgeFence getPurgeFence() {
         return copy.getBounds();
+    }
+
+    /** Returns the fence, which any thread may read. */
+    public LoadFence getLoadFence() {
+        return copy.getLoadFence();
+    }
+
+    public PullContext getPullContext() {
+        return pulls;
+    }
+
+    public SharedRanges getSharedRanges() {
+        return sharedRanges;
+    }
+
+    public RestoreMarker getRestoreMarker() {
+        return restoreMarker;
+    }
+
+    /** Comparisons wait meanwhile, since they would only find the records that are about to arrive. */
+    private boolean isCopyingRanges() {
+        return transfers.isTransferring() || restoreMarker.isActive();
     }
 }

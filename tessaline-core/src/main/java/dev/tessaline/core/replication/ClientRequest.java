@@ -29,7 +29,9 @@ sealed interface ClientRequest {
         EventTimeWrite write();
     }
 
-    record Restore(long queryDeadlineNanos, EventTimeWrite write, ClientCall<Boolean> call) implements WithEventTime {}
+    /** With {@code replacesValue}, a later value yields to the report as a deleted key always does. */
+    record Restore(long queryDeadlineNanos, EventTimeWrite write, boolean replacesValue, ClientCall<Boolean> call)
+            implements WithEventTime {}
 
     record SetNewer(long queryDeadlineNanos, EventTimeWrite write, ClientCall<WriteResult> call)
             implements WithEventTime {}

@@ -82,8 +82,17 @@ public final class Coordinator implements KeyValueService {
 
     @Override
     public void restoreReport(Key key, EventTimeWrite report, ClientCall<Boolean> call) {
+        submitRestore(key, report, false, call);
+    }
+
+    /** Like {@link #restoreReport}, but it also replaces a later value, and accepts any event time that a record can have. */
+    public void replaceWithReport(Key key, EventTimeWrite report, ClientCall<Boolean> call) {
+        submitRestore(key, report, true, call);
+    }
+
+    private void submitRestore(Key key, EventTimeWrite report, boolean replacesValue, ClientCall<Boolean> call) {
         checkValueLength(report.value());
-        queue.submitRequest(key, new ClientRequest.Restore(getQueryDeadlineNanos(call), report, call));
+        queue.submitRequest(key, new ClientRequest.Restore(getQueryDeadlineNanos(call), report, replacesValue, call));
     }
 
     @Override

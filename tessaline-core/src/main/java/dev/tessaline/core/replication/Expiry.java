@@ -20,7 +20,7 @@ public record Expiry(long millis, boolean relative) {
     }
 
     /** Returns whether a record with {@code expiresAtMillis} has expired at every time in {@code now}. */
-    static boolean isExpired(long expiresAtMillis, TimeBounds now) {
+    public static boolean isExpired(long expiresAtMillis, TimeBounds now) {
         return expiresAtMillis != VersionedValue.NO_EXPIRY && expiresAtMillis <= now.getEarliestMillis();
     }
 

@@ -38,6 +38,7 @@ public final class Replica {
     private final PublishedRanges ranges;
     private final ClusterView cluster;
     private final PurgeFence purgeFence;
+    private final LoadFence loadFence;
     private final Metrics.Counter storageFailures;
     private final StateCache stateCache = new StateCache();
     private volatile boolean active;
@@ -48,11 +49,13 @@ public final class Replica {
             RecordStore store,
             ClusterView cluster,
             PublishedRanges ranges,
-            PurgeFence purgeFence) {
+            PurgeFence purgeFence,
+            LoadFence loadFence) {
         this.store = store;
         this.ranges = ranges;
         this.cluster = cluster;
         this.purgeFence = purgeFence;
+        this.loadFence = loadFence;
         this.storageFailures = environment
                 .metrics()
                 .registerCounter(
@@ -97,6 +100,10 @@ public final class Replica {
     private void serveStore(ReplicaRequest.Store request, Attempt attempt) {
         if (!attempt.state.acceptsStores()) {
             attempt.replyNotOwner();
+            return;
+        }
+        if (loadFence.refusesWrite(request.key(), request.value())) {
+            attempt.reply(ReplyBody.Status.STORAGE_FAILED);
             return;
         }
         long purgedRound = purgeFence.getPurgedRound(attempt.token);

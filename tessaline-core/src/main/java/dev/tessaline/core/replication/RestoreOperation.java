@@ -54,7 +54,7 @@ final class RestoreOperation extends Operation {
         if (foundMicros < version.timestampMicros()) {
             return version;
         }
-        if (found.isTombstone() || Expiry.isExpired(found.expiresAtMillis(), now)) {
+        if (request.replacesValue() || found.isTombstone() || Expiry.isExpired(found.expiresAtMillis(), now)) {
             return Versions.createRestoredVersion(version, foundMicros + 1);
         }
         if (isSameReport(found, report)) {

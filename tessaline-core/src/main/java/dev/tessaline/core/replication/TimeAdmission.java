@@ -51,7 +51,8 @@ final class TimeAdmission {
 
     private @Nullable RequestException findRefusal(
             ClientRequest request, @Nullable VersionedValue found, TimeBounds now) {
-        if (request instanceof ClientRequest.WithEventTime event) {
+        boolean fromBackup = request instanceof ClientRequest.Restore restore && restore.replacesValue();
+        if (request instanceof ClientRequest.WithEventTime event && !fromBackup) {
             long eventTimeMillis = event.write().eventTimeMillis();
             long maxMillis = Math.min(now.getLatestMillis() + maxLeadMillis, EventTimeWrite.MAX_EVENT_TIME_MILLIS);
             if (eventTimeMillis < 0 || eventTimeMillis > maxMillis) {

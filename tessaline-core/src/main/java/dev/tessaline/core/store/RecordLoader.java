@@ -8,7 +8,9 @@ import java.util.List;
  * need not report them. It is confined to the loop of its session, and one operation runs at a time.
  *
  * <p>Writes may run meanwhile. Until the commit succeeds, each appended record may or may not be visible, and may be
- * hidden again by the write of an older one. So the range must not answer queries or purge records. From the opening until
+ * hidden again by the write of an older one. So the range must not purge records. It may answer queries
+ * only if no older write runs during the commit, which is when such a record first becomes visible.
+ * From the opening until
  * {@link #close}, no erasure of the range may run, and no other loader may overlap it until the last operation completes.
  */
 public interface RecordLoader {

@@ -14,6 +14,8 @@ public enum AdminOperation {
     /** Takes a node name. */
     REMOVE(1),
     CANCEL(0),
+    /** Takes a request of {@code tessaline backup}, which may hold S3 credentials. */
+    BACKUP(1),
     /** Accepts data loss in every unavailable range. */
     RECOVER(0);
 

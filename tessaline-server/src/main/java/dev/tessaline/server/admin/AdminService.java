@@ -15,11 +15,13 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Runs each {@link AdminOperation} on the control loop. Thread-safe. */
 public final class AdminService implements AdminHandler {
     private final NodeAdmin admin;
+    private final Function<String, CompletionStage<?>> backupEndpoint;
     private final Executor controlLoop;
 
     /** An operation whose arguments are already validated. */
@@ -28,8 +30,9 @@ public final class AdminService implements AdminHandler {
         void start(CompletableFuture<Object> result) throws AdminException;
     }
 
-    public AdminService(NodeAdmin admin, Executor controlLoop) {
+    public AdminService(NodeAdmin admin, Function<String, CompletionStage<?>> backupEndpoint, Executor controlLoop) {
         this.admin = admin;
+        this.backupEndpoint = backupEndpoint;
         this.controlLoop = controlLoop;
     }
 
@@ -88,6 +91,16 @@ public final class AdminService implements AdminHandler {
             case PLAN_REMOVE -> result -> result.complete(admin.planRemoval(text));
             case REMOVE -> result -> admin.removeMember(text, createCompletion(result));
             case CANCEL -> result -> admin.cancelMove(createCompletion(result));
+            case BACKUP -> {
+                CompletionStage<?> reply = backupEndpoint.apply(text);
+                yield result -> reply.whenComplete((document, failure) -> {
+                    if (failure == null) {
+                        result.complete(document);
+                    } else {
+                        result.completeExceptionally(failure);
+                    }
+                });
+            }
             case RECOVER ->
                 result -> admin.recoverUnavailableRanges(ranges ->
                         result.complete(Map.of("range_count", ranges.getRanges().size())));

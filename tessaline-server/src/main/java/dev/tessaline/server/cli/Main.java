@@ -39,6 +39,7 @@ public final class Main {
             GetCommand.class,
             SetCommand.class,
             DeleteCommand.class,
+            BackupCommand.class,
             ExportCommand.class,
             ImportCommand.class,
             InspectCommand.class);

@@ -14,6 +14,8 @@ import dev.tessaline.server.admin.AdminService;
 import dev.tessaline.server.admin.HttpRoutes;
 import dev.tessaline.server.admin.HttpServer;
 import dev.tessaline.server.admin.PrometheusMetrics;
+import dev.tessaline.server.backup.task.BackupEndpoint;
+import dev.tessaline.server.backup.task.TaskSettings;
 import dev.tessaline.server.config.NodeOptions;
 import dev.tessaline.server.resp.RespServer;
 import dev.tessaline.server.storage.StorageEngine;
@@ -92,13 +94,15 @@ final class NodeRuntime {
         localProcess = new LocalProcess(seedSource.nextLong(), storage::getDurablePosition);
         network = new PeerNetwork(networkSettings, loops, localProcess, metrics);
         node = createNode(storage);
+        BackupEndpoint backupEndpoint = resources.add(new BackupEndpoint(
+                TaskSettings.fitToHeap(options.getName(), heapBytes), node, localProcess, loops.getControlLoop()));
         respServer = new RespServer(
                 options.getTuningOptions().createRespSettings(options.getCredentials(), heapBytes, log),
                 loops,
                 clock,
                 node.getClusterClock(),
                 metrics,
-                new AdminService(node.getAdmin(), loops.getControlLoop()),
+                new AdminService(node.getAdmin(), backupEndpoint::executeRequest, loops.getControlLoop()),
                 clientTls);
         httpRoutes = new HttpRoutes(node.getAdmin(), warmUp::isRunning, loops.getControlLoop(), metrics);
         SoftHeapLimit.enforceLimit(heapBytes, loops.getControlLoop());

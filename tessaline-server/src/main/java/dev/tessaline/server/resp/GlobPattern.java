@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * one step per input byte for every 64 pattern elements. State {@code n} means that the first {@code n} elements other than
  * {@code *} have matched. Not thread-safe.
  */
-final class GlobPattern {
+public final class GlobPattern {
     private final byte[] pattern;
     /** The index in the pattern of each element that matches one byte. */
     private final List<Integer> elementIndexes = new ArrayList<>();
@@ -22,7 +22,7 @@ final class GlobPattern {
     /** Whether a value matches an element, and the index after that element. */
     private record ElementMatch(boolean matched, int endIndex) {}
 
-    GlobPattern(byte[] pattern) {
+    public GlobPattern(byte[] pattern) {
         this.pattern = pattern;
         this.starStates = new long[pattern.length / Long.SIZE + 1];
         int index = 0;
@@ -37,7 +37,7 @@ final class GlobPattern {
         }
     }
 
-    boolean matches(byte[] input) {
+    public boolean matches(byte[] input) {
         int finalState = elementIndexes.size();
         if (input.length < finalState) {
             return false;

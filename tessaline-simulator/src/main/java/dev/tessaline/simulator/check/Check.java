@@ -22,6 +22,8 @@ public enum Check {
     LOST_STORE,
     /** A scan lists every key that has a value throughout it, and no key that has none. */
     SCAN_COMPLETENESS,
+    /** A backup of a range holds every write that completed before it began, or a later one. */
+    BACKUP_COMPLETENESS,
     /** Once faults stop, every join, leave and removal completes and every member is UP. */
     MEMBERSHIP_SETTLED,
     /** Once faults stop, exactly the targets of each range vote on it. */

@@ -77,6 +77,10 @@ final class KeyTracker {
         return key;
     }
 
+    Version getHighestPurgeableVersion() {
+        return highestPurgeableVersion;
+    }
+
     Version getCompletedVersion() {
         return completedVersion;
     }

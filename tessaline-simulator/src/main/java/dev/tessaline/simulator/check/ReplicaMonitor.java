@@ -91,6 +91,18 @@ public final class ReplicaMonitor implements NodeObserver {
             completeRequest(value == null ? null : value.version());
         }
 
+        /** Checks what a backup holds. It may hold a write that no quorum has, so it completes nothing. */
+        public void checkBackedUpValue(@Nullable VersionedValue value) {
+            Version version =
+                    value == null || value.isTombstone() ? tracker.getHighestPurgeableVersion() : value.version();
+            if (version.compareTo(minimumVersion) < 0) {
+                throw new CheckFailure(
+                        Check.BACKUP_COMPLETENESS,
+                        "a backup of key %s holds %s, but began after %s had completed"
+                                .formatted(tracker.getKey(), value, minimumVersion));
+            }
+        }
+
         /** {@code version} is null for a read that found no value. */
         private void completeRequest(@Nullable Version version) {
             if (areVotesUnchanged()) {

@@ -20,6 +20,7 @@ import dev.tessaline.simulator.node.NodeRegistry;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,13 @@ public final class CheckedClient {
         histories = new LinearizabilityChecker(nodes.getSimulation().getScheduler()::getTimeNanos);
         nodes.addObserver(monitor);
         nodes.addObserver(connections);
+    }
+
+    /** Starts backups that are checked for {@code keys}. */
+    public BackupClient startBackups(NodeRegistry nodes, List<Key> keys) {
+        var backups = new BackupClient(nodes, monitor, keys);
+        backups.startNextRead();
+        return backups;
     }
 
     public ReportClient getReportClient() {

@@ -2,6 +2,7 @@ package dev.tessaline.simulator.schedule;
 
 import dev.tessaline.simulator.check.Check;
 import dev.tessaline.simulator.check.CheckFailure;
+import dev.tessaline.simulator.client.BackupClient;
 import dev.tessaline.simulator.client.Workload;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.environment.Packet;
@@ -18,6 +19,7 @@ public final class SeedRun {
     private static final int WATCHED_TOKEN_COUNT = 4;
     private static final double UPGRADE_PROBABILITY = 0.15;
     private static final double CONTESTED_CREATION_PROBABILITY = 0.3;
+    private static final int SEEDS_PER_BACKUP_RUN = 4;
     private static final double DISASTER_PROBABILITY = 0.1;
     private static final Duration UNLIMITED_DAMAGE_FINAL_DURATION = Duration.ofSeconds(15);
 
@@ -74,7 +76,14 @@ public final class SeedRun {
         }
         Workload workload = cluster.startWorkload(context.parameters.workload());
         FaultSchedule schedule = new FaultSchedule(context, workload);
+        BackupClient backups = seed % SEEDS_PER_BACKUP_RUN == 0
+                ? cluster.getClient().startBackups(context.nodes, workload.getRegisterKeys())
+                : null;
         schedule.injectFaults(onInjected);
+        if (backups != null) {
+            backups.stop();
+            counts.put("backed up ranges", backups.getCheckedRangeCount());
+        }
         // Later writes would repair what the faults left behind, and so hide a replica that does not converge.
         context.scheduler.schedule(context.random.drawMillis(1, 5000), workload::stopSending);
         if (context.parameters.profile() == RunProfile.UNLIMITED_DAMAGE) {

@@ -11,6 +11,7 @@ import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.Coordinator;
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
+import dev.tessaline.core.replication.LoadFence;
 import dev.tessaline.core.replication.PurgeFence;
 import dev.tessaline.core.replication.Replica;
 import dev.tessaline.core.replication.ReplicationSettings;
@@ -111,7 +112,8 @@ final class StaticCluster {
             process.getLocalProcess().setIdentity(1, member.id(), 1);
             SimulatedLoop loop = process.getDataLoops().getFirst();
             environment = loop.environment();
-            Replica replica = new Replica(loop.environment(), loop.dispatcher(), loop.store(), view, ranges, this);
+            Replica replica = new Replica(
+                    loop.environment(), loop.dispatcher(), loop.store(), view, ranges, this, new LoadFence());
             coordinator = new Coordinator(
                     ReplicationSettings.DEFAULT,
                     loop.environment(),

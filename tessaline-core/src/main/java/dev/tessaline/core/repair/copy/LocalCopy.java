@@ -16,6 +16,7 @@ import dev.tessaline.core.repair.protocol.PurgeBounds;
 import dev.tessaline.core.repair.protocol.RecordBatch;
 import dev.tessaline.core.repair.protocol.RepairException;
 import dev.tessaline.core.repair.settings.RepairSettings;
+import dev.tessaline.core.replication.LoadFence;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Completion;
@@ -45,6 +46,7 @@ public final class LocalCopy {
     private final ChangeLogGaps gaps;
     private final ChangeFeed feed;
     private final RangeLoads loads;
+    private final LoadFence loadFence = new LoadFence();
     private final PublishedRanges publishedRanges;
     private final Metrics.Counter receivedBytes;
     private final Metrics.Counter receivedRecords;
@@ -80,7 +82,7 @@ public final class LocalCopy {
         this.rangesWithLoadedCursors = cursors.getCoveredRanges();
         this.gaps = new ChangeLogGaps(metadata);
         this.feed = new ChangeFeed(store, gaps, environment.clock(), settings);
-        this.loads = new RangeLoads(store, gaps, environment.clock());
+        this.loads = new RangeLoads(store, gaps, environment);
         Metrics metrics = environment.metrics();
         this.receivedBytes =
                 metrics.registerCounter("streaming_received_bytes", "Record bytes received by transfers and repair");
@@ -106,6 +108,10 @@ public final class LocalCopy {
 
     public ChangeFeed getFeed() {
         return feed;
+    }
+
+    public LoadFence getLoadFence() {
+        return loadFence;
     }
 
     public RangeLoads getLoads() {
@@ -158,6 +164,8 @@ public final class LocalCopy {
         List<KeyedValue> records = batch.selectAdmissibleRecords(bounds);
         if (records.isEmpty()) {
             onStored.onComplete(null);
+        } else if (records.stream().anyMatch(record -> loadFence.refusesWrite(record.key(), record.value()))) {
+            onStored.onComplete(new RepairException("a restore is committing records to the range"));
         } else {
             mergeCount++;
             sink.storeRecords(records, onStored);

@@ -7,6 +7,8 @@ import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.Completions;
+import dev.tessaline.core.runtime.Environment;
+import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.RecordLoader;
 import dev.tessaline.core.store.RecordStore;
@@ -20,20 +22,24 @@ public final class RangeLoads {
     /** A load fails if the store's log wraps during it, which may recur, so ordinary writes take over for this long. */
     private static final Duration FAILURE_BACKOFF = Duration.ofSeconds(10);
 
+    private static final Duration GAP_RETRY_DELAY = Duration.ofMillis(250);
+
     private final RecordStore store;
     private final ChangeLogGaps gaps;
     private final Clock clock;
+    private final EventLoop loop;
     private final List<TokenRange> loadingRanges = new ArrayList<>();
     private long backoffEndNanos;
 
-    RangeLoads(RecordStore store, ChangeLogGaps gaps, Clock clock) {
+    RangeLoads(RecordStore store, ChangeLogGaps gaps, Environment environment) {
         this.store = store;
         this.gaps = gaps;
-        this.clock = clock;
+        this.clock = environment.clock();
+        this.loop = environment.loop();
         this.backoffEndNanos = clock.getTimeNanos();
     }
 
-    /** Returns null if {@code range} cannot be loaded now. This node must not own it. */
+    /** Returns null if {@code range} cannot be loaded now. */
     public @Nullable RecordLoader tryOpenLoader(TokenRange range) {
         if (clock.getTimeNanos() - backoffEndNanos < 0 || isLoading(RangeSet.of(range))) {
             return null;
@@ -54,6 +60,23 @@ public final class RangeLoads {
                 gaps.save(onDurable);
             }));
         }
+    }
+
+    /** Refuses the cursors of peers for {@code range}, in which loaded records may become visible at any time. */
+    public void openGap(TokenRange range) {
+        gaps.openGap(range);
+    }
+
+    /** Replaces an open gap with a durable one, retrying until that succeeds. */
+    public void closeGap(TokenRange range, Runnable onDurable) {
+        recordGap(RangeSet.of(range), failure -> {
+            if (failure == null) {
+                gaps.closeGap(range);
+                onDurable.run();
+            } else {
+                loop.schedule(GAP_RETRY_DELAY, () -> closeGap(range, onDurable));
+            }
+        });
     }
 
     private boolean isLoading(RangeSet ranges) {

@@ -2,24 +2,28 @@ package dev.tessaline.core.repair.persistence;
 
 import dev.tessaline.core.repair.protocol.Intervals;
 import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.ChangeCursor;
 import dev.tessaline.core.store.MetadataStore;
 import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The writes that the local change log does not report, because a {@link RecordLoader} stored them. For each token it
  * holds the position after the last such write. An earlier cursor must be refused, or the peer that holds it would never
  * learn of those records.
  *
- * <p>Invariant: a node loads only ranges that it does not own, and a gap is durable before the transfer is reported as
- * merged. So every gap is known by the time that the node is a valid source of snapshots.
+ * <p>Invariant: every gap is known while the node is a valid source of snapshots. A transfer loads only ranges that the
+ * node does not own, and its gap is durable before it is reported as merged. A restore opens its gap before it commits.
  */
 public final class ChangeLogGaps {
     private static final String KEY_PREFIX = "repair/v1/gaps/";
 
     private final DurableIntervalMap<MinPosition> minPositions;
+    private final List<TokenRange> openGaps = new ArrayList<>();
     private long lastGapPosition;
 
     private record MinPosition(long position) implements Encodable {
@@ -43,7 +47,18 @@ public final class ChangeLogGaps {
 
     /** Returns whether the log omits a write to {@code ranges} that took effect after {@code cursor}. */
     public boolean hasGapAfter(ChangeCursor cursor, RangeSet ranges) {
-        return cursor.position() < lastGapPosition && cursor.position() < getMinPosition(ranges);
+        return (cursor.position() < lastGapPosition && cursor.position() < getMinPosition(ranges))
+                || (!openGaps.isEmpty()
+                        && !RangeSet.of(openGaps).intersect(ranges).isEmpty());
+    }
+
+    /** Refuses every cursor for {@code range} until {@link #closeGap}. This is not durable. */
+    public void openGap(TokenRange range) {
+        openGaps.add(range);
+    }
+
+    public void closeGap(TokenRange range) {
+        openGaps.remove(range);
     }
 
     public void addGap(RangeSet ranges, long position) {

@@ -9,7 +9,6 @@ import dev.tessaline.core.repair.protocol.ScanPosition;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.RecordLoader;
-import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  * A run begins with a chunk that one range fills, and ends with that range at the latest.
  */
 final class StreamStep {
-    /** Bounds the work that an interruption repeats, and the time in which the store's log could wrap. */
-    private static final Duration MAX_LOAD_DURATION = Duration.ofSeconds(3);
-
     private final PullContext context;
     private final PeerSession session;
     private final RangePull.Listener listener;
@@ -88,8 +84,7 @@ final class StreamStep {
     }
 
     private boolean isCommitDue() {
-        return loadedBytes >= context.settings().loadBytes()
-                || context.getTimeNanos() - loadStartNanos >= MAX_LOAD_DURATION.toNanos();
+        return context.settings().isLoadComplete(loadedBytes, context.getTimeNanos() - loadStartNanos);
     }
 
     private static ScanPosition getNextPosition(ScanPosition position, RangeSet requested, Chunk chunk) {

@@ -1,6 +1,7 @@
 package dev.tessaline.core.repair.purge;
 
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
+import dev.tessaline.core.repair.persistence.RestoreMarker;
 import dev.tessaline.core.repair.protocol.Intervals;
 import dev.tessaline.core.repair.protocol.PurgeBounds;
 import dev.tessaline.core.repair.protocol.PurgeProtocol;
@@ -30,11 +31,13 @@ import org.jspecify.annotations.Nullable;
 public final class PurgeParticipant {
     private final PurgeContext context;
     private final DataPlaneBarrier barrier;
+    private final RestoreMarker restoreMarker;
     private final Metrics.Counter purgedTombstones;
 
-    public PurgeParticipant(PurgeContext context, DataPlaneBarrier barrier) {
+    public PurgeParticipant(PurgeContext context, DataPlaneBarrier barrier, RestoreMarker restoreMarker) {
         this.context = context;
         this.barrier = barrier;
+        this.restoreMarker = restoreMarker;
         this.purgedTombstones = context.environment()
                 .metrics()
                 .registerCounter("purged_tombstones", "Tombstones erased from the local copy");
@@ -76,6 +79,7 @@ public final class PurgeParticipant {
                 Intervals.select(context.publishedRanges().getSnapshot(), request.ranges());
         if (states.stream().map(Interval::value).allMatch(PurgeProtocol::isStable)
                 && PurgeProtocol.hashDescriptors(states) == request.descriptorsHash()
+                && restoreMarker.getBackupId() == null
                 && getBounds(request).allMatch(condition)) {
             action.run();
         } else {

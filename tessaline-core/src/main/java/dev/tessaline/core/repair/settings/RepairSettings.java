@@ -53,12 +53,20 @@ public record RepairSettings(Streaming streaming, Polling polling, Purging purgi
             int maxConcurrentChunks,
             long bytesPerSecond,
             Duration requestTimeout) {
+        /** Bounds the work that an interruption repeats, and the time in which the store's log could wrap. */
+        private static final Duration MAX_LOAD_DURATION = Duration.ofSeconds(3);
+
         public Streaming {
             Arguments.checkRange("chunkBytes", chunkBytes, 1, 4 << 20);
             Arguments.checkRange("loadBytes", loadBytes, 1, 1 << 30);
             Arguments.checkRange("pageHeaderCount", pageHeaderCount, 1, 1 << 16);
             Arguments.checkRange("maxConcurrentChunks", maxConcurrentChunks, 1, 256);
             Arguments.checkRange("bytesPerSecond", bytesPerSecond, 1L, Long.MAX_VALUE);
+        }
+
+        /** Returns whether a load that has this size and age should be committed. */
+        public boolean isLoadComplete(long sizeBytes, long elapsedNanos) {
+            return sizeBytes >= loadBytes || elapsedNanos >= MAX_LOAD_DURATION.toNanos();
         }
     }
 

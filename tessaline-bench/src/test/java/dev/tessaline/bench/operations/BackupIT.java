@@ -1,0 +1,149 @@
+package dev.tessaline.bench.operations;
+
+import static dev.tessaline.bench.operations.BackupData.EVENT_TIME_MILLIS;
+import static dev.tessaline.bench.operations.BackupData.connect;
+import static dev.tessaline.bench.operations.BackupData.exportKeys;
+import static dev.tessaline.bench.operations.BackupData.sendReport;
+import static dev.tessaline.bench.operations.ProgramResult.TIMEOUT;
+import static dev.tessaline.bench.operations.ProgramResult.formatHostFlag;
+import static dev.tessaline.bench.operations.ProgramResult.runTessaline;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.bench.cluster.AdminCommand;
+import dev.tessaline.bench.cluster.ClusterSettings;
+import dev.tessaline.bench.cluster.LocalCluster;
+import dev.tessaline.bench.cluster.NodeProcess;
+import dev.tessaline.bench.cluster.Polling;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import redis.clients.jedis.Jedis;
+
+/** The procedures of docs/backup.md, with a shared directory. */
+@Tag("slow")
+class BackupIT {
+    /** At this rate a backup or restore takes seconds, so that it can be interrupted. */
+    private static final String SLOW_STREAMING_FLAG = "--stream-rate=4m";
+
+    @TempDir
+    Path directory;
+
+    @TempDir
+    Path location;
+
+    private LocalCluster cluster;
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void nightlyBackupsUndoAnOverwriteAndDamageIsNamedFirst() throws Exception {
+        startCluster(3);
+        BackupData.writeKeys(cluster.getNode(0));
+        runBackup("restore").assertFailure(1, "no complete backup");
+        assertThat(runBackup("create").assertSuccess()).contains("3,000 keys");
+        try (Jedis jedis = connect(cluster.getNode(0))) {
+            jedis.set("{trips}:1", "changed");
+            jedis.del("session:1");
+            assertThat(runBackup("create").assertSuccess()).contains("2,999 keys", " 0.0 MB written");
+            assertThat(runTessaline("backup", "prune", "--from", location, "--keep=1")
+                            .assertSuccess())
+                    .contains("Deleted 1 backups");
+            assertThat(runTessaline("backup", "list", "--from", location).assertSuccess())
+                    .hasLineCount(2)
+                    .contains("\n000002-");
+            runTessaline("backup", "verify", "--from", location).assertSuccess();
+            jedis.set("session:2", "not matched");
+            jedis.set("vehicle:new", "not in the backup");
+            List<String> expectedLines = exportKeys(cluster.getNode(0));
+
+            long badTimeMillis = EVENT_TIME_MILLIS + 60_000;
+            jedis.set("vehicle:0", "bad");
+            sendReport(jedis, "vehicle:1", badTimeMillis, "bad");
+            jedis.del("vehicle:2");
+            IntStream.range(3, 9).forEach(index -> jedis.set("{trips}:" + index, "bad".repeat(1 << 20)));
+            runBackup("restore").assertFailure(1, "the cluster is not empty");
+            cluster.getNode(2).kill();
+            assertThat(runBackup("restore", "--match=[v{]*").assertSuccess())
+                    .contains("2,000 keys match, and 9 of them");
+            assertThat(exportKeys(cluster.getNode(0))).isEqualTo(expectedLines);
+            sendReport(jedis, "vehicle:1", badTimeMillis + 1, "later");
+            assertThat(jedis.get("vehicle:1")).isEqualTo("later");
+
+            Path damagedFile = findFiles(".data").getFirst();
+            Files.write(damagedFile, new byte[] {-1}, StandardOpenOption.WRITE);
+            runTessaline("backup", "verify", "--from", location)
+                    .assertFailure(1, location.relativize(damagedFile) + " does not match");
+            runBackup("restore", "--match=*").assertFailure(1, location.relativize(damagedFile) + " does not match");
+            assertThat(jedis.get("vehicle:1")).isEqualTo("later");
+        }
+    }
+
+    @Test
+    void aLostClusterReturnsAtAnotherSizeAlthoughNodesAndCommandsDie() throws Exception {
+        startCluster(3, SLOW_STREAMING_FLAG);
+        BackupData.writeKeys(cluster.getNode(0));
+        List<String> expectedLines = exportKeys(cluster.getNode(0));
+        AdminCommand interrupted = cluster.startCommand(cluster.getNode(0), "backup", "create", "--to=" + location);
+        Polling.waitUntil("a part is written", TIMEOUT, () -> Files.exists(location.resolve("data")));
+        interrupted.process().destroyForcibly().waitFor();
+        runTessaline("backup", "verify", "--from", location).assertFailure(1, "no complete backup");
+
+        AdminCommand create = cluster.startCommand(cluster.getNode(0), "backup", "create", "--to=" + location);
+        Polling.waitUntil("the backup runs", TIMEOUT, () -> create.readOutput().contains("backing up"));
+        cluster.getNode(0).kill();
+        create.awaitSuccess(TIMEOUT);
+        cluster.close();
+
+        startCluster(4, SLOW_STREAMING_FLAG);
+        AdminCommand restore = cluster.startCommand(cluster.getNode(0), "backup", "restore", "--from=" + location);
+        Polling.waitUntil(
+                "the restore loads", TIMEOUT, () -> restore.readOutput().contains("restoring"));
+        restore.process().destroyForcibly().waitFor();
+        NodeProcess.killAll(cluster.getNodes());
+        cluster.startStoppedNodes();
+        cluster.waitUntilSettled(TIMEOUT);
+        runBackup("create").assertFailure(1, "has an unfinished restore");
+        runBackup("restore").assertSuccess();
+
+        cluster.getNode(1).kill();
+        try (Jedis jedis = connect(cluster.getNode(0))) {
+            sendReport(jedis, "vehicle:0", EVENT_TIME_MILLIS + 1, "before the deletion");
+            sendReport(jedis, "vehicle:1", EVENT_TIME_MILLIS - 1, "late");
+        }
+        assertThat(exportKeys(cluster.getNode(0))).hasSize(3000).isEqualTo(expectedLines);
+    }
+
+    private void startCluster(int nodeCount, String... startArguments) throws Exception {
+        cluster = LocalCluster.start(
+                ClusterSettings.createSmall(directory.resolve("nodes-" + nodeCount))
+                        .withStartArguments(startArguments),
+                nodeCount);
+    }
+
+    private ProgramResult runBackup(String subcommand, String... flags) throws Exception {
+        Stream<Object> arguments = Stream.of(
+                "backup",
+                subcommand,
+                subcommand.equals("create") ? "--to" : "--from",
+                location,
+                formatHostFlag(cluster.getNode(0)));
+        return runTessaline(Stream.concat(arguments, Stream.of(flags)).toArray());
+    }
+
+    private List<Path> findFiles(String suffix) throws IOException {
+        try (Stream<Path> paths = Files.walk(location)) {
+            return paths.filter(path -> path.toString().endsWith(suffix)).toList();
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package dev.tessaline.core.backup;
+
+import dev.tessaline.core.messaging.LocalProcess;
+import dev.tessaline.core.repair.RepairService;
+import dev.tessaline.core.repair.copy.SharedRanges;
+import dev.tessaline.core.repair.pacing.Throttle;
+import dev.tessaline.core.repair.protocol.Priority;
+import dev.tessaline.core.repair.pull.PullContext;
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.store.DataPlaneBarrier;
+import dev.tessaline.core.store.KeyedValue;
+import java.util.List;
+
+/** A node's part in backups and restores. Confined to the control loop. */
+public final class BackupService {
+    private final PullContext context;
+    private final LocalProcess localProcess;
+    private final SharedRanges sharedRanges;
+    private final Throttle throttle;
+    private final LocalRestore restore;
+    private final List<KeyReplacer> replacers;
+    private int nextReplacerIndex;
+
+    /** Takes one of {@code replacers} for each data loop. */
+    public BackupService(
+            RepairService repair, LocalProcess localProcess, DataPlaneBarrier barrier, List<KeyReplacer> replacers) {
+        this.context = repair.getPullContext();
+        this.localProcess = localProcess;
+        this.sharedRanges = repair.getSharedRanges();
+        this.throttle = new Throttle(
+                context.environment(), 1, context.rate(), context.copy().getStore()::isBacklogged);
+        this.restore = new LocalRestore(context, repair.getRestoreMarker(), barrier);
+        this.replacers = replacers;
+    }
+
+    /** Returns the ranges that this node can read for a backup, and must load in a restore. */
+    public RangeSet getVotingRanges() {
+        return sharedRanges.getVotingRanges();
+    }
+
+    /** Returns a reader that the caller must close. */
+    public RangeReader openReader(TokenRange range) {
+        return new RangeReader(context, localProcess.getNodeId(), sharedRanges, range);
+    }
+
+    public LocalRestore getRestore() {
+        return restore;
+    }
+
+    /** Runs {@link KeyReplacer#replaceKeys} on the next data loop. */
+    public void replaceKeys(List<KeyedValue> records, Callback<KeyReplacer.Result> callback) {
+        nextReplacerIndex = (nextReplacerIndex + 1) % replacers.size();
+        replacers.get(nextReplacerIndex).replaceKeys(records, callback);
+    }
+
+    /** Charges {@code byteCount} to the streaming rate, and runs {@code nextStep} when that rate allows. */
+    public void pace(long byteCount, Runnable nextStep) {
+        throttle.submit(Priority.BACKGROUND, permit -> {
+            permit.release(byteCount);
+            nextStep.run();
+        });
+    }
+}

@@ -1,0 +1,114 @@
+package dev.tessaline.core.backup;
+
+import dev.tessaline.core.health.Problem;
+import dev.tessaline.core.health.ProblemKind;
+import dev.tessaline.core.ownership.descriptor.ReplicaState;
+import dev.tessaline.core.repair.persistence.RestoreMarker;
+import dev.tessaline.core.repair.protocol.PurgeProtocol;
+import dev.tessaline.core.repair.protocol.RepairException;
+import dev.tessaline.core.repair.pull.PullContext;
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.store.DataPlaneBarrier;
+import dev.tessaline.core.store.Page;
+import dev.tessaline.core.store.RecordHeader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's side of a restore into an empty cluster, in which every replica loads its own ranges. Confined to the control
+ * loop. The loaded ranges are not persisted: after a restart the node loads them again, which changes nothing.
+ */
+public final class LocalRestore {
+    private final PullContext context;
+    private final RestoreMarker marker;
+    private final DataPlaneBarrier barrier;
+    private final List<RangeRestore> rangeRestores = new ArrayList<>();
+
+    LocalRestore(PullContext context, RestoreMarker marker, DataPlaneBarrier barrier) {
+        this.context = context;
+        this.marker = marker;
+        this.barrier = barrier;
+    }
+
+    /** Returns the backup of the unfinished restore, if any. */
+    public @Nullable String getBackupId() {
+        return marker.getBackupId();
+    }
+
+    /** Reports a restore that is unfinished and not making progress. */
+    public Optional<Problem> findProblem(String nodeName) {
+        return Optional.ofNullable(getBackupId())
+                .filter(_ -> !marker.isActive()
+                        && !getLoadedRanges()
+                                .containsAll(context.copy().findRanges(RangeSet.ALL, ReplicaState::voting)))
+                .map(id -> new Problem(
+                        ProblemKind.RESTORE_UNFINISHED,
+                        nodeName,
+                        "%s may hold only a part of backup %s".formatted(nodeName, id),
+                        "repeat `tessaline backup restore --id %s`".formatted(id)));
+    }
+
+    /** Tells whether this node holds no record, not even a tombstone. */
+    public void checkEmpty(Callback<Boolean> callback) {
+        Consumer<Page<RecordHeader>> onPage =
+                page -> callback.onSuccess(page.items().isEmpty());
+        context.copy().getStore().scanHeaders(TokenRange.ALL, null, 1, Callback.of(onPage, callback::onFailure));
+    }
+
+    /** Allows loads of {@code backupId}. Every member must have begun before any loads. The call may be repeated. */
+    public void begin(String backupId, Completion onDurable) {
+        String otherId = getBackupId();
+        if (otherId == null || otherId.equals(backupId)) {
+            marker.set(backupId, onDurable);
+        } else {
+            onDurable.onComplete(new RepairException("the restore of backup %s is unfinished".formatted(otherId)));
+        }
+    }
+
+    /** Returns a load that the caller must close. Its operations fail unless the restore of {@code backupId} has begun. */
+    public RangeRestore openRange(String backupId, TokenRange range) {
+        var restore = new RangeRestore(context, marker, barrier, range);
+        RangeSet ranges = restore.getRanges();
+        rangeRestores.removeIf(RangeRestore::isAborted);
+        rangeRestores.add(restore);
+        if (!marker.isDurable(backupId)) {
+            restore.abort(new RepairException("the restore of backup %s has not begun here".formatted(backupId)));
+        } else if (!context.copy().findRanges(ranges, ReplicaState::voting).equals(ranges)
+                || !context.copy().addWriter(restore)) {
+            restore.abort(new RepairException("this node does not vote on range %s".formatted(range)));
+        }
+        return restore;
+    }
+
+    /** Returns the ranges that this process has loaded for the unfinished restore, and not erased since. */
+    public RangeSet getLoadedRanges() {
+        return RangeSet.of(rangeRestores.stream()
+                .filter(RangeRestore::isLoaded)
+                .map(RangeRestore::getRange)
+                .toList());
+    }
+
+    /**
+     * Returns the loaded ranges that are not moving, since a new owner may have taken its snapshot before the load. A restore
+     * is complete when these cover the ring in each rack.
+     */
+    public RangeSet getRestoredRanges() {
+        return context.copy().findRanges(getLoadedRanges(), PurgeProtocol::isStable);
+    }
+
+    public void finish(String backupId, Completion onDurable) {
+        if (backupId.equals(getBackupId())) {
+            rangeRestores.forEach(restore -> restore.abort(new RepairException("the restore has finished")));
+            rangeRestores.clear();
+            marker.clear(onDurable);
+        } else {
+            onDurable.onComplete(null);
+        }
+    }
+}

@@ -1,0 +1,40 @@
+package dev.tessaline.core.replication;
+
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.runtime.Cancellable;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.VersionedValue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Keeps out the writes that could hide a record while a {@link RecordLoader} commits it. Such a write is refused, and its
+ * sender repeats it. The control loop changes the fence; any thread reads it.
+ */
+public final class LoadFence {
+    private volatile List<Commit> commits = List.of();
+
+    private record Commit(TokenRange range, long maxTimestampMicros) {}
+
+    /** Refuses the writes to {@code range} up to {@code maxTimestampMicros}, until the result is cancelled. */
+    public Cancellable refuseOlderWrites(TokenRange range, long maxTimestampMicros) {
+        var commit = new Commit(range, maxTimestampMicros);
+        updateCommits(list -> list.add(commit));
+        return () -> updateCommits(list -> list.remove(commit));
+    }
+
+    public boolean refusesWrite(Key key, VersionedValue value) {
+        List<Commit> running = commits;
+        return !running.isEmpty()
+                && running.stream()
+                        .anyMatch(commit -> commit.range.contains(key.getToken())
+                                && value.version().timestampMicros() <= commit.maxTimestampMicros);
+    }
+
+    private void updateCommits(Consumer<List<Commit>> update) {
+        List<Commit> updated = new ArrayList<>(commits);
+        update.accept(updated);
+        commits = List.copyOf(updated);
+    }
+}

@@ -1,0 +1,70 @@
+package dev.tessaline.server.backup.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.tessaline.server.admin.Json;
+import dev.tessaline.server.backup.store.ObjectStore;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Stores manifests and parts: the line {@code tessaline-backup FORMAT CHECKSUM}, then the JSON that has that XXH3. */
+final class Documents {
+    static final int FORMAT_VERSION = 1;
+
+    private static final Pattern HEADER = Pattern.compile("tessaline-backup ([0-9]{1,9}) ([0-9a-f]{16})\n");
+
+    private Documents() {}
+
+    static long computeChecksum(byte[] bytes, int offset, int length) {
+        return Hashing.xxh3_64().hashBytesToLong(bytes, offset, length);
+    }
+
+    /** Returns the size of the file. */
+    static int writeDocument(ObjectStore store, String name, Object document) throws IOException {
+        String json = Json.encodeDocument(document) + "\n";
+        byte[] contents = "tessaline-backup %d %s\n%s"
+                .formatted(FORMAT_VERSION, formatChecksum(json), json)
+                .getBytes(UTF_8);
+        store.writeFile(name, contents, contents.length);
+        return contents.length;
+    }
+
+    static <T> T readDocument(ObjectStore store, String name, int maxBytes, Class<T> type) throws IOException {
+        byte[] contents = store.readFile(name, 0, maxBytes);
+        if (contents == null) {
+            throw new DamagedFileException(name, "is missing");
+        }
+        String text = new String(contents, UTF_8);
+        Matcher header = HEADER.matcher(text);
+        if (!header.lookingAt()) {
+            throw new DamagedFileException(name, "has no valid header");
+        }
+        if (Integer.parseInt(header.group(1)) != FORMAT_VERSION) {
+            throw new DamagedFileException(
+                    name,
+                    "has backup format %s, but this release reads only format %d"
+                            .formatted(header.group(1), FORMAT_VERSION));
+        }
+        String json = text.substring(header.end());
+        if (!formatChecksum(json).equals(header.group(2))) {
+            throw new DamagedFileException(name, "does not match its checksum");
+        }
+        try {
+            return Json.decodeDocument(json, type);
+        } catch (RuntimeException failure) {
+            throw new DamagedFileException(
+                    name,
+                    "is invalid: "
+                            + Objects.requireNonNullElse(failure.getCause(), failure)
+                                    .getMessage());
+        }
+    }
+
+    private static String formatChecksum(String json) {
+        byte[] bytes = json.getBytes(UTF_8);
+        return "%016x".formatted(computeChecksum(bytes, 0, bytes.length));
+    }
+}

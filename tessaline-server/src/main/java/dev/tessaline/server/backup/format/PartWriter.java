@@ -1,0 +1,86 @@
+package dev.tessaline.server.backup.format;
+
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.RecordHeader;
+import dev.tessaline.server.backup.store.ObjectStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Writes one {@link Part}: it reuses the records that the previous backup has, and stores the others. Confined to one thread. */
+public final class PartWriter {
+    private final ObjectStore store;
+    private final String name;
+    private final long firstToken;
+    private final ReusedFiles reusedFiles;
+    private final DataFileWriter newFiles;
+    private long keyCount;
+    private long recordBytes;
+
+    /** A finished part, and the size of its new files. */
+    public record Result(PartSummary summary, long writtenBytes) {}
+
+    public PartWriter(
+            ObjectStore store,
+            String backupId,
+            String nodeName,
+            TokenRange range,
+            List<PartSummary> previousParts,
+            int targetFileBytes)
+            throws IOException {
+        this.store = store;
+        this.name = FileNames.createNodeFileName(backupId, nodeName, ".part");
+        this.firstToken = range.first();
+        this.reusedFiles = new ReusedFiles(store, range, previousParts);
+        this.newFiles = new DataFileWriter(
+                store, () -> FileNames.createNodeFileName(backupId, nodeName, ".data"), targetFileBytes);
+    }
+
+    /** Adds the record of {@code header} if that needs no value, and otherwise returns false. Headers come in key order. */
+    public boolean tryAddHeader(RecordHeader header) throws IOException {
+        if (isOmitted(header)) {
+            return true;
+        }
+        int sizeBytes = reusedFiles.useRecord(header);
+        if (sizeBytes > 0) {
+            countRecord(header, sizeBytes);
+        }
+        return sizeBytes > 0;
+    }
+
+    /** Adds a record of a key that {@link #tryAddHeader} refused. Records come in key order. */
+    public void addRecord(KeyedValue record) throws IOException {
+        RecordHeader header = record.getHeader();
+        if (!isOmitted(header)) {
+            countRecord(header, newFiles.addRecord(record));
+        }
+    }
+
+    public long getRecordBytes() {
+        return recordBytes;
+    }
+
+    /** Ends the part at {@code lastToken}, up to which every record must have been added. */
+    public Result finish(long lastToken) throws IOException {
+        var tokens = new TokenRange(firstToken, lastToken);
+        List<Part.FileUse> files = new ArrayList<>(reusedFiles.finishFiles(tokens));
+        long writtenBytes = 0;
+        for (Part.FileUse use : newFiles.finishFiles()) {
+            files.add(use);
+            writtenBytes += use.file().sizeBytes();
+        }
+        writtenBytes += Documents.writeDocument(store, name, new Part(files));
+        return new Result(new PartSummary(name, tokens, keyCount, recordBytes), writtenBytes);
+    }
+
+    /** A tombstone that is about to be purged means the same as no record. */
+    private static boolean isOmitted(RecordHeader header) {
+        return header.tombstone() && !header.isPermanentTombstone();
+    }
+
+    private void countRecord(RecordHeader header, int sizeBytes) {
+        keyCount += header.tombstone() ? 0 : 1;
+        recordBytes += sizeBytes;
+    }
+}

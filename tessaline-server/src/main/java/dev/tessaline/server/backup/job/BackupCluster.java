@@ -1,0 +1,87 @@
+package dev.tessaline.server.backup.job;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tessaline.core.ring.NodeAddress;
+import dev.tessaline.server.admin.AdminOperation;
+import dev.tessaline.server.admin.Json;
+import dev.tessaline.server.backup.task.BackupRequest;
+import dev.tessaline.server.backup.task.MemberList;
+import dev.tessaline.server.backup.task.ReplicaSummary;
+import dev.tessaline.server.client.ClientException;
+import dev.tessaline.server.client.NodeClient;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes that a job talks to, on their client ports. Failures are {@link ClientException}s. */
+public final class BackupCluster {
+    private final Function<NodeAddress, NodeClient> connector;
+    private volatile MemberList memberList;
+
+    /** Learns the members from {@code seed}. */
+    public BackupCluster(NodeClient seed, Function<NodeAddress, NodeClient> connector) {
+        this.connector = connector;
+        this.memberList = fetchMembers(seed);
+    }
+
+    static <T> T sendRequest(NodeClient client, BackupRequest request, Class<T> replyType) {
+        Object reply =
+                client.executeCommand(AdminOperation.COMMAND_NAME, AdminOperation.BACKUP, Json.encodeDocument(request));
+        return Json.decodeDocument(new String((byte[]) Objects.requireNonNull(reply), UTF_8), replyType);
+    }
+
+    String getClusterId() {
+        return memberList.clusterId();
+    }
+
+    NodeClient connect(MemberList.Row member) {
+        return connector.apply(NodeAddress.parse(member.address()));
+    }
+
+    /** Sends a request that has a summary as its reply. A node of another cluster may have taken over a member's address. */
+    ReplicaSummary fetchSummary(MemberList.Row member, BackupRequest.Kind kind, @Nullable String backupId)
+            throws IOException {
+        try (NodeClient client = connect(member)) {
+            ReplicaSummary summary = sendRequest(
+                    client, new BackupRequest(BackupRequest.Kind.INSPECT, null, null), ReplicaSummary.class);
+            if (!summary.clusterId().equals(getClusterId())) {
+                throw new IOException(
+                        "%s: a node of another cluster answers at %s".formatted(member.name(), member.address()));
+            }
+            return kind == BackupRequest.Kind.INSPECT
+                    ? summary
+                    : sendRequest(client, new BackupRequest(kind, backupId, null), ReplicaSummary.class);
+        } catch (ClientException failure) {
+            throw new IOException("%s: %s".formatted(member.name(), failure.getMessage()), failure);
+        }
+    }
+
+    /** Returns the members as the first one that answers knows them, or else as they were. */
+    List<MemberList.Row> refreshMembers() {
+        memberList = memberList.members().stream()
+                .sorted(Comparator.comparing(member -> !member.up()))
+                .map(this::tryFetchMembers)
+                .flatMap(Optional::stream)
+                .findFirst()
+                .orElse(memberList);
+        return memberList.members();
+    }
+
+    private Optional<MemberList> tryFetchMembers(MemberList.Row member) {
+        try (NodeClient client = connect(member)) {
+            return Optional.of(fetchMembers(client))
+                    .filter(list -> list.clusterId().equals(getClusterId()));
+        } catch (ClientException _) {
+            return Optional.empty();
+        }
+    }
+
+    private static MemberList fetchMembers(NodeClient client) {
+        return sendRequest(client, new BackupRequest(BackupRequest.Kind.LIST_MEMBERS, null, null), MemberList.class);
+    }
+}

@@ -1,0 +1,144 @@
+package dev.tessaline.server.backup.job;
+
+import dev.tessaline.core.backup.KeyReplacer;
+import dev.tessaline.server.backup.format.Manifest;
+import dev.tessaline.server.backup.format.PartVerifier;
+import dev.tessaline.server.backup.repository.Repository;
+import dev.tessaline.server.backup.store.ConcurrentIo;
+import dev.tessaline.server.backup.store.ObjectStore;
+import dev.tessaline.server.backup.store.StoreLocation;
+import dev.tessaline.server.backup.task.BackupRequest;
+import dev.tessaline.server.backup.task.ReplicaSummary;
+import dev.tessaline.server.backup.task.Task;
+import dev.tessaline.server.backup.task.TaskStatus;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.DoubleAdder;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** The steps of each backup command. Every method blocks until its work is done. */
+public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, JobProgress progress) {
+    /** Enough for the faster nodes to take over work from the slower ones. */
+    private static final int MIN_TASKS_PER_NODE = 16;
+
+    /** Creates a backup, which reuses the files of the latest one unless {@code full}. */
+    public Manifest createBackup(BackupCluster cluster, boolean full) throws IOException, InterruptedException {
+        var repository = new Repository(store);
+        Manifest started =
+                repository.startBackup(cluster.getClusterId(), Instant.now().truncatedTo(ChronoUnit.SECONDS), full);
+        // Tasks end at multiples of a power of two, so successive backups mostly have the same parts.
+        int taskCount = MIN_TASKS_PER_NODE * cluster.refreshMembers().size();
+        long tokenMask = -1L >>> (Integer.SIZE - Integer.numberOfLeadingZeros(taskCount));
+        var phase = new SingleCopyPhase(
+                cluster, new TaskTemplate(Task.Kind.CREATE, location, started), token -> token | tokenMask);
+        try {
+            new PhaseRunner(cluster, phase, progress).runUntilDone("backing up");
+        } catch (JobException failure) {
+            try {
+                repository.abandonBackup(started.id());
+            } catch (IOException cleanupFailure) {
+                failure.addSuppressed(cleanupFailure);
+            }
+            throw failure;
+        }
+        return repository.commitBackup(
+                started,
+                phase.getResults().stream()
+                        .map(result -> Objects.requireNonNull(result.part()))
+                        .toList());
+    }
+
+    /** Reads every file of {@code backup} in this process, and throws if any is damaged. */
+    public void verifyLocally(Manifest backup) throws IOException {
+        var doneFraction = new DoubleAdder();
+        Queue<String> damage = new ConcurrentLinkedQueue<>();
+        progress.startActivity("verifying", doneFraction::sum);
+        ConcurrentIo.forEach(backup.parts(), part -> {
+            damage.addAll(PartVerifier.findDamage(store, part, file -> progress.addBytes(file.sizeBytes())));
+            doneFraction.add(part.tokens().getRingFraction());
+        });
+        checkNoDamage(backup, damage.stream());
+    }
+
+    /** Like {@link #verifyLocally}, but the nodes share the reading. */
+    public void verifyOnNodes(BackupCluster cluster, Manifest backup) throws InterruptedException {
+        var phase =
+                new SingleCopyPhase(cluster, new TaskTemplate(Task.Kind.VERIFY, location, backup), backup::getPartEnd);
+        new PhaseRunner(cluster, phase, progress).runUntilDone("verifying");
+        checkNoDamage(backup, phase.getResults().stream().flatMap(result -> result.damage().stream()));
+    }
+
+    /** Loads {@code backup} into a cluster that is empty, or that has an unfinished restore of it. */
+    public void restoreCluster(BackupCluster cluster, Manifest backup) throws IOException, InterruptedException {
+        checkRestorable(cluster, backup);
+        verifyOnNodes(cluster, backup);
+        checkRestorable(cluster, backup);
+        sendToAllMembers(cluster, BackupRequest.Kind.BEGIN_RESTORE, backup);
+        new PhaseRunner(cluster, new LoadPhase(cluster, new TaskTemplate(Task.Kind.LOAD, location, backup)), progress)
+                .runUntilDone("restoring");
+        sendToAllMembers(cluster, BackupRequest.Kind.FINISH_RESTORE, backup);
+    }
+
+    /** Gives the keys of {@code backup} that match {@code pattern} the state that they have there. */
+    public KeyReplacer.Result restoreKeys(BackupCluster cluster, Manifest backup, String pattern)
+            throws InterruptedException {
+        verifyOnNodes(cluster, backup);
+        var phase = new SingleCopyPhase(
+                cluster, new TaskTemplate(Task.Kind.REPLACE, location, backup, pattern), backup::getPartEnd);
+        new PhaseRunner(cluster, phase, progress).runUntilDone("restoring");
+        return phase.getResults().stream()
+                .map(TaskStatus.Result::replacements)
+                .reduce(KeyReplacer.Result.EMPTY, KeyReplacer.Result::add);
+    }
+
+    private static void checkNoDamage(Manifest backup, Stream<String> damage) {
+        List<String> problems = damage.distinct().sorted().toList();
+        if (!problems.isEmpty()) {
+            throw new JobException(
+                    "backup %s is damaged:%n  %s%nLater backups may share these files; `tessaline backup create --full` shares none."
+                            .formatted(backup.id(), String.join("\n  ", problems)));
+        }
+    }
+
+    private static void checkRestorable(BackupCluster cluster, Manifest backup) throws IOException {
+        Collection<ReplicaSummary> summaries = sendToAllMembers(cluster, BackupRequest.Kind.INSPECT, backup);
+        List<String> restoringIds = summaries.stream()
+                .flatMap(summary -> Stream.ofNullable(summary.restoringId()))
+                .distinct()
+                .toList();
+        for (String id : restoringIds) {
+            if (!id.equals(backup.id())) {
+                throw new JobException(
+                        "the cluster has an unfinished restore of another backup; finish it with --id %s, or start from empty data directories"
+                                .formatted(id));
+            }
+        }
+        if (restoringIds.isEmpty() && !summaries.stream().allMatch(ReplicaSummary::empty)) {
+            throw new JobException(
+                    "the cluster is not empty, so nothing was restored (deleted keys count until they are purged); "
+                            + "restore into a new cluster, or replace current values with --match PATTERN");
+        }
+    }
+
+    private static Collection<ReplicaSummary> sendToAllMembers(
+            BackupCluster cluster, BackupRequest.Kind kind, Manifest backup) throws IOException {
+        Queue<ReplicaSummary> summaries = new ConcurrentLinkedQueue<>();
+        try {
+            ConcurrentIo.forEach(
+                    cluster.refreshMembers(), member -> summaries.add(cluster.fetchSummary(member, kind, backup.id())));
+        } catch (IOException failure) {
+            throw new IOException(
+                    "%s%nA restore without --match needs every node; repeat it when all are up."
+                            .formatted(failure.getMessage()),
+                    failure);
+        }
+        return summaries;
+    }
+}

@@ -1,0 +1,118 @@
+package dev.tessaline.server.backup.job;
+
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.server.backup.task.BackupRequest;
+import dev.tessaline.server.backup.task.MemberList;
+import dev.tessaline.server.backup.task.TaskStatus;
+import dev.tessaline.server.client.ClientException;
+import dev.tessaline.server.client.NodeClient;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the task slots of one node busy for one round, with a thread and a connection for each. */
+final class NodeWorker {
+    private static final int MAX_CONSECUTIVE_FAILURE_COUNT = 3;
+
+    private final BackupCluster cluster;
+    private final MemberList.Row member;
+    private final Phase phase;
+    private final JobProgress progress;
+    private volatile TaskStatus.@Nullable Failure lastFailure;
+
+    /** Left to the other replicas, or to the next round. */
+    private RangeSet failedRanges = RangeSet.EMPTY;
+
+    NodeWorker(BackupCluster cluster, MemberList.Row member, Phase phase, JobProgress progress) {
+        this.cluster = cluster;
+        this.member = member;
+        this.phase = phase;
+        this.progress = progress;
+    }
+
+    Optional<TaskStatus.Failure> getLastFailure() {
+        return Optional.ofNullable(lastFailure);
+    }
+
+    void runAssignment() throws InterruptedException {
+        if (!member.up()) {
+            recordFailure(member.name() + " is DOWN", false);
+            return;
+        }
+        try {
+            Phase.Assignment assignment = phase.assignWork(member);
+            WorkerThreads.runAll(
+                    Collections.nCopies(assignment.taskSlotCount(), () -> runTasks(assignment)), () -> false);
+        } catch (IOException failure) {
+            recordFailure(String.valueOf(failure.getMessage()), false);
+        }
+    }
+
+    private void runTasks(Phase.Assignment assignment) {
+        try (NodeClient client = cluster.connect(member)) {
+            for (int failureCount = 0; failureCount < MAX_CONSECUTIVE_FAILURE_COUNT; ) {
+                TokenRange range = takeRange(assignment);
+                if (range == null) {
+                    return;
+                }
+                TokenRange doneRange = null;
+                try {
+                    doneRange = runTask(client, range);
+                } finally {
+                    finishRange(assignment, range, doneRange);
+                }
+                failureCount = doneRange == null ? failureCount + 1 : 0;
+            }
+        } catch (ClientException | IOException failure) {
+            recordFailure("%s: %s".formatted(member.name(), failure.getMessage()), false);
+        }
+    }
+
+    /** Returns the prefix of {@code range} that is done, or null if the task failed. It throws if the node is unresponsive. */
+    private @Nullable TokenRange runTask(NodeClient client, TokenRange range) throws IOException {
+        var request = new BackupRequest(BackupRequest.Kind.RUN_TASK, null, phase.createTask(range));
+        long processedBytes = 0;
+        long lastProgressNanos = System.nanoTime();
+        while (System.nanoTime() - lastProgressNanos < PhaseRunner.PROGRESS_TIMEOUT.toNanos()) {
+            TaskStatus status = BackupCluster.sendRequest(client, request, TaskStatus.class);
+            if (status.processedBytes() > processedBytes) {
+                progress.addBytes(status.processedBytes() - processedBytes);
+                processedBytes = status.processedBytes();
+                lastProgressNanos = System.nanoTime();
+            }
+            if (status.failure() != null) {
+                recordFailure(
+                        "%s: %s".formatted(member.name(), status.failure().message()),
+                        status.failure().permanent());
+                return null;
+            }
+            if (status.result() != null) {
+                progress.recordFinishedTask();
+                return phase.handleResult(range, status.result());
+            }
+        }
+        throw new IOException(
+                "no progress in range %s for %d s".formatted(range, PhaseRunner.PROGRESS_TIMEOUT.toSeconds()));
+    }
+
+    private synchronized @Nullable TokenRange takeRange(Phase.Assignment assignment) {
+        return assignment.queue().takeRange(assignment.ranges().subtract(failedRanges));
+    }
+
+    private synchronized void finishRange(
+            Phase.Assignment assignment, TokenRange range, @Nullable TokenRange doneRange) {
+        if (doneRange == null) {
+            failedRanges = failedRanges.union(RangeSet.of(range));
+        }
+        assignment.queue().finishRange(range, doneRange);
+    }
+
+    private void recordFailure(String message, boolean permanent) {
+        if (!Thread.currentThread().isInterrupted()) {
+            lastFailure = new TaskStatus.Failure(message, permanent);
+            progress.warnAboutNode(member.name(), message);
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package dev.tessaline.server.backup.job;
+
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.server.backup.task.BackupRequest;
+import dev.tessaline.server.backup.task.MemberList;
+import dev.tessaline.server.backup.task.ReplicaSummary;
+import dev.tessaline.server.backup.task.Task;
+import dev.tessaline.server.backup.task.TaskStatus;
+import java.io.IOException;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.DoubleAdder;
+import java.util.function.LongUnaryOperator;
+
+/** A phase in which one node handles each token: whichever of its replicas is free first. */
+final class SingleCopyPhase implements Phase {
+    private final BackupCluster cluster;
+    private final TaskTemplate template;
+    private final RangeQueue queue;
+    private final Queue<TaskStatus.Result> results = new ConcurrentLinkedQueue<>();
+    private final DoubleAdder doneFraction = new DoubleAdder();
+
+    SingleCopyPhase(BackupCluster cluster, TaskTemplate template, LongUnaryOperator taskEnd) {
+        this.cluster = cluster;
+        this.template = template;
+        this.queue = new RangeQueue(RangeSet.ALL, taskEnd);
+    }
+
+    List<TaskStatus.Result> getResults() {
+        return List.copyOf(results);
+    }
+
+    @Override
+    public Phase.Assignment assignWork(MemberList.Row member) throws IOException {
+        ReplicaSummary summary = cluster.fetchSummary(member, BackupRequest.Kind.INSPECT, null);
+        if (template.kind() == Task.Kind.CREATE && summary.restoringId() != null) {
+            throw new JobException(
+                    "%s has an unfinished restore of backup %s, so a new backup would lack keys; repeat that restore first"
+                            .formatted(member.name(), summary.restoringId()));
+        }
+        RangeSet ranges = template.kind() == Task.Kind.VERIFY ? RangeSet.ALL : RangeSet.of(summary.votingRanges());
+        return new Phase.Assignment(queue, ranges, summary.taskSlotCount());
+    }
+
+    @Override
+    public Task createTask(TokenRange range) {
+        return template.createTask(range);
+    }
+
+    @Override
+    public TokenRange handleResult(TokenRange range, TaskStatus.Result result) {
+        TokenRange doneRange =
+                result.part() == null ? range : result.part().summary().tokens();
+        results.add(result);
+        doneFraction.add(doneRange.getRingFraction());
+        return doneRange;
+    }
+
+    @Override
+    public double getDoneFraction() {
+        return doneFraction.sum();
+    }
+
+    @Override
+    public boolean isDone() {
+        return queue.isDone();
+    }
+}

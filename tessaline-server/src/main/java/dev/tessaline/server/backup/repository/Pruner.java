@@ -1,0 +1,146 @@
+package dev.tessaline.server.backup.repository;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.tessaline.server.backup.format.DamagedFileException;
+import dev.tessaline.server.backup.format.FileNames;
+import dev.tessaline.server.backup.format.FileNames.Stage;
+import dev.tessaline.server.backup.format.Manifest;
+import dev.tessaline.server.backup.format.Part;
+import dev.tessaline.server.backup.format.PartSummary;
+import dev.tessaline.server.backup.store.ConcurrentIo;
+import dev.tessaline.server.backup.store.ObjectStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Deletes old backups, and then the files that nothing uses. It may be interrupted, and may run beside backups and other
+ * prunings. Each race has the same solution: both sides write first and read second, so at least one sees the other.
+ *
+ * <ul>
+ *   <li>A backup writes STARTED with the parts of its base, then checks that the base's manifest exists. A pruning deletes
+ *       manifests, then reads the files of every stage, and keeps what they use.
+ *   <li>A backup writes COMMITTING, then checks that its STARTED exists. A pruning deletes STARTED to cancel a backup that a
+ *       later one has overtaken, whether it is interrupted or only slow, and then reads COMMITTING.
+ *   <li>A data directory is created after its STARTED. A pruning lists the directories before it reads the stages.
+ * </ul>
+ */
+public final class Pruner {
+    private final ObjectStore store;
+
+    /** Hashes, because there are millions of names. A collision only keeps a file. */
+    private final Set<Long> usedNameHashes = ConcurrentHashMap.newKeySet();
+
+    private final Set<String> unfinishedDirectories = new HashSet<>();
+    private final AtomicLong deletedFileCount = new AtomicLong();
+
+    public Pruner(ObjectStore store) {
+        this.store = store;
+    }
+
+    /** Returns the ids of the complete backups other than the latest {@code keepCount}. */
+    public List<String> findOldBackups(int keepCount) throws IOException {
+        List<String> ids = Stage.MANIFEST.findIds(listStageFiles());
+        return ids.subList(0, Math.max(0, ids.size() - keepCount));
+    }
+
+    /** Deletes the backups {@code oldIds}, and returns the number of part and data files that it deleted. */
+    public long deleteBackups(List<String> oldIds) throws IOException {
+        Set<String> stageFiles = listStageFiles();
+        List<String> completeIds = Stage.MANIFEST.findIds(stageFiles);
+        for (String id : completeIds) {
+            if (!oldIds.contains(id)) {
+                // Nothing is deleted if a backup that is meant to remain cannot be read.
+                markUsedFiles(Stage.MANIFEST, id);
+            }
+        }
+        for (String id : Stage.STARTED.findIds(stageFiles)) {
+            if (!completeIds.isEmpty() && FileNames.ID_ORDER.compare(id, completeIds.getLast()) <= 0) {
+                store.deleteFile(Stage.STARTED.getFileName(id));
+            }
+        }
+        for (String id : Stage.COMMITTING.findIds(stageFiles)) {
+            if (completeIds.contains(id)) {
+                store.deleteFile(Stage.COMMITTING.getFileName(id));
+            }
+        }
+        for (String id : oldIds) {
+            store.deleteFile(Stage.MANIFEST.getFileName(id));
+        }
+        List<String> directories = store.listDirectory(FileNames.DATA_DIRECTORY);
+        markFilesOfAllStages();
+        for (String directory : directories) {
+            if (directory.endsWith("/") && !unfinishedDirectories.contains(directory)) {
+                deleteUnusedFiles(directory);
+            }
+        }
+        return deletedFileCount.get();
+    }
+
+    /** A file that vanishes during a pass has a successor that the listing lacks, so the last pass must see no change. */
+    private void markFilesOfAllStages() throws IOException {
+        Set<String> previousFiles;
+        Set<String> stageFiles = listStageFiles();
+        do {
+            for (Stage stage : Stage.values()) {
+                for (String id : stage.findIds(stageFiles)) {
+                    markUsedFiles(stage, id);
+                }
+            }
+            previousFiles = stageFiles;
+            stageFiles = listStageFiles();
+        } while (!stageFiles.equals(previousFiles));
+    }
+
+    private void markUsedFiles(Stage stage, String id) throws IOException {
+        if (stage != Stage.MANIFEST) {
+            unfinishedDirectories.add(FileNames.getDataDirectory(id));
+        }
+        try {
+            ConcurrentIo.forEach(Manifest.read(store, stage, id).parts(), part -> markPart(stage, part));
+        } catch (DamagedFileException damage) {
+            if (store.hasFile(stage.getFileName(id))) {
+                throw new IOException(
+                        "cannot tell which files backup %s uses: %s; delete %s to give that backup up"
+                                .formatted(id, damage.getMessage(), stage.getFileName(id)),
+                        damage);
+            }
+        }
+    }
+
+    private void markPart(Stage stage, PartSummary part) throws IOException {
+        // An unfinished backup may name parts that were pruned; it notices that by itself.
+        if (!usedNameHashes.contains(hashName(part.name()))
+                && (stage == Stage.MANIFEST || store.hasFile(part.name()))) {
+            Part.read(store, part)
+                    .files()
+                    .forEach(use -> usedNameHashes.add(hashName(use.file().name())));
+            usedNameHashes.add(hashName(part.name()));
+        }
+    }
+
+    private void deleteUnusedFiles(String directory) throws IOException {
+        List<String> unusedNames = new ArrayList<>();
+        for (String name : store.listDirectory(directory)) {
+            if (name.endsWith("/")) {
+                deleteUnusedFiles(name);
+            } else if (FileNames.isNodeFile(name) && !usedNameHashes.contains(hashName(name))) {
+                unusedNames.add(name);
+            }
+        }
+        ConcurrentIo.forEach(unusedNames, store::deleteFile);
+        deletedFileCount.addAndGet(unusedNames.size());
+    }
+
+    private Set<String> listStageFiles() throws IOException {
+        return Set.copyOf(store.listDirectory(FileNames.BACKUPS_DIRECTORY));
+    }
+
+    private static long hashName(String name) {
+        return Hashing.xxh3_64().hashCharsToLong(name);
+    }
+}

@@ -1,0 +1,121 @@
+package dev.tessaline.server.backup.store;
+
+import dev.tessaline.server.storage.directory.DurableFiles;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A directory that all nodes have mounted at the same path. */
+public final class DirectoryStore implements ObjectStore {
+    private final Path root;
+    private final Set<Path> durableDirectories = ConcurrentHashMap.newKeySet();
+
+    public DirectoryStore(Path root) {
+        this.root = root;
+    }
+
+    @Override
+    public void writeFile(String name, byte[] contents, int length) throws IOException {
+        Path file = root.resolve(name);
+        Path temporaryFile = root.resolve(name + ".tmp");
+        try {
+            createDirectories(getParent(file));
+            try (FileChannel channel =
+                    FileChannel.open(temporaryFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+                Channels.newOutputStream(channel).write(contents, 0, length);
+                channel.force(true);
+            }
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+            DurableFiles.syncParentDirectory(file);
+        } catch (IOException failure) {
+            throw describeFailure("write", file, failure);
+        }
+    }
+
+    @Override
+    public byte @Nullable [] readFile(String name, int offset, int maxLength) throws IOException {
+        try (FileChannel channel = FileChannel.open(root.resolve(name))) {
+            byte[] contents = new byte[Math.clamp(channel.size() - offset, 0, maxLength)];
+            int length = Channels.newInputStream(channel.position(offset)).readNBytes(contents, 0, contents.length);
+            return length == contents.length ? contents : Arrays.copyOf(contents, length);
+        } catch (NoSuchFileException _) {
+            return null;
+        } catch (IOException failure) {
+            throw describeFailure("read", root.resolve(name), failure);
+        }
+    }
+
+    @Override
+    public List<String> listDirectory(String directory) throws IOException {
+        try (Stream<Path> entries = Files.list(root.resolve(directory))) {
+            return entries.map(entry -> directory + entry.getFileName() + (Files.isDirectory(entry) ? "/" : ""))
+                    .toList();
+        } catch (NoSuchFileException _) {
+            return List.of();
+        } catch (IOException failure) {
+            throw describeFailure("list", root.resolve(directory), failure);
+        }
+    }
+
+    /** Also deletes the directories that become empty, except for those directly in the root. */
+    @Override
+    public void deleteFile(String name) throws IOException {
+        try {
+            for (Path path = root.resolve(name); !getParent(path).equals(root); path = getParent(path)) {
+                if (!tryDelete(path)) {
+                    return;
+                }
+            }
+        } catch (IOException failure) {
+            throw describeFailure("delete", root.resolve(name), failure);
+        }
+    }
+
+    /** Returns false if {@code path} is a directory with entries, or if another thread has deleted it or its parent. */
+    private boolean tryDelete(Path path) throws IOException {
+        try {
+            Files.delete(path);
+            durableDirectories.remove(path);
+            DurableFiles.syncParentDirectory(path);
+            return true;
+        } catch (DirectoryNotEmptyException | NoSuchFileException _) {
+            return false;
+        }
+    }
+
+    /** Other nodes create the same directories concurrently, so even an existing one may not be durable yet. */
+    private void createDirectories(Path directory) throws IOException {
+        if (!durableDirectories.contains(directory)) {
+            Files.createDirectories(directory);
+            for (Path path = directory; !path.equals(root); path = getParent(path)) {
+                DurableFiles.syncParentDirectory(path);
+            }
+            durableDirectories.add(directory);
+        }
+    }
+
+    private static Path getParent(Path path) {
+        return Objects.requireNonNull(path.getParent());
+    }
+
+    /** The message of some of the JDK's exceptions is only a path, so their type is added. */
+    private static IOException describeFailure(String action, Path path, IOException failure) {
+        return new IOException(
+                "cannot %s %s (%s: %s)"
+                        .formatted(action, path, failure.getClass().getSimpleName(), failure.getMessage()),
+                failure);
+    }
+}

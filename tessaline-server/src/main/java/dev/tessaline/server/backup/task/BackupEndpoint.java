@@ -1,0 +1,109 @@
+package dev.tessaline.server.backup.task;
+
+import dev.tessaline.core.backup.LocalRestore;
+import dev.tessaline.core.messaging.FeatureLevel;
+import dev.tessaline.core.messaging.LocalProcess;
+import dev.tessaline.core.node.Node;
+import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.server.admin.Json;
+import dev.tessaline.server.backup.format.FileNames;
+import java.io.Closeable;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Serves {@link BackupRequest}s. Thread-safe. */
+public final class BackupEndpoint implements Closeable {
+    private final TaskSettings settings;
+    private final Node node;
+    private final LocalProcess localProcess;
+    private final Executor controlLoop;
+    private final LocalRestore restore;
+    private final TaskRunner tasks;
+
+    public BackupEndpoint(TaskSettings settings, Node node, LocalProcess localProcess, Executor controlLoop) {
+        this.settings = settings;
+        this.node = node;
+        this.localProcess = localProcess;
+        this.controlLoop = controlLoop;
+        this.restore = node.getBackupService().getRestore();
+        this.tasks = new TaskRunner(settings, node.getBackupService(), controlLoop);
+    }
+
+    /** Starts the request in {@code json} without blocking. Throws IllegalArgumentException if the node refuses it. */
+    public CompletableFuture<?> executeRequest(String json) {
+        BackupRequest request = parseRequest(json);
+        if (!node.isMember()) {
+            throw new IllegalArgumentException(
+                    "node %s is not a member of a cluster yet; run init, or wait until it has started"
+                            .formatted(settings.nodeName()));
+        }
+        return switch (requireField(request.kind(), "kind")) {
+            case LIST_MEMBERS ->
+                CompletableFuture.supplyAsync(
+                        () -> MemberList.of(localProcess.getClusterId(), node.getClusterView()), controlLoop);
+            case INSPECT -> summarizeAfter(completion -> completion.onComplete(null));
+            case BEGIN_RESTORE -> {
+                String backupId = requireBackupId(request);
+                if (!localProcess.isActive(FeatureLevel.LEVEL_2)) {
+                    throw new IllegalArgumentException("a restore needs release 0.4.0 or later on every node");
+                }
+                yield summarizeAfter(completion -> restore.begin(backupId, completion));
+            }
+            case FINISH_RESTORE -> {
+                String backupId = requireBackupId(request);
+                yield summarizeAfter(completion -> restore.finish(backupId, completion));
+            }
+            case RUN_TASK -> tasks.pollTask(requireField(request.task(), "task"));
+        };
+    }
+
+    @Override
+    public void close() {
+        tasks.close();
+    }
+
+    /** The parser's message could quote a credential, so it is dropped. */
+    private static BackupRequest parseRequest(String json) {
+        try {
+            return Objects.requireNonNull(Json.decodeDocument(json, BackupRequest.class));
+        } catch (RuntimeException _) {
+            throw new IllegalArgumentException("the argument of BACKUP is not a valid request; use `tessaline backup`");
+        }
+    }
+
+    private static String requireBackupId(BackupRequest request) {
+        String backupId = request.backupId();
+        return requireField(backupId != null && FileNames.isBackupId(backupId) ? backupId : null, "backup_id");
+    }
+
+    private static <T> T requireField(@Nullable T value, String name) {
+        if (value == null) {
+            throw new IllegalArgumentException("the request has no valid field '%s'".formatted(name));
+        }
+        return value;
+    }
+
+    private CompletableFuture<ReplicaSummary> summarizeAfter(Consumer<Completion> step) {
+        var summary = new CompletableFuture<ReplicaSummary>();
+        Callback<Boolean> onChecked =
+                Callback.of(empty -> summary.complete(createSummary(empty)), summary::completeExceptionally);
+        controlLoop.execute(() -> step.accept(TaskControl.toCompletion(
+                Callback.of(_ -> restore.checkEmpty(onChecked), summary::completeExceptionally))));
+        return summary;
+    }
+
+    private ReplicaSummary createSummary(boolean empty) {
+        return new ReplicaSummary(
+                "%016x".formatted(localProcess.getClusterId()),
+                settings.slotCount(),
+                empty,
+                node.getBackupService().getVotingRanges().getRanges(),
+                restore.getBackupId(),
+                restore.getLoadedRanges().getRanges(),
+                restore.getRestoredRanges().getRanges());
+    }
+}

@@ -1,0 +1,24 @@
+package dev.tessaline.server.backup.task;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The argument of {@code TESSALINE BACKUP}. It may hold S3 credentials, so it is never logged.
+ *
+ * @param backupId for BEGIN_RESTORE and FINISH_RESTORE
+ * @param task for RUN_TASK
+ */
+public record BackupRequest(
+        Kind kind, @Nullable String backupId, @Nullable Task task) {
+    /** What to do, and what the reply is. */
+    public enum Kind {
+        /** Replies with a {@link MemberList}. */
+        LIST_MEMBERS,
+        /** Replies with a {@link ReplicaSummary}, as the next two do. */
+        INSPECT,
+        BEGIN_RESTORE,
+        FINISH_RESTORE,
+        /** Starts the task unless it is running. Replies with a {@link TaskStatus} when it ends, or after a second. */
+        RUN_TASK
+    }
+}

@@ -1,0 +1,116 @@
+package dev.tessaline.server.backup.task;
+
+import dev.tessaline.core.backup.RangeReader;
+import dev.tessaline.core.repair.copy.KeyLookup;
+import dev.tessaline.core.repair.protocol.BlockHashes;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.Page;
+import dev.tessaline.core.store.RecordHeader;
+import dev.tessaline.server.backup.format.PartWriter;
+import dev.tessaline.server.backup.store.ObjectStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the part of a backup for a prefix of a range. Where few records have changed, it scans only headers and looks the
+ * changed ones up, so large cold values are not read. Confined to the task's thread.
+ */
+final class CreateTask {
+    /** Bounds the work that the failure of a task repeats, in a backup and in its restores. */
+    private static final long MAX_PART_BYTES = 512 << 20;
+
+    /** Above this share of changed records in a page, scanning the next page with its values is cheaper than lookups. */
+    private static final double VALUE_SCAN_THRESHOLD = 0.9;
+
+    private final TaskControl control;
+    private final RangeReader reader;
+    private final PartWriter writer;
+    private @Nullable Key lastKey;
+    private boolean scanningValues;
+    private boolean finished;
+    private long lastToken;
+
+    private CreateTask(Task task, TaskControl control, RangeReader reader, PartWriter writer) {
+        this.control = control;
+        this.reader = reader;
+        this.writer = writer;
+        this.scanningValues = task.parts().isEmpty();
+        this.lastToken = task.tokens().last();
+    }
+
+    static PartWriter.Result writePart(Task task, TaskControl control, ObjectStore store, TaskSettings settings)
+            throws IOException {
+        var writer = new PartWriter(
+                store, task.backupId(), settings.nodeName(), task.tokens(), task.parts(), settings.targetFileBytes());
+        RangeReader reader = control.openResource(() -> control.getService().openReader(task.tokens()));
+        try {
+            control.awaitCompletion(reader::catchUp);
+            return writer.finish(new CreateTask(task, control, reader, writer).copyRecords());
+        } finally {
+            control.runOnControlLoop(reader::close);
+        }
+    }
+
+    /** Returns the token up to which every record was copied. */
+    private long copyRecords() throws IOException {
+        while (!finished) {
+            if (scanningValues) {
+                Page<KeyedValue> page = control.awaitResult(callback -> reader.scanRecords(lastKey, callback));
+                for (KeyedValue record : findChangedItems(page, KeyedValue::getHeader)) {
+                    writer.addRecord(record);
+                }
+                paceRecords(page.items());
+            } else {
+                Page<RecordHeader> page = control.awaitResult(callback -> reader.scanHeaders(lastKey, callback));
+                copyKeys(findChangedItems(page, header -> header).stream()
+                        .map(RecordHeader::key)
+                        .toList());
+                control.pace(BlockHashes.estimateScanBytes(page));
+            }
+        }
+        return lastToken;
+    }
+
+    /** Adds the unchanged items of {@code page} to the part, and returns the others. A full part ends between two tokens. */
+    private <T> List<T> findChangedItems(Page<T> page, Function<T, RecordHeader> headerGetter) throws IOException {
+        List<T> changedItems = new ArrayList<>();
+        finished = page.complete();
+        for (T item : page.items()) {
+            RecordHeader header = headerGetter.apply(item);
+            if (writer.getRecordBytes() >= MAX_PART_BYTES
+                    && lastKey != null
+                    && header.key().getToken() != lastKey.getToken()) {
+                lastToken = lastKey.getToken();
+                finished = true;
+                break;
+            }
+            lastKey = header.key();
+            if (!writer.tryAddHeader(header)) {
+                changedItems.add(item);
+            }
+        }
+        scanningValues =
+                changedItems.size() > VALUE_SCAN_THRESHOLD * page.items().size();
+        return changedItems;
+    }
+
+    private void copyKeys(List<Key> keys) throws IOException {
+        for (int copiedCount = 0; copiedCount < keys.size(); ) {
+            List<Key> remainingKeys = keys.subList(copiedCount, keys.size());
+            KeyLookup.Result result = control.awaitResult(callback -> reader.readRecords(remainingKeys, callback));
+            for (KeyedValue record : result.records()) {
+                writer.addRecord(record);
+            }
+            paceRecords(result.records());
+            copiedCount += result.keyCount();
+        }
+    }
+
+    private void paceRecords(List<KeyedValue> records) throws IOException {
+        control.pace(records.stream().mapToLong(KeyedValue::getSizeBytes).sum());
+    }
+}

@@ -1,0 +1,20 @@
+package dev.tessaline.server.backup.task;
+
+import dev.tessaline.core.ring.TokenRange;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node can do for a backup or restore; {@link LocalRestore} defines the ranges of a restore.
+ *
+ * @param taskSlotCount the tasks that it runs at a time
+ * @param restoringId the backup of its unfinished restore
+ */
+public record ReplicaSummary(
+        String clusterId,
+        int taskSlotCount,
+        boolean empty,
+        List<TokenRange> votingRanges,
+        @Nullable String restoringId,
+        List<TokenRange> loadedRanges,
+        List<TokenRange> restoredRanges) {}

@@ -1,0 +1,62 @@
+package dev.tessaline.server.backup.task;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tessaline.core.backup.KeyReplacer;
+import dev.tessaline.core.backup.RangeRestore;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.server.backup.format.DataFileReader;
+import dev.tessaline.server.backup.format.Part;
+import dev.tessaline.server.backup.format.PartSummary;
+import dev.tessaline.server.backup.store.ConcurrentIo;
+import dev.tessaline.server.backup.store.ObjectStore;
+import dev.tessaline.server.resp.GlobPattern;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Reads the records of a backup in one range, and loads or replaces them. Confined to the task's thread. */
+record RestoreTask(Task task, TaskControl control, ObjectStore store) {
+    private static final int CHUNK_BYTES = 1 << 20;
+
+    void loadRecords() throws IOException {
+        RangeRestore restore =
+                control.openResource(() -> control.getService().getRestore().openRange(task.backupId(), task.tokens()));
+        try {
+            forEachChunk(
+                    _ -> true, records -> control.awaitCompletion(completion -> restore.append(records, completion)));
+            control.awaitCompletion(restore::finish);
+        } finally {
+            control.runOnControlLoop(restore::close);
+        }
+    }
+
+    KeyReplacer.Result replaceKeys() throws IOException {
+        var pattern = new GlobPattern(task.pattern().getBytes(UTF_8));
+        List<KeyReplacer.Result> results = new ArrayList<>();
+        forEachChunk(
+                key -> pattern.matches(key.getBytes()),
+                records -> results.add(
+                        control.awaitResult(callback -> control.getService().replaceKeys(records, callback))));
+        return results.stream().reduce(KeyReplacer.Result.EMPTY, KeyReplacer.Result::add);
+    }
+
+    private void forEachChunk(Predicate<Key> filter, ConcurrentIo.Action<List<KeyedValue>> action) throws IOException {
+        for (PartSummary part : task.parts()) {
+            for (Part.FileUse use : Part.read(store, part).findFiles(task.tokens())) {
+                var reader = new DataFileReader(store, use);
+                while (reader.hasMoreRecords()) {
+                    int remainingBytes = reader.getRemainingBytes();
+                    List<KeyedValue> records = reader.readRecords(
+                            CHUNK_BYTES, key -> task.tokens().contains(key.getToken()) && filter.test(key));
+                    control.pace(remainingBytes - reader.getRemainingBytes());
+                    if (!records.isEmpty()) {
+                        action.run(records);
+                    }
+                }
+            }
+        }
+    }
+}

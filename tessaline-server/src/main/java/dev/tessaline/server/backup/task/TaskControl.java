@@ -1,0 +1,111 @@
+package dev.tessaline.server.backup.task;
+
+import dev.tessaline.core.backup.BackupService;
+import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.wire.Empty;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Lets the thread of a task call the protocol core and wait for it. Each wait fails once nobody asks about the task any more. */
+final class TaskControl {
+    private static final Duration POLL_TIMEOUT = Duration.ofSeconds(5);
+
+    private final BackupService service;
+    private final Executor controlLoop;
+    private final AtomicLong processedBytes = new AtomicLong();
+    private volatile long lastPollNanos = System.nanoTime();
+
+    TaskControl(BackupService service, Executor controlLoop) {
+        this.service = service;
+        this.controlLoop = controlLoop;
+    }
+
+    /** Adapts {@code callback} to an operation without a result. */
+    static Completion toCompletion(Callback<Empty> callback) {
+        return failure -> {
+            if (failure == null) {
+                callback.onSuccess(Empty.INSTANCE);
+            } else {
+                callback.onFailure(failure);
+            }
+        };
+    }
+
+    void recordPoll() {
+        lastPollNanos = System.nanoTime();
+    }
+
+    boolean isAbandoned() {
+        return System.nanoTime() - lastPollNanos > POLL_TIMEOUT.toNanos();
+    }
+
+    long getProcessedBytes() {
+        return processedBytes.get();
+    }
+
+    /** Returns the service, for use on the control loop only. */
+    BackupService getService() {
+        return service;
+    }
+
+    /** Counts {@code byteCount} as progress, and waits until the streaming rate allows more. */
+    void pace(long byteCount) throws IOException {
+        processedBytes.addAndGet(byteCount);
+        awaitCompletion(completion -> service.pace(byteCount, () -> completion.onComplete(null)));
+    }
+
+    void runOnControlLoop(Runnable action) {
+        controlLoop.execute(action);
+    }
+
+    /** Calls {@code opener} on the control loop. Abandoning the task does not end this wait, or the result would never be closed. */
+    <T> T openResource(Supplier<T> opener) throws IOException {
+        return awaitFuture(CompletableFuture.supplyAsync(opener, controlLoop), () -> false);
+    }
+
+    /** Starts {@code operation} on the control loop, and returns its result. */
+    <T> T awaitResult(Consumer<Callback<T>> operation) throws IOException {
+        var result = new CompletableFuture<T>();
+        if (!isAbandoned()) {
+            controlLoop.execute(() -> operation.accept(Callback.of(result::complete, result::completeExceptionally)));
+            return awaitFuture(result, this::isAbandoned);
+        }
+        throw createAbandonedError();
+    }
+
+    void awaitCompletion(Consumer<Completion> operation) throws IOException {
+        this.<Empty>awaitResult(callback -> operation.accept(toCompletion(callback)));
+    }
+
+    private static <T> T awaitFuture(CompletableFuture<T> future, BooleanSupplier abandoned) throws IOException {
+        while (true) {
+            try {
+                return future.get(1, TimeUnit.SECONDS);
+            } catch (TimeoutException _) {
+                if (abandoned.getAsBoolean()) {
+                    throw createAbandonedError();
+                }
+            } catch (ExecutionException failure) {
+                throw new IOException(Objects.requireNonNull(failure.getCause()).getMessage(), failure);
+            } catch (InterruptedException _) {
+                throw new InterruptedIOException("the node is stopping");
+            }
+        }
+    }
+
+    private static IOException createAbandonedError() {
+        return new IOException("the command did not ask about the task for %d s".formatted(POLL_TIMEOUT.toSeconds()));
+    }
+}

@@ -1,0 +1,126 @@
+package dev.tessaline.server.backup.task;
+
+import dev.tessaline.core.backup.BackupService;
+import dev.tessaline.core.backup.KeyReplacer;
+import dev.tessaline.server.backup.format.DamagedFileException;
+import dev.tessaline.server.backup.format.FileNames.Stage;
+import dev.tessaline.server.backup.format.PartSummary;
+import dev.tessaline.server.backup.format.PartVerifier;
+import dev.tessaline.server.backup.store.ObjectStore;
+import dev.tessaline.server.backup.store.StoreLocation;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a node's tasks, and answers the polls for them. It has no thread until the first task. Thread-safe. */
+final class TaskRunner implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(TaskRunner.class);
+    private static final int MAX_TASK_COUNT = 64;
+    private static final Duration POLL_DURATION = Duration.ofSeconds(1);
+
+    private final TaskSettings settings;
+    private final BackupService service;
+    private final Executor controlLoop;
+    private final ThreadPoolExecutor threads;
+    private final Map<Long, Run> runs = new HashMap<>();
+
+    private record Run(TaskControl control, CompletableFuture<TaskStatus> outcome) {
+        TaskStatus getStatus() {
+            return outcome.getNow(new TaskStatus(control.getProcessedBytes(), null, null));
+        }
+    }
+
+    TaskRunner(TaskSettings settings, BackupService service, Executor controlLoop) {
+        this.settings = settings;
+        this.service = service;
+        this.controlLoop = controlLoop;
+        threads = new ThreadPoolExecutor(
+                settings.slotCount(),
+                settings.slotCount(),
+                10,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().name("backup-", 0).daemon().factory());
+        threads.allowCoreThreadTimeOut(true);
+    }
+
+    /** See {@link BackupRequest.Kind#RUN_TASK}. */
+    synchronized CompletableFuture<TaskStatus> pollTask(Task task) {
+        runs.values().removeIf(run -> run.outcome.isDone() && run.control.isAbandoned());
+        if (!runs.containsKey(task.id()) && threads.getQueue().size() >= MAX_TASK_COUNT) {
+            return CompletableFuture.completedFuture(
+                    createFailure("%d tasks are waiting already".formatted(MAX_TASK_COUNT), false));
+        }
+        Run run = runs.computeIfAbsent(task.id(), _ -> {
+            var control = new TaskControl(service, controlLoop);
+            return new Run(control, CompletableFuture.supplyAsync(() -> runTask(task, control), threads));
+        });
+        run.control.recordPoll();
+        return run.outcome
+                .copy()
+                .completeOnTimeout(run.getStatus(), POLL_DURATION.toMillis(), TimeUnit.MILLISECONDS)
+                .thenApply(_ -> run.getStatus());
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+    }
+
+    private TaskStatus runTask(Task task, TaskControl control) {
+        try (ObjectStore store = StoreLocation.openStore(task::location)) {
+            String stageFile =
+                    (task.kind() == Task.Kind.CREATE ? Stage.STARTED : Stage.MANIFEST).getFileName(task.backupId());
+            if (!store.hasFile(stageFile)) {
+                return createFailure(
+                        "%s/%s does not exist on this node: the location is not shared with it, or the backup was pruned"
+                                .formatted(task.location().url(), stageFile),
+                        true);
+            }
+            TaskStatus.Result result = computeResult(task, control, store);
+            return new TaskStatus(control.getProcessedBytes(), result, null);
+        } catch (IOException failure) {
+            return createFailure(String.valueOf(failure.getMessage()), failure instanceof DamagedFileException);
+        } catch (RejectedExecutionException _) {
+            return createFailure("the node is stopping", false);
+        } catch (RuntimeException failure) {
+            LOGGER.warn("A task of backup {} failed", task.backupId(), failure);
+            return createFailure(failure.toString(), true);
+        }
+    }
+
+    private TaskStatus.Result computeResult(Task task, TaskControl control, ObjectStore store) throws IOException {
+        return switch (task.kind()) {
+            case CREATE ->
+                new TaskStatus.Result(
+                        CreateTask.writePart(task, control, store, settings), List.of(), KeyReplacer.Result.EMPTY);
+            case VERIFY -> {
+                List<String> damage = new ArrayList<>();
+                for (PartSummary part : task.parts()) {
+                    damage.addAll(PartVerifier.findDamage(store, part, file -> control.pace(file.sizeBytes())));
+                }
+                yield new TaskStatus.Result(null, damage, KeyReplacer.Result.EMPTY);
+            }
+            case LOAD -> {
+                new RestoreTask(task, control, store).loadRecords();
+                yield TaskStatus.Result.EMPTY;
+            }
+            case REPLACE -> new TaskStatus.Result(null, List.of(), new RestoreTask(task, control, store).replaceKeys());
+        };
+    }
+
+    private static TaskStatus createFailure(String message, boolean permanent) {
+        return new TaskStatus(0, null, new TaskStatus.Failure(message, permanent));
+    }
+}

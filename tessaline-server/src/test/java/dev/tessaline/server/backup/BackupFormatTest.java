@@ -1,0 +1,139 @@
+package dev.tessaline.server.backup;
+
+import static dev.tessaline.server.backup.TestBackups.createBackup;
+import static dev.tessaline.server.backup.TestBackups.createValue;
+import static dev.tessaline.server.backup.TestBackups.readBackup;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.Version;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.server.backup.format.DamagedFileException;
+import dev.tessaline.server.backup.format.Manifest;
+import dev.tessaline.server.backup.repository.Pruner;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BackupFormatTest {
+    private static final VersionedValue PERMANENT_TOMBSTONE =
+            VersionedValue.createTombstone(new Version(7000, Long.MIN_VALUE));
+
+    private final MemoryStore store = new MemoryStore();
+    private final NavigableMap<Key, VersionedValue> records = new TreeMap<>();
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void eachOfManyPrunedBackupsHoldsItsRecordsAndTheStoreStaysBounded(long seed) throws IOException {
+        var random = new SplittableRandom(seed);
+        Map<Key, VersionedValue> previousRecords = Map.of();
+        String previousId = createBackup(store, records).id();
+        for (int index = 0; index < 50; index++) {
+            for (int count = index % 25 == 0 ? 1000 : 20; count > 0; count--) {
+                Key key = Key.of("key" + random.nextInt(1000));
+                // Timestamps go back as well as forth, and a purged key just disappears.
+                switch (random.nextInt(10)) {
+                    case 0 -> records.remove(key);
+                    case 1 -> records.put(key, PERMANENT_TOMBSTONE);
+                    default -> records.put(key, createValue(random.nextLong(Long.MAX_VALUE), random.nextInt(2000)));
+                }
+            }
+            Manifest backup =
+                    createBackup(store, records, random.longs(random.nextInt(3)).toArray());
+            var pruner = new Pruner(store);
+            pruner.deleteBackups(pruner.findOldBackups(2));
+
+            assertThat(readBackup(store, backup.id())).isEqualTo(records);
+            assertThat(readBackup(store, previousId)).isEqualTo(previousRecords);
+            assertThat(store.getSizeBytes()).isLessThan(3 * backup.getRecordBytes());
+            previousRecords = new TreeMap<>(records);
+            previousId = backup.id();
+        }
+    }
+
+    @Test
+    void hotKeysAmongColdValuesMakeASmallIncrementalBackup() throws IOException {
+        IntStream.range(0, 500).forEach(index -> records.put(Key.of("cold" + index), createValue(1, 16_000)));
+        for (int night = 1; night <= 4; night++) {
+            for (int index = 0; index < 1000; index++) {
+                records.put(Key.of("hot" + index), createValue(night, 50));
+            }
+            assertThat(createBackup(store, records, (long) night << 60).writtenBytes())
+                    .isLessThan(night == 1 ? 8_300_000 : 150_000);
+        }
+    }
+
+    @Test
+    void aPurgeableTombstoneRemovesTheKeyWithoutARecord() throws IOException {
+        records.put(Key.of("key"), createValue(1, 10));
+        createBackup(store, records);
+        records.put(Key.of("key"), VersionedValue.createTombstone(new Version(2, 1)));
+
+        assertThat(readBackup(store, createBackup(store, records).id())).isEmpty();
+    }
+
+    @Test
+    void everyChangedMissingOrAddedByteNamesItsFile() throws IOException {
+        records.put(Key.of("key"), createValue(1, 10));
+        String id = createBackup(store, records).id();
+        for (String name : List.copyOf(store.files.keySet())) {
+            byte[] original = store.files.get(name);
+            List<byte[]> variants = new ArrayList<>(List.of(Arrays.copyOf(original, original.length + 1)));
+            for (int offset = 0; offset < original.length; offset++) {
+                variants.add(Arrays.copyOf(original, offset));
+                variants.add(original.clone());
+                variants.getLast()[offset] ^= 1;
+            }
+            for (byte[] variant : variants) {
+                store.files.put(name, variant);
+                assertThatThrownBy(() -> readBackup(store, id))
+                        .isInstanceOf(DamagedFileException.class)
+                        .hasMessageContaining(name);
+            }
+            store.files.put(name, original);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".data", ".part", ".manifest"})
+    void aBackupWritesAgainWhatItsTruncatedPredecessorHeld(String suffix) throws IOException {
+        records.put(Key.of("key"), createValue(1, 10));
+        createBackup(store, records);
+        store.files.replaceAll((name, contents) -> name.endsWith(suffix) ? Arrays.copyOf(contents, 5) : contents);
+
+        assertThat(readBackup(store, createBackup(store, records).id())).isEqualTo(records);
+    }
+
+    @Test
+    void aStoredBackupOfFormat1IsReadAndReused() throws IOException {
+        records.put(Key.of("expiring"), new VersionedValue(new Version(5, 6), "value".getBytes(UTF_8), 1234));
+        records.put(Key.of("empty"), createValue(1, 0));
+        records.put(Key.of("retired"), PERMANENT_TOMBSTONE);
+        Path root = Path.of("src/test/resources/backup-format-1");
+        try (Stream<Path> paths = Files.walk(root)) {
+            for (Path file : paths.filter(Files::isRegularFile).toList()) {
+                store.files.put(root.relativize(file).toString(), Files.readAllBytes(file));
+            }
+        }
+
+        assertThat(readBackup(store, null)).isEqualTo(records);
+        createBackup(store, records);
+        assertThat(store.files.keySet())
+                .filteredOn(name -> name.endsWith(".data"))
+                .hasSize(1);
+    }
+}

@@ -1,0 +1,58 @@
+package dev.tessaline.server.backup;
+
+import dev.tessaline.server.backup.store.ObjectStore;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/** A store whose operations can be observed, and so interleaved with others. */
+final class MemoryStore implements ObjectStore {
+    final NavigableMap<String, byte[]> files;
+    private final Runnable beforeOperation;
+
+    MemoryStore() {
+        this(new ConcurrentSkipListMap<>(), () -> {});
+    }
+
+    MemoryStore(NavigableMap<String, byte[]> files, Runnable beforeOperation) {
+        this.files = files;
+        this.beforeOperation = beforeOperation;
+    }
+
+    @Override
+    public void writeFile(String name, byte[] contents, int length) {
+        beforeOperation.run();
+        files.put(name, Arrays.copyOf(contents, length));
+    }
+
+    @Override
+    public byte[] readFile(String name, int offset, int maxLength) {
+        beforeOperation.run();
+        byte[] contents = files.get(name);
+        return contents == null
+                ? null
+                : Arrays.copyOfRange(
+                        contents, Math.min(offset, contents.length), Math.min(offset + maxLength, contents.length));
+    }
+
+    @Override
+    public List<String> listDirectory(String directory) {
+        beforeOperation.run();
+        return files.keySet().stream()
+                .filter(name -> name.startsWith(directory))
+                .map(name -> directory + name.substring(directory.length()).replaceFirst("/.*", "/"))
+                .distinct()
+                .toList();
+    }
+
+    @Override
+    public void deleteFile(String name) {
+        beforeOperation.run();
+        files.remove(name);
+    }
+
+    long getSizeBytes() {
+        return files.values().stream().mapToLong(contents -> contents.length).sum();
+    }
+}

@@ -1,0 +1,154 @@
+package dev.tessaline.server.backup;
+
+import static dev.tessaline.server.backup.TestBackups.createBackup;
+import static dev.tessaline.server.backup.TestBackups.createValue;
+import static dev.tessaline.server.backup.TestBackups.readBackup;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.server.backup.repository.Pruner;
+import dev.tessaline.server.backup.repository.Repository;
+import dev.tessaline.server.backup.store.ConcurrentIo;
+import dev.tessaline.server.backup.store.ObjectStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class PrunerTest {
+    private final MemoryStore store = new MemoryStore();
+
+    @Test
+    void everyCompleteBackupIsReadableAtEachStepOfRacingBackupsAndPrunings() throws Exception {
+        Set<String> outcomes = new TreeSet<>();
+        for (int seed = 0; seed < Integer.getInteger("prune.seedCount", 300); seed++) {
+            var random = new SplittableRandom(seed);
+            store.files.clear();
+            createBackup(store, createRecords(0));
+            List<Actor> actors = new ArrayList<>();
+            for (int index = 0; index < 3; index++) {
+                int version = random.nextInt(2);
+                actors.add(new Actor(view -> createBackup(view, createRecords(version))));
+                actors.add(new Actor(PrunerTest::keepLatest));
+            }
+            while (!actors.isEmpty()) {
+                Actor actor = actors.get(random.nextInt(actors.size()));
+                actor.runSteps(1 << random.nextInt(5));
+                if (actor.outcome != null) {
+                    actors.remove(actor);
+                    outcomes.add(actor.outcome.replaceAll(" backup 0.*", ""));
+                }
+                List<String> ids = new Repository(store).listBackups().completeIds();
+                assertThat(ids).as("seed %d", seed).isNotEmpty();
+                for (String id : ids) {
+                    assertThat(readBackup(store, id)).as("seed %d", seed).hasSize(1);
+                }
+            }
+        }
+        assertThat(outcomes).containsExactly("`backup prune` cancelled", "done");
+    }
+
+    @Test
+    void aBackupThatStopsAtAnyStepIsIncompleteOrWholeAndLeavesNothingAfterPruning() throws IOException {
+        for (int stepCount = 0; stepCount < 20; stepCount++) {
+            store.files.clear();
+            createBackup(store, createRecords(0));
+            var remainingSteps = new AtomicInteger(stepCount);
+            boolean finished = tryCreateBackup(new MemoryStore(store.files, () -> {
+                if (remainingSteps.getAndDecrement() <= 0) {
+                    throw new CancellationException();
+                }
+            }));
+            int backupCount = new Repository(store).listBackups().completeIds().size();
+            assertThat(readBackup(store, null)).isEqualTo(createRecords(finished ? 1 : backupCount - 1));
+            boolean stoppedInCommit =
+                    backupCount == 1 && store.files.keySet().stream().anyMatch(name -> name.endsWith(".committing"));
+
+            String id = createBackup(store, createRecords(2)).id();
+            keepLatest(store);
+            assertThat(store.files.keySet()).allMatch(name -> stoppedInCommit || name.contains(id));
+        }
+    }
+
+    @Test
+    void nothingIsDeletedIfTheKeptBackupIsDamaged() throws IOException {
+        createBackup(store, createRecords(0));
+        String partName =
+                createBackup(store, createRecords(1)).parts().getFirst().name();
+        store.files.remove(partName);
+        Set<String> expectedNames = Set.copyOf(store.files.keySet());
+
+        assertThatThrownBy(() -> keepLatest(store)).hasMessageContaining(partName + " is missing");
+        assertThat(store.files.keySet()).isEqualTo(expectedNames);
+    }
+
+    @Test
+    void filesOfOtherProgramsStay() throws IOException {
+        createBackup(store, createRecords(0));
+        List<String> names =
+                List.of("data/notes.txt", "data/photos/2026/0123456789abcdef.data", "backups/old.manifest");
+        names.forEach(name -> store.files.put(name, new byte[1]));
+
+        keepLatest(store);
+        assertThat(store.files.keySet()).containsAll(names);
+    }
+
+    private static boolean tryCreateBackup(ObjectStore view) throws IOException {
+        try {
+            createBackup(view, createRecords(1));
+            return true;
+        } catch (CancellationException _) {
+            return false;
+        }
+    }
+
+    private static void keepLatest(ObjectStore view) throws IOException {
+        var pruner = new Pruner(view);
+        pruner.deleteBackups(pruner.findOldBackups(1));
+    }
+
+    private static NavigableMap<Key, VersionedValue> createRecords(int version) {
+        return new TreeMap<>(Map.of(Key.of("key"), createValue(version, 10)));
+    }
+
+    /** A command on its own thread, which waits before each operation on the store until the test lets it go on. */
+    private final class Actor {
+        private final Semaphore permits = new Semaphore(0);
+        private final Semaphore pauses = new Semaphore(0);
+        private volatile String outcome;
+
+        Actor(ConcurrentIo.Action<ObjectStore> command) throws InterruptedException {
+            Thread.startVirtualThread(() -> {
+                try {
+                    command.run(new MemoryStore(store.files, () -> {
+                        pauses.release();
+                        permits.acquireUninterruptibly();
+                    }));
+                    outcome = "done";
+                } catch (IOException | RuntimeException failure) {
+                    outcome = String.valueOf(failure.getMessage());
+                }
+                pauses.release();
+            });
+            pauses.acquire();
+        }
+
+        void runSteps(int stepCount) throws InterruptedException {
+            for (int index = 0; index < stepCount && outcome == null; index++) {
+                permits.release();
+                pauses.acquire();
+            }
+        }
+    }
+}

@@ -1,0 +1,237 @@
+package dev.tessaline.simulator.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.core.backup.KeyReplacer;
+import dev.tessaline.core.backup.LocalRestore;
+import dev.tessaline.core.backup.RangeRestore;
+import dev.tessaline.core.replication.ClientCall;
+import dev.tessaline.core.replication.EventTimeWrite;
+import dev.tessaline.core.replication.ReplicationSettings;
+import dev.tessaline.core.replication.Versions;
+import dev.tessaline.core.replication.WriteResult;
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.simulator.client.SimulatedCall;
+import dev.tessaline.simulator.client.WorkloadSettings;
+import dev.tessaline.simulator.cluster.SimulatedCluster;
+import dev.tessaline.simulator.disk.SimulatedDisk;
+import dev.tessaline.simulator.node.SimulatedNode;
+import dev.tessaline.simulator.time.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class RestoreTest {
+    private static final long EVENT_TIME_MILLIS = 1_000_000;
+
+    private final List<KeyedValue> records = IntStream.range(0, 300)
+            .mapToObj(index -> new KeyedValue(
+                    Key.of("vehicle:" + index), createReport(EVENT_TIME_MILLIS).toRecord(0)))
+            .toList();
+    private final Key key = records.getFirst().key();
+    private final VersionedValue value = records.getFirst().value();
+    private SimulatedCluster cluster;
+    private RestoreDriver driver;
+
+    static LongStream getSeeds() {
+        return LongStream.rangeClosed(1, Integer.getInteger("restore.seedCount", 12));
+    }
+
+    @ParameterizedTest
+    @MethodSource("getSeeds")
+    void everyReplicaGetsEveryRecordAndNoReadGoesBackDespiteCrashesWipesAndMoves(long seed) {
+        beginRestore(seed, 6);
+        RandomGenerator random = cluster.getSimulation().createRandom();
+        Scheduler scheduler = cluster.getSimulation().getScheduler();
+        cluster.getNodes()
+                .getAllNodes()
+                .forEach(node -> node.getDisk().setLatency(Duration.ofMillis(1 + random.nextInt(40))));
+        cluster.startWorkload(WorkloadSettings.DEFAULT);
+        cluster.leave("c2");
+        cluster.join("b3");
+        scheduler.schedule(
+                Duration.ofMillis(random.nextInt(3000)),
+                () -> cluster.getNode("a1").restartWithDisk(SimulatedDisk::wipe));
+        scheduler.schedule(Duration.ofMillis(random.nextInt(3000)), cluster.getNode("b1")::restart);
+        Set<Key> seenKeys = new HashSet<>();
+        for (int index = 0; index < 600; index++) {
+            Key readKey = records.get(random.nextInt(records.size() / 2)).key();
+            scheduler.schedule(Duration.ofMillis(random.nextInt(8000)), () -> checkMonotonicRead(readKey, seenKeys));
+        }
+
+        driver.complete();
+
+        for (KeyedValue record : records) {
+            assertThat(cluster.getNodes().getRunningMembers())
+                    .filteredOn(node -> node.getState(record.key().getToken()).voting())
+                    .extracting(node -> node.getStoredValue(record.key()))
+                    .containsExactly(value, value, value);
+        }
+        assertThat(seenKeys).isNotEmpty();
+        cluster.verifyFinalState();
+    }
+
+    @Test
+    void aKeyThatAClientDeletesDuringAnInterruptionStaysDeleted() {
+        beginRestore(1, 3);
+        cluster.delete("a1", key.toString());
+        cluster.getNodes().getAllNodes().forEach(SimulatedNode::restart);
+        cluster.runFor(Duration.ofMinutes(5));
+
+        driver.complete();
+
+        assertThat(readKey(key)).isNull();
+        assertThat(readKey(records.getLast().key())).isEqualTo(value);
+    }
+
+    @Test
+    void aReplicaRefusesAnOlderReportWhileItCommits() {
+        beginRestore(1, 3);
+        SimulatedNode node = cluster.getNode("a1");
+        RangeRestore load = RestoreDriver.getRestore(node).openRange(RestoreDriver.BACKUP_ID, TokenRange.ALL);
+        load.append(
+                records.stream().sorted(Comparator.comparing(KeyedValue::key)).toList(), _ -> {});
+        cluster.runFor(Duration.ofMillis(100));
+        List<VersionedValue> storedValues = new ArrayList<>();
+        node.getDisk().setWriteListener(record -> storedValues.add(record.value()));
+        node.getDisk().setLatency(Duration.ofMillis(500));
+
+        load.finish(_ -> {});
+        sendReport(EVENT_TIME_MILLIS - 1);
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(storedValues).containsOnly(value);
+    }
+
+    @Test
+    void repairSpreadsALoadWhoseProcessStoppedRightAfterItsCommit() {
+        beginRestore(1, 3);
+        SimulatedNode node = cluster.getNode("a1");
+        driver.startLoads(node);
+        cluster.runUntil("a1 has committed", () -> node.getStoredValue(key) != null);
+        node.restart();
+
+        cluster.runUntil(
+                "b1 has the record", () -> value.equals(cluster.getNode("b1").getStoredValue(key)));
+    }
+
+    @Test
+    void aLoadNeedsTheBegunRestoreOfItsOwnBackup() {
+        beginRestore(1, 3);
+        LocalRestore restore = RestoreDriver.getRestore(cluster.getNode("a1"));
+        List<Exception> failures = new ArrayList<>();
+        restore.begin("other", failures::add);
+        restore.openRange("other", TokenRange.ALL).append(records.subList(0, 1), failures::add);
+        RangeRestore lateLoad = restore.openRange(RestoreDriver.BACKUP_ID, TokenRange.ALL);
+        restore.finish(RestoreDriver.BACKUP_ID, _ -> {});
+        lateLoad.append(records.subList(0, 1), failures::add);
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(failures).hasSize(3).doesNotContainNull();
+        assertThat(readKey(key)).isNull();
+    }
+
+    @Test
+    void replacingAKeyUndoesALaterReportWithAReplicaDown() {
+        cluster = SimulatedCluster.create(1, 3);
+        sendReport(EVENT_TIME_MILLIS + 5000);
+        cluster.getNode("c1").crash();
+
+        assertThat(replaceKey(value).replacedCount()).isOne();
+        assertThat(replaceKey(value).replacedCount()).isZero();
+        cluster.getNode("c1").start();
+        cluster.awaitSettled();
+        sendReport(EVENT_TIME_MILLIS + 5000);
+        assertThat(Versions.getEventTimeMillis(readKey(key).version())).hasValue(EVENT_TIME_MILLIS);
+        sendReport(EVENT_TIME_MILLIS + 5001);
+        assertThat(Versions.getEventTimeMillis(readKey(key).version())).hasValue(EVENT_TIME_MILLIS + 5001);
+    }
+
+    @Test
+    void replacingWithATombstoneDeletesTheKeyAndRejectsEarlierReports() {
+        cluster = SimulatedCluster.create(1, 3);
+        VersionedValue tombstone = VersionedValue.createTombstone(value.version());
+        replaceKey(tombstone);
+        sendReport(EVENT_TIME_MILLIS);
+        assertThat(readKey(key)).isNull();
+        sendReport(EVENT_TIME_MILLIS + 5000);
+
+        assertThat(replaceKey(tombstone).replacedCount()).isOne();
+        assertThat(readKey(key)).isNull();
+    }
+
+    private static EventTimeWrite createReport(long eventTimeMillis) {
+        return new EventTimeWrite(eventTimeMillis, new byte[100]);
+    }
+
+    private void beginRestore(long seed, int nodeCount) {
+        cluster = SimulatedCluster.create(seed, nodeCount);
+        driver = new RestoreDriver(cluster, records);
+        cluster.runFor(Duration.ofSeconds(5));
+        driver.begin();
+    }
+
+    private void checkMonotonicRead(Key readKey, Set<Key> seenKeys) {
+        boolean seen = seenKeys.contains(readKey);
+        Consumer<VersionedValue> onRead = result -> {
+            assertThat(result != null || !seen)
+                    .as("key %s still has the value that was read", readKey)
+                    .isTrue();
+            if (result != null) {
+                seenKeys.add(readKey);
+            }
+        };
+        cluster.getNode("c1").getNode().getCoordinator(0).get(readKey, createCall("c1", Callback.of(onRead, _ -> {})));
+    }
+
+    private KeyReplacer.Result replaceKey(VersionedValue replacement) {
+        return cluster.runCommand(
+                "replace",
+                callback -> cluster.getNode("a1")
+                        .getNode()
+                        .getBackupService()
+                        .replaceKeys(List.of(new KeyedValue(key, replacement)), callback));
+    }
+
+    private void sendReport(long eventTimeMillis) {
+        cluster.<WriteResult>runCommand(
+                "report",
+                callback -> cluster.getNode("a1")
+                        .getNode()
+                        .getCoordinator(0)
+                        .setNewer(key, createReport(eventTimeMillis), createCall("a1", callback)));
+    }
+
+    private VersionedValue readKey(Key readKey) {
+        return cluster.runCommand(
+                "read",
+                callback -> cluster.getNode("a1").getNode().getCoordinator(0).get(readKey, createCall("a1", callback)));
+    }
+
+    private <T> ClientCall<T> createCall(String nodeName, Callback<T> callback) {
+        return new SimulatedCall<>(
+                cluster.getNode(nodeName)
+                        .getHost()
+                        .getProcess()
+                        .getDataLoops()
+                        .getFirst()
+                        .environment(),
+                ReplicationSettings.DEFAULT.requestTimeout(),
+                VersionedValue.MAX_VALUE_BYTES,
+                callback);
+    }
+}
