@@ -3,7 +3,12 @@ package dev.tessaline.bench.operations;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tessaline.core.ring.NodeAddress;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLSocketFactory;
 import redis.clients.jedis.CommandArguments;
+import redis.clients.jedis.ConnectionPoolConfig;
+import redis.clients.jedis.DefaultJedisClientConfig;
+import redis.clients.jedis.DefaultRedisCredentials;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.RedisClient;
 import redis.clients.jedis.RedisClusterClient;
@@ -16,6 +21,26 @@ final class JedisClient implements StockClient {
     JedisClient(NodeAddress address, Mode mode) {
         HostAndPort node = new HostAndPort(address.host(), address.port());
         jedis = mode == Mode.CLUSTER ? RedisClusterClient.create(node) : RedisClient.create(node);
+    }
+
+    private JedisClient(UnifiedJedis jedis) {
+        this.jedis = jedis;
+    }
+
+    /** Returns a client that opens and authenticates a TLS connection for each command. */
+    @SuppressWarnings("deprecation") // Its replacement needs a trust store file.
+    static JedisClient createReconnecting(NodeAddress address, SSLSocketFactory sockets, Supplier<String> password) {
+        ConnectionPoolConfig pool = new ConnectionPoolConfig();
+        pool.setMaxIdle(0);
+        return new JedisClient(RedisClient.builder()
+                .hostAndPort(address.host(), address.port())
+                .poolConfig(pool)
+                .clientConfig(DefaultJedisClientConfig.builder()
+                        .ssl(true)
+                        .sslSocketFactory(sockets)
+                        .credentialsProvider(() -> new DefaultRedisCredentials("default", password.get()))
+                        .build())
+                .build());
     }
 
     @Override

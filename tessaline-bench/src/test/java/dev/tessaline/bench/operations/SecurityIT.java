@@ -8,14 +8,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tessaline.bench.cluster.ClusterSettings;
 import dev.tessaline.bench.cluster.LocalCluster;
 import dev.tessaline.bench.cluster.LoopbackHosts;
-import dev.tessaline.bench.cluster.NodeHttp;
 import dev.tessaline.bench.cluster.NodeProcess;
 import dev.tessaline.bench.cluster.Polling;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,16 +38,8 @@ class SecurityIT {
         Path authorityFile = writeFile("authority.pem", authority.getCertificatePEM());
         ClusterSettings settings = ClusterSettings.createSmall(directory)
                 .withStartArguments("--config=" + writeConfigFile(authority, authorityFile));
-        try (LocalCluster cluster = new LocalCluster(settings, new LoopbackHosts(0))) {
-            for (String rack : LocalCluster.RACKS) {
-                cluster.addNode(rack);
-            }
-            cluster.startStoppedNodes();
+        try (LocalCluster cluster = startBlankNodes(settings)) {
             NodeProcess node = cluster.getNode(0);
-            Polling.waitUntil(
-                    "the node listens",
-                    TIMEOUT,
-                    () -> NodeHttp.fetchBody(node.getAddress(), "/status").isPresent());
             String host = formatHostFlag(node);
             String tls = "--tls-ca-file=" + authorityFile;
 
@@ -50,9 +48,16 @@ class SecurityIT {
                     .assertSuccess();
             runTessaline("set", "key", "value", host, tls).assertFailure(1, "NOAUTH");
             runTessaline("set", "key", "value", host, tls, "--password=client").assertSuccess();
-            assertThat(runTessaline("get", "key", formatHostFlag(cluster.getNode(1)), tls, "--password=client")
+            assertThat(runTessaline(
+                                    "get",
+                                    "key",
+                                    formatHostFlag(cluster.getNode(1)),
+                                    tls,
+                                    "--read-only-password=reader")
                             .assertSuccess())
                     .isEqualTo("value");
+            runTessaline("set", "key", "other", host, tls, "--password=reader").assertFailure(1, "NOPERM");
+            runTessaline("status", host, tls, "--password=reader").assertFailure(1, "NOPERM");
 
             runTessaline("get", "key", host, "--password=client").assertFailure(1, "needs --tls");
             Path otherAuthorityFile = writeFile("other.pem", createAuthority().getCertificatePEM());
@@ -63,25 +68,125 @@ class SecurityIT {
         }
     }
 
-    private Path writeConfigFile(X509Bundle authority, Path authorityFile) throws Exception {
-        X509Bundle identity = new CertificateBuilder()
+    /** The procedures of docs/security.md. Each node loads its files at another time, as their polls are not aligned. */
+    @Test
+    void everyCredentialRotatesUnderLoad() throws Exception {
+        X509Bundle oldAuthority = createAuthority();
+        X509Bundle newAuthority = createAuthority();
+        Path authorityFile = writeFile("authority.pem", oldAuthority.getCertificatePEM());
+        ClusterSettings settings = ClusterSettings.createSmall(directory)
+                .withStartArguments("--config=" + writeConfigFile(oldAuthority, authorityFile));
+        try (LocalCluster cluster = startBlankNodes(settings)) {
+            NodeProcess node = cluster.getNode(0);
+            String host = formatHostFlag(node);
+            String tls = "--tls-ca-file=" + authorityFile;
+            runTessaline("init", "--expect=3", host, tls, "--admin-password=admin")
+                    .assertSuccess();
+            var password = new AtomicReference<>("client");
+            var context = (JdkSslContext) SslContextBuilder.forClient()
+                    .sslProvider(SslProvider.JDK)
+                    .trustManager(oldAuthority.getCertificate(), newAuthority.getCertificate())
+                    .build();
+            try (StockClient client = JedisClient.createReconnecting(
+                    node.getAddress(), context.context().getSocketFactory(), password::get)) {
+                ClientSession session = new ClientSession("rotation", StockClient.Mode.PLAIN, client);
+                X509Bundle newIdentity = createIdentity(newAuthority);
+                assertThat(ClientSession.collectErrorsDuring(List.of(session), () -> {
+                            writeSecrets(cluster, "%s\nnew %<s");
+                            password.set("new client");
+                            writeSecrets(cluster, "new %s\n%<s");
+                            writeSecrets(cluster, "new %s");
+                            reloadFiles(
+                                    cluster,
+                                    "the peer certificates",
+                                    () -> writeFile(
+                                            "authority.pem",
+                                            oldAuthority.getCertificatePEM() + newAuthority.getCertificatePEM()));
+                            reloadFiles(cluster, "the peer certificates", () -> writeIdentity(newIdentity));
+                            reloadFiles(
+                                    cluster,
+                                    "the peer certificates",
+                                    () -> writeFile("authority.pem", newAuthority.getCertificatePEM()));
+                            // The restarted node knows only the new credentials, and is then part of every majority.
+                            cluster.getNode(1).terminate();
+                            cluster.getNode(1).start();
+                            cluster.getNode(1).waitUntilReady(TIMEOUT);
+                            cluster.getNode(2).terminate();
+                        }))
+                        .isEmpty();
+                session.checkAcknowledgedKeys();
+            }
+            runTessaline("set", "key", "value", host, tls, "--password=client").assertFailure(1, "WRONGPASS");
+            runTessaline("locate", "key", host, tls, "--admin-password=admin").assertFailure(1, "WRONGPASS");
+            runTessaline("locate", "key", host, tls, "--admin-password=new admin")
+                    .assertSuccess();
+            assertThat(node.getLogFile()).content().doesNotContain("rejected peer", "cannot reload");
+        }
+    }
+
+    private static LocalCluster startBlankNodes(ClusterSettings settings) throws Exception {
+        LocalCluster cluster = new LocalCluster(settings, new LoopbackHosts(0));
+        for (String rack : LocalCluster.RACKS) {
+            cluster.addNode(rack);
+        }
+        cluster.startStoppedNodes();
+        cluster.getNode(0).waitUntilListening(TIMEOUT);
+        return cluster;
+    }
+
+    private void writeSecrets(LocalCluster cluster, String format) throws IOException, InterruptedException {
+        reloadFiles(cluster, "the secrets", () -> writeSecrets(format));
+    }
+
+    /** Writes each secret's file, whose name is the argument of {@code format}. */
+    private void writeSecrets(String format) throws IOException {
+        for (String name : List.of("reader", "client", "admin", "secret")) {
+            writeFile(name, format.formatted(name));
+        }
+    }
+
+    private static void reloadFiles(LocalCluster cluster, String description, ClientSession.ClusterChange change)
+            throws IOException, InterruptedException {
+        Map<NodeProcess, Integer> logLengths = new HashMap<>();
+        for (NodeProcess node : cluster.getNodes()) {
+            logLengths.put(node, Files.readString(node.getLogFile()).length());
+        }
+        change.apply();
+        for (NodeProcess node : cluster.getNodes()) {
+            Polling.waitUntil(
+                    node + " reloads " + description,
+                    TIMEOUT,
+                    () -> Files.readString(node.getLogFile()).indexOf("reloaded " + description, logLengths.get(node))
+                            >= 0);
+        }
+    }
+
+    private static X509Bundle createIdentity(X509Bundle authority) throws Exception {
+        return new CertificateBuilder()
                 .subject("CN=node")
                 .addSanIpAddress("127.0.0.1")
                 .buildIssuedBy(authority);
+    }
+
+    private void writeIdentity(X509Bundle identity) throws IOException {
+        writeFile("node.pem", identity.getCertificatePEM());
+        writeFile("node.key", identity.getPrivateKeyPEM());
+    }
+
+    private Path writeConfigFile(X509Bundle authority, Path authorityFile) throws Exception {
+        writeIdentity(createIdentity(authority));
+        writeSecrets("%s\n");
         return writeFile("tessaline.conf", """
-                password = client
-                admin-password = admin
-                cluster-secret-file = %s
-                tls-cert-file = %s
-                peer-tls-cert-file = %<s
-                tls-key-file = %s
-                peer-tls-key-file = %<s
-                peer-tls-ca-file = %s
-                """.formatted(
-                        writeFile("secret", "peer secret\n"),
-                        writeFile("node.pem", identity.getCertificatePEM()),
-                        writeFile("node.key", identity.getPrivateKeyPEM()),
-                        authorityFile));
+                read-only-password-file = %s/reader
+                password-file = %<s/client
+                admin-password-file = %<s/admin
+                cluster-secret-file = %<s/secret
+                tls-cert-file = %<s/node.pem
+                peer-tls-cert-file = %<s/node.pem
+                tls-key-file = %<s/node.key
+                peer-tls-key-file = %<s/node.key
+                peer-tls-ca-file = %2$s
+                """.formatted(directory, authorityFile));
     }
 
     private static X509Bundle createAuthority() throws Exception {

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.server.client.ClientException.Kind;
-import dev.tessaline.server.config.Credentials;
+import dev.tessaline.server.resp.Passwords;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -90,11 +90,13 @@ public final class NodeClient implements AutoCloseable {
         Socket socket = openSocket();
         Connection newConnection = new Connection(() -> socket);
         connection = newConnection;
-        Credentials credentials = settings.credentials();
-        if (credentials.adminPassword() != null) {
-            executeCommand("AUTH", "admin", credentials.adminPassword());
-        } else if (credentials.clientPassword() != null) {
-            executeCommand("AUTH", credentials.clientPassword());
+        Passwords passwords = settings.credentials().passwords();
+        if (!passwords.admin().isEmpty()) {
+            executeCommand("AUTH", "admin", passwords.admin().getFirst());
+        } else if (!passwords.client().isEmpty()) {
+            executeCommand("AUTH", passwords.client().getFirst());
+        } else if (!passwords.readOnly().isEmpty()) {
+            executeCommand("AUTH", passwords.readOnly().getFirst());
         }
         return newConnection;
     }

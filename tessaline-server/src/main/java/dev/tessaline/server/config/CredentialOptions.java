@@ -1,6 +1,8 @@
 package dev.tessaline.server.config;
 
+import dev.tessaline.server.resp.Passwords;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -10,9 +12,13 @@ import picocli.CommandLine.Option;
 public final class CredentialOptions {
     private static final String CLUSTER_SECRET_VARIABLE = "TESSALINE_CLUSTER_SECRET";
     private static final String PASSWORD_VARIABLE = "TESSALINE_PASSWORD";
+    private static final String READ_ONLY_PASSWORD_VARIABLE = "TESSALINE_READ_ONLY_PASSWORD";
     private static final String ADMIN_PASSWORD_VARIABLE = "TESSALINE_ADMIN_PASSWORD";
     public static final Set<String> ENVIRONMENT_VARIABLES =
-            Set.of(CLUSTER_SECRET_VARIABLE, PASSWORD_VARIABLE, ADMIN_PASSWORD_VARIABLE);
+            Set.of(CLUSTER_SECRET_VARIABLE, PASSWORD_VARIABLE, READ_ONLY_PASSWORD_VARIABLE, ADMIN_PASSWORD_VARIABLE);
+
+    /** The old and the new secret of a rotation. */
+    private static final int MAX_SECRETS_PER_FILE = 2;
 
     @Option(
             names = "--password",
@@ -22,6 +28,18 @@ public final class CredentialOptions {
 
     @Option(names = "--password-file", paramLabel = "FILE", description = "File that contains the client password.")
     private @Nullable Path passwordFile;
+
+    @Option(
+            names = "--read-only-password",
+            paramLabel = "TEXT",
+            description = "Client password that allows no writes. Default: $" + READ_ONLY_PASSWORD_VARIABLE + ".")
+    private @Nullable String readOnlyPassword;
+
+    @Option(
+            names = "--read-only-password-file",
+            paramLabel = "FILE",
+            description = "File that contains the read-only password.")
+    private @Nullable Path readOnlyPasswordFile;
 
     @Option(
             names = "--admin-password",
@@ -50,28 +68,57 @@ public final class CredentialOptions {
 
     public Credentials loadCredentials(Map<String, String> environment) {
         return new Credentials(
-                loadSecret(
+                loadSecrets(
                         "--cluster-secret", clusterSecret, clusterSecretFile, environment.get(CLUSTER_SECRET_VARIABLE)),
-                loadSecret("--password", password, passwordFile, environment.get(PASSWORD_VARIABLE)),
-                loadSecret(
-                        "--admin-password",
-                        adminPassword,
-                        adminPasswordFile,
-                        environment.get(ADMIN_PASSWORD_VARIABLE)));
+                new Passwords(
+                        loadSecrets(
+                                "--read-only-password",
+                                readOnlyPassword,
+                                readOnlyPasswordFile,
+                                environment.get(READ_ONLY_PASSWORD_VARIABLE)),
+                        loadSecrets("--password", password, passwordFile, environment.get(PASSWORD_VARIABLE)),
+                        loadSecrets(
+                                "--admin-password",
+                                adminPassword,
+                                adminPasswordFile,
+                                environment.get(ADMIN_PASSWORD_VARIABLE))));
     }
 
-    private static @Nullable String loadSecret(
+    List<Path> getFiles() {
+        return TextFiles.listConfigured(clusterSecretFile, readOnlyPasswordFile, passwordFile, adminPasswordFile);
+    }
+
+    private static List<String> loadSecrets(
             String flag, @Nullable String value, @Nullable Path file, @Nullable String environmentValue) {
         if (value != null && file != null) {
             throw new ConfigurationException("%s and %s-file are both set; keep one".formatted(flag, flag));
         }
-        String secret = file != null ? TextFiles.readText(flag + "-file", file).strip() : value;
-        if (secret == null) {
-            return environmentValue == null || environmentValue.isEmpty() ? null : environmentValue;
+        if (file != null) {
+            return readSecrets(flag + "-file", file);
         }
-        if (secret.isEmpty()) {
-            throw new ConfigurationException((file == null ? flag : flag + "-file " + file) + " is empty");
+        if (value == null) {
+            return environmentValue == null || environmentValue.isEmpty() ? List.of() : List.of(environmentValue);
         }
-        return secret;
+        if (value.isEmpty()) {
+            throw new ConfigurationException(flag + " is empty");
+        }
+        return List.of(value);
+    }
+
+    private static List<String> readSecrets(String flag, Path file) {
+        List<String> secrets = TextFiles.readText(flag, file)
+                .lines()
+                .map(String::strip)
+                .filter(line -> !line.isEmpty())
+                .toList();
+        if (secrets.isEmpty()) {
+            throw new ConfigurationException("%s %s is empty".formatted(flag, file));
+        }
+        if (secrets.size() > MAX_SECRETS_PER_FILE) {
+            throw new ConfigurationException(
+                    "%s %s has %d lines; expected one secret, or one per line for the old and the new secret"
+                            .formatted(flag, file, secrets.size()));
+        }
+        return secrets;
     }
 }

@@ -2,23 +2,53 @@ package dev.tessaline.server.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tessaline.server.resp.Passwords;
 import dev.tessaline.server.transport.ClusterSecret;
+import java.util.Collections;
 import java.util.HexFormat;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.stream.Stream;
 
-/** The three secrets of a cluster; each is null if it is not configured. */
-public record Credentials(
-        @Nullable String clusterSecret,
-        @Nullable String clientPassword,
-        @Nullable String adminPassword) {
-    public static final Credentials NONE = new Credentials(null, null, null);
+/**
+ * The secrets of a cluster. Each list is empty if its secret is not configured, and has two values during a rotation. Both
+ * are then accepted, and the first is sent.
+ */
+public record Credentials(List<String> clusterSecrets, Passwords passwords) {
+    public static final Credentials NONE = new Credentials(List.of(), Passwords.NONE);
 
     private static final String ADMIN_PASSWORD_LABEL = "tessaline admin password";
 
     /** Without an explicit admin password, one is derived, so that the cluster secret is never sent to a client port. */
     public Credentials {
-        if (adminPassword == null && clusterSecret != null) {
-            adminPassword = deriveAdminPassword(clusterSecret);
+        if (passwords.admin().isEmpty()) {
+            passwords = new Passwords(
+                    passwords.readOnly(),
+                    passwords.client(),
+                    clusterSecrets.stream()
+                            .map(Credentials::deriveAdminPassword)
+                            .toList());
+        }
+    }
+
+    /** Rejects the credentials of a node if one of them would grant the access of another. */
+    void checkSeparation() {
+        if (!passwords.client().isEmpty() && passwords.admin().isEmpty()) {
+            throw new ConfigurationException("--password needs --admin-password or --cluster-secret, because"
+                    + " administrative commands have a credential of their own");
+        }
+        if (!passwords.readOnly().isEmpty() && passwords.client().isEmpty()) {
+            throw new ConfigurationException(
+                    "--read-only-password needs --password, because clients could otherwise write without a password");
+        }
+        List<String> privileged = Stream.concat(passwords.admin().stream(), clusterSecrets.stream())
+                .toList();
+        if (!Collections.disjoint(passwords.client(), privileged)) {
+            throw new ConfigurationException("--password must differ from --admin-password and --cluster-secret");
+        }
+        if (!Collections.disjoint(passwords.readOnly(), privileged)
+                || !Collections.disjoint(passwords.readOnly(), passwords.client())) {
+            throw new ConfigurationException(
+                    "--read-only-password must differ from --password, --admin-password and --cluster-secret");
         }
     }
 

@@ -120,7 +120,7 @@ public final class NodeOptions {
     @Mixin
     private final TuningOptions tuningOptions = new TuningOptions();
 
-    private Credentials credentials = Credentials.NONE;
+    private @Nullable Reloadable<Credentials> credentials;
 
     /** Returns the validated settings of {@code arguments}, whatever the environment holds. */
     public static NodeOptions parseArguments(String... arguments) {
@@ -149,8 +149,7 @@ public final class NodeOptions {
             throw new ConfigurationException(String.valueOf(failure.getMessage()), failure);
         }
         requireSetting("data-dir", dataDirectory);
-        credentials = credentialOptions.loadCredentials(environment);
-        validateCredentials();
+        credentials = new Reloadable<>("the secrets", credentialOptions.getFiles(), () -> loadCredentials(environment));
         validateAdvertisedAddress();
     }
 
@@ -161,24 +160,18 @@ public final class NodeOptions {
         }
     }
 
-    private void validateCredentials() {
-        String clientPassword = credentials.clientPassword();
+    private Credentials loadCredentials(Map<String, String> environment) {
+        Credentials loaded = credentialOptions.loadCredentials(environment);
         if (!insecure
                 && !resolveListenAddress().isLoopbackAddress()
-                && (credentials.clusterSecret() == null || clientPassword == null)) {
+                && (loaded.clusterSecrets().isEmpty()
+                        || loaded.passwords().client().isEmpty())) {
             throw new ConfigurationException(
                     "--listen " + listenHost + " is not a loopback address, so it needs a cluster"
                             + " secret (--cluster-secret-file) and a client password (--password-file), or --insecure");
         }
-        if (clientPassword != null && credentials.adminPassword() == null) {
-            throw new ConfigurationException("--password needs --admin-password or --cluster-secret, because"
-                    + " administrative commands have a credential of their own");
-        }
-        if (clientPassword != null
-                && (clientPassword.equals(credentials.adminPassword())
-                        || clientPassword.equals(credentials.clusterSecret()))) {
-            throw new ConfigurationException("--password must differ from --admin-password and --cluster-secret");
-        }
+        loaded.checkSeparation();
+        return loaded;
     }
 
     private void validateAdvertisedAddress() {
@@ -265,8 +258,8 @@ public final class NodeOptions {
         return tokenCount;
     }
 
-    public Credentials getCredentials() {
-        return credentials;
+    public Reloadable<Credentials> getCredentials() {
+        return Objects.requireNonNull(credentials);
     }
 
     public TuningOptions getTuningOptions() {

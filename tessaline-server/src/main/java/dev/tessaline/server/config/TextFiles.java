@@ -6,6 +6,10 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Helpers for the UTF-8 files that operators edit. */
 public final class TextFiles {
@@ -21,6 +25,11 @@ public final class TextFiles {
             throw new ConfigurationException(
                     "cannot read %s %s: %s".formatted(settingName, file, describeFailure(failure)), failure);
         }
+    }
+
+    /** Returns those of {@code files} whose flag is set. */
+    static List<Path> listConfigured(@Nullable Path... files) {
+        return Stream.of(files).filter(Objects::nonNull).toList();
     }
 
     public static String removeByteOrderMark(String text) {

@@ -9,6 +9,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,14 @@ public final class TlsOptions {
             paramLabel = "FILE",
             description = "Certificate authorities that sign the peers' certificates.")
     private @Nullable Path peerAuthorityFile;
+
+    public List<Path> getClientPortFiles() {
+        return TextFiles.listConfigured(certificateFile, keyFile);
+    }
+
+    public List<Path> getPeerFiles() {
+        return TextFiles.listConfigured(peerCertificateFile, peerKeyFile, peerAuthorityFile);
+    }
 
     /** Returns the context of the client port, or null if it serves plain text. */
     public @Nullable SslContext createClientPortContext() {

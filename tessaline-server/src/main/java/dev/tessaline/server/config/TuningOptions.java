@@ -10,6 +10,7 @@ import dev.tessaline.core.runtime.EventLog;
 import dev.tessaline.server.resp.RespSettings;
 import dev.tessaline.server.transport.DescriptorLimits;
 import java.time.Duration;
+import java.util.function.Supplier;
 import picocli.CommandLine.Option;
 
 /** The limits and timing of a node, and the component settings that follow from them. */
@@ -84,7 +85,7 @@ public final class TuningOptions {
                 RepairSettings.DEFAULT.fitToMemory(memoryBytes).withStreamingRate(streamBytesPerSecond));
     }
 
-    public RespSettings createRespSettings(Credentials credentials, long heapBytes, EventLog log) {
+    public RespSettings createRespSettings(Supplier<Credentials> credentials, long heapBytes, EventLog log) {
         DescriptorLimits limits = DescriptorLimits.ofProcess();
         int clientCount = Math.min(maxClientCount, limits.getMaxClientCount());
         if (clientCount < maxClientCount) {
@@ -97,8 +98,7 @@ public final class TuningOptions {
                                     DescriptorLimits.getRequiredDescriptorCount(maxClientCount)));
         }
         return new RespSettings(
-                credentials.clientPassword(),
-                credentials.adminPassword(),
+                () -> credentials.get().passwords(),
                 clientCount,
                 heapBytes / 4,
                 Duration.ofMillis(requestTimeoutMillis));

@@ -17,15 +17,17 @@ import dev.tessaline.server.admin.PrometheusMetrics;
 import dev.tessaline.server.backup.task.BackupEndpoint;
 import dev.tessaline.server.backup.task.TaskSettings;
 import dev.tessaline.server.config.NodeOptions;
+import dev.tessaline.server.config.Reloadable;
+import dev.tessaline.server.config.TlsOptions;
 import dev.tessaline.server.resp.RespServer;
 import dev.tessaline.server.storage.StorageEngine;
 import dev.tessaline.server.storage.directory.ResourceScope;
 import dev.tessaline.server.storage.memory.StorageSettings;
-import dev.tessaline.server.transport.ClusterSecret;
 import dev.tessaline.server.transport.EventLoops;
 import dev.tessaline.server.transport.NettyEventLoop;
 import dev.tessaline.server.transport.PeerNetwork;
 import dev.tessaline.server.transport.PeerNetworkSettings;
+import dev.tessaline.server.transport.PeerNetworkSettings.Tls;
 import io.netty.handler.ssl.SslContext;
 import java.io.File;
 import java.io.IOException;
@@ -33,10 +35,10 @@ import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The threads, files and sockets of one run of a node, connected to the protocol core. Confined to the main thread. */
 final class NodeRuntime {
@@ -77,8 +79,13 @@ final class NodeRuntime {
                 Math.min(options.getHeapMemoryBytes(), Runtime.getRuntime().maxMemory());
         this.resources = resources;
         this.stopListener = stopListener;
-        SslContext clientTls = options.getTlsOptions().createClientPortContext();
-        PeerNetworkSettings networkSettings = createNetworkSettings();
+        TlsOptions tls = options.getTlsOptions();
+        Reloadable<@Nullable SslContext> clientTls = new Reloadable<@Nullable SslContext>(
+                "the client certificates", tls.getClientPortFiles(), tls::createClientPortContext);
+        Reloadable<@Nullable Tls> peerTls =
+                new Reloadable<@Nullable Tls>("the peer certificates", tls.getPeerFiles(), tls::createPeerContexts);
+        resources.add(new CredentialReloader(List.of(options.getCredentials(), clientTls, peerTls), log, metrics));
+        PeerNetworkSettings networkSettings = createNetworkSettings(peerTls);
         StorageEngine storage = resources.add(StorageEngine.open(
                 options.getDataDirectory(),
                 new StorageSettings(options.getStorageMemoryBytes()),
@@ -144,12 +151,11 @@ final class NodeRuntime {
         Thread.sleep(PEER_DRAIN_DELAY);
     }
 
-    private PeerNetworkSettings createNetworkSettings() {
+    private PeerNetworkSettings createNetworkSettings(Reloadable<@Nullable Tls> peerTls) {
         return new PeerNetworkSettings(
                 getListenAddress(options.getAdvertisedAddress().getPeerPort()),
-                new ClusterSecret(
-                        Objects.requireNonNullElse(options.getCredentials().clusterSecret(), "")),
-                options.getTlsOptions().createPeerContexts(),
+                () -> options.getCredentials().get().clusterSecrets(),
+                peerTls,
                 heapBytes / 6,
                 Math.max(MIN_LARGE_FRAME_LIMIT_BYTES, heapBytes / 16));
     }

@@ -4,42 +4,46 @@ import dev.tessaline.server.resp.ClientSession.Access;
 import dev.tessaline.server.resp.protocol.CommandException;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.function.Supplier;
 
 /** Checks the passwords of the two users, {@code default} and {@code admin}. Thread-safe. */
 final class Authenticator {
     static final String DEFAULT_USER = "default";
     private static final String ADMIN_USER = "admin";
 
-    private final @Nullable String clientPassword;
-    private final @Nullable String adminPassword;
+    private final Supplier<Passwords> passwords;
 
     Authenticator(RespSettings settings) {
-        this.clientPassword = settings.clientPassword();
-        this.adminPassword = settings.adminPassword();
+        this.passwords = settings.passwords();
     }
 
     Access getInitialAccess() {
-        return clientPassword == null ? getDefaultUserAccess() : Access.NONE;
+        return passwords.get().client().isEmpty() ? getDefaultUserAccess() : Access.NONE;
     }
 
     /** Returns the access of {@code user}, or refuses the current command. */
     Access authenticate(String user, byte[] password) {
-        if (user.equals(DEFAULT_USER) && (clientPassword == null || matches(password, clientPassword))) {
+        Passwords accepted = passwords.get();
+        if (user.equals(DEFAULT_USER) && (accepted.client().isEmpty() || matchesAny(password, accepted.client()))) {
             return getDefaultUserAccess();
         }
-        if (user.equals(ADMIN_USER) && adminPassword != null && matches(password, adminPassword)) {
+        if (user.equals(DEFAULT_USER) && matchesAny(password, accepted.readOnly())) {
+            return Access.READ_ONLY;
+        }
+        if (user.equals(ADMIN_USER) && matchesAny(password, accepted.admin())) {
             return Access.ADMIN;
         }
         throw new CommandException("WRONGPASS invalid username-password pair or user is disabled.");
     }
 
     private Access getDefaultUserAccess() {
-        return adminPassword == null ? Access.ADMIN : Access.DATA;
+        return passwords.get().admin().isEmpty() ? Access.ADMIN : Access.DATA;
     }
 
-    /** The time that this takes depends only on the length of {@code actual}. */
-    private static boolean matches(byte[] actual, String expected) {
-        return MessageDigest.isEqual(actual, expected.getBytes(StandardCharsets.UTF_8));
+    /** The time of each comparison depends only on the length of {@code actual}. */
+    private static boolean matchesAny(byte[] actual, List<String> expected) {
+        return expected.stream()
+                .anyMatch(password -> MessageDigest.isEqual(actual, password.getBytes(StandardCharsets.UTF_8)));
     }
 }

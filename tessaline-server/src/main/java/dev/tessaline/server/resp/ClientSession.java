@@ -9,6 +9,7 @@ final class ClientSession {
     /** What the credentials of a connection allow. */
     enum Access {
         NONE,
+        READ_ONLY,
         DATA,
         ADMIN
     }

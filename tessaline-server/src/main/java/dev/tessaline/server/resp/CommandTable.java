@@ -80,6 +80,10 @@ final class CommandTable {
         if (command.category() == Category.ADMIN && session.access != Access.ADMIN) {
             throw new CommandException("NOPERM this command needs the admin password (AUTH admin <password>)");
         }
+        if (command.category() == Category.WRITE && session.access == Access.READ_ONLY) {
+            throw new CommandException(
+                    "NOPERM the read-only password does not allow the '%s' command".formatted(command.name()));
+        }
         if (session.inTransaction
                 && command.category() != Category.TRANSACTION
                 && command.category() != Category.HANDSHAKE) {

@@ -27,6 +27,7 @@ import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +51,7 @@ public final class RespServer implements AutoCloseable {
 
     private final RespSettings settings;
     private final EventLoops loops;
-    private final @Nullable SslContext sslContext;
+    private final Supplier<@Nullable SslContext> sslContextSource;
     private final ServerState state;
     private final CommandTable commands;
     private final ChannelGroup clientChannels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
@@ -63,10 +64,10 @@ public final class RespServer implements AutoCloseable {
             ClusterClock clusterClock,
             Metrics metrics,
             AdminHandler adminHandler,
-            @Nullable SslContext sslContext) {
+            Supplier<@Nullable SslContext> sslContextSource) {
         this.settings = settings;
         this.loops = loops;
-        this.sslContext = sslContext;
+        this.sslContextSource = sslContextSource;
         this.state = new ServerState(settings, loops, clock, clusterClock, metrics);
         this.commands = new CommandTable(state, adminHandler);
     }
@@ -121,6 +122,7 @@ public final class RespServer implements AutoCloseable {
     }
 
     private void acceptConnection(Channel channel) {
+        SslContext sslContext = sslContextSource.get();
         if (sslContext != null) {
             channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
         }

@@ -1,22 +1,55 @@
 package dev.tessaline.server.transport;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 
-/** The key that authenticates peer connections and datagrams. Nodes without a configured secret share the empty one. */
+/**
+ * The keys that authenticate peer connections and datagrams. A node signs with its first secret and accepts any. Nodes without
+ * a configured secret share the empty one. Not thread-safe.
+ */
 public final class ClusterSecret {
     private static final String ALGORITHM = "HmacSHA256";
 
-    private final String key;
+    private final Supplier<List<String>> secretSource;
+    private @Nullable List<String> secrets;
+    private List<Mac> macs = List.of();
 
-    public ClusterSecret(String secret) {
-        key = "tessaline peer key:" + secret;
+    ClusterSecret(Supplier<List<String>> secretSource) {
+        this.secretSource = secretSource;
     }
 
-    Mac createMac() {
-        return createMac(key);
+    /** Returns the first {@code tagLength} bytes of the HMAC of the remaining bytes of {@code content}. */
+    byte[] computeTag(ByteBuffer content, int tagLength) {
+        return computeTag(getMacs().getFirst(), content, tagLength);
+    }
+
+    private static byte[] computeTag(Mac mac, ByteBuffer content, int tagLength) {
+        mac.update(content.duplicate());
+        return Arrays.copyOf(mac.doFinal(), tagLength);
+    }
+
+    boolean isAuthentic(ByteBuffer content, byte[] tag) {
+        return getMacs().stream().anyMatch(mac -> MessageDigest.isEqual(computeTag(mac, content, tag.length), tag));
+    }
+
+    private List<Mac> getMacs() {
+        List<String> presentSecrets = secretSource.get();
+        if (!presentSecrets.equals(secrets)) {
+            secrets = presentSecrets;
+            macs = (secrets.isEmpty() ? Stream.of("") : secrets.stream())
+                    .map(secret -> createMac("tessaline peer key:" + secret))
+                    .toList();
+        }
+        return macs;
     }
 
     /** Returns an HMAC-SHA256 under the UTF-8 bytes of {@code key}. */

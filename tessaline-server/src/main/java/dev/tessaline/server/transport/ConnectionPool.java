@@ -112,7 +112,7 @@ final class ConnectionPool {
     }
 
     private void connect(PeerConnection connection, Route route, InetSocketAddress address) {
-        PeerNetworkSettings.Tls tls = network.settings().tls();
+        PeerNetworkSettings.Tls tls = network.settings().tls().get();
         Handshake handshake =
                 new Handshake(network, new Handshake.Purpose(route.lane(), loopIndex), (channel, _, _) -> {
                     if (tls != null) {
@@ -142,7 +142,7 @@ final class ConnectionPool {
     /** Completes the handshake of an accepted channel that is now registered with this loop. */
     void acceptChannel(Channel channel, Lane lane, byte[] localProof) {
         var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(localProof));
-        PeerNetworkSettings.Tls tls = network.settings().tls();
+        PeerNetworkSettings.Tls tls = network.settings().tls().get();
         if (tls != null) {
             channel.pipeline().addLast(tls.serverContext().newHandler(channel.alloc()));
         }

@@ -6,9 +6,7 @@ import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.wire.WireFormatException;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
-import java.security.MessageDigest;
-import java.util.Arrays;
-import javax.crypto.Mac;
+import java.nio.ByteBuffer;
 
 /**
  * Encodes and authenticates datagrams. Not thread-safe.
@@ -23,10 +21,10 @@ final class DatagramCodec {
     static final int MAX_DATAGRAM_BYTES = 1400;
     private static final int TAG_BYTES = 16;
 
-    private final Mac mac;
+    private final ClusterSecret secret;
 
     DatagramCodec(ClusterSecret secret) {
-        mac = secret.createMac();
+        this.secret = secret;
     }
 
     record Datagram(ProcessStamp stamp, int type, WireReader body) {}
@@ -37,7 +35,8 @@ final class DatagramCodec {
         stamp.encode(writer);
         writer.writeByte(message.getType());
         message.encode(writer);
-        writer.writeRaw(computeTag(writer.getBuffer(), writer.size()), 0, TAG_BYTES);
+        writer.writeRaw(
+                secret.computeTag(ByteBuffer.wrap(writer.getBuffer(), 0, writer.size()), TAG_BYTES), 0, TAG_BYTES);
         if (writer.size() > MAX_DATAGRAM_BYTES) {
             throw new IllegalStateException("a datagram must be at most %d bytes, got %d for message type %d"
                     .formatted(MAX_DATAGRAM_BYTES, writer.size(), message.getType()));
@@ -48,15 +47,10 @@ final class DatagramCodec {
     Datagram decode(byte[] bytes) {
         WireReader reader = new WireReader(bytes);
         WireReader content = reader.readSlice(bytes.length - TAG_BYTES);
-        if (!MessageDigest.isEqual(computeTag(bytes, content.getRemainingBytes()), reader.readRaw(TAG_BYTES))) {
+        if (!secret.isAuthentic(ByteBuffer.wrap(bytes, 0, content.getRemainingBytes()), reader.readRaw(TAG_BYTES))) {
             throw new WireFormatException("datagram was not authenticated with this node's cluster secret");
         }
         var _ = FeatureLevel.decode(content);
         return new Datagram(ProcessStamp.decode(content), content.readByte(), content);
-    }
-
-    private byte[] computeTag(byte[] bytes, int length) {
-        mac.update(bytes, 0, length);
-        return Arrays.copyOf(mac.doFinal(), TAG_BYTES);
     }
 }

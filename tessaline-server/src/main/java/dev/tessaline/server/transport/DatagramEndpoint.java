@@ -36,7 +36,7 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
         this.network = network;
         this.loop = loop;
         this.dispatcher = dispatcher;
-        this.codec = new DatagramCodec(network.settings().secret());
+        this.codec = new DatagramCodec(new ClusterSecret(network.settings().secrets()));
     }
 
     ChannelFuture bind() {

@@ -13,10 +13,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.AttributeKey;
-import java.security.MessageDigest;
+import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.List;
-import javax.crypto.Mac;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +53,7 @@ final class Handshake extends ByteToMessageDecoder {
     }
 
     private final NetworkContext network;
+    private final ClusterSecret secret;
     private final boolean opener;
     private final Listener listener;
     private Purpose purpose;
@@ -63,6 +63,7 @@ final class Handshake extends ByteToMessageDecoder {
     /** Creates the opener's side, or the acceptor's if {@code purpose} is null. */
     Handshake(NetworkContext network, @Nullable Purpose purpose, Listener listener) {
         this.network = network;
+        this.secret = new ClusterSecret(network.settings().secrets());
         this.opener = purpose != null;
         this.purpose = purpose != null ? purpose : new Purpose(Lane.CONTROL, 0);
         this.listener = listener;
@@ -96,7 +97,7 @@ final class Handshake extends ByteToMessageDecoder {
         writer.writeInt(MAGIC);
         network.localProcess().getFeatureLevel().encode(writer);
         network.localProcess().getSupportedLevel().encode(writer);
-        writer.writeBoolean(network.settings().tls() != null);
+        writer.writeBoolean(network.settings().tls().get() != null);
         writer.writeEnum(purpose.lane());
         writer.writeByte(purpose.loopIndex());
         writer.writeLong(network.localProcess().getClusterId());
@@ -122,7 +123,7 @@ final class Handshake extends ByteToMessageDecoder {
         Purpose requestedPurpose = validateHello(context.channel(), new WireReader(hello));
         peerHello = hello;
         if (opener) {
-            var _ = context.writeAndFlush(Unpooled.wrappedBuffer(computeProof(true)));
+            var _ = context.writeAndFlush(Unpooled.wrappedBuffer(computeProof()));
         } else {
             purpose = requestedPurpose;
         }
@@ -134,7 +135,7 @@ final class Handshake extends ByteToMessageDecoder {
         int peerMaxVersion = hello.readByte();
         WireVersion.checkOverlap(network.localProcess(), peerMinVersion, peerMaxVersion);
         channel.attr(PEER_MAX_VERSION).set(peerMaxVersion);
-        if (hello.readBoolean() != (network.settings().tls() != null)) {
+        if (hello.readBoolean() != (network.settings().tls().get() != null)) {
             throw new WireFormatException("peer TLS is enabled on only one side");
         }
         Purpose requestedPurpose = new Purpose(hello.readEnum(Lane.values()), hello.readByte());
@@ -151,19 +152,25 @@ final class Handshake extends ByteToMessageDecoder {
 
     private void receiveProof(ChannelHandlerContext context, ByteBuf input) {
         byte[] proof = ByteBufUtil.getBytes(input.readSlice(input.readableBytes()));
-        if (!MessageDigest.isEqual(computeProof(!opener), proof)) {
+
+        if (proof.length != PROOF_BYTES || !secret.isAuthentic(createTranscript(!opener), proof)) {
             throw new WireFormatException("connection was not authenticated with this node's cluster secret");
         }
         context.pipeline().remove(ReadTimeoutHandler.class);
         context.pipeline().remove(this);
-        listener.onAuthenticated(context.channel(), purpose, computeProof(opener));
+        listener.onAuthenticated(context.channel(), purpose, computeProof());
     }
 
-    private byte[] computeProof(boolean ofOpener) {
-        Mac mac = network.settings().secret().createMac();
-        mac.update((byte) (ofOpener ? 'O' : 'A'));
-        mac.update(opener ? localHello : peerHello);
-        return mac.doFinal(opener ? peerHello : localHello);
+    private byte[] computeProof() {
+        return secret.computeTag(createTranscript(opener), PROOF_BYTES);
+    }
+
+    private ByteBuffer createTranscript(boolean ofOpener) {
+        return ByteBuffer.allocate(1 + 2 * HELLO_BYTES)
+                .put((byte) (ofOpener ? 'O' : 'A'))
+                .put(opener ? localHello : peerHello)
+                .put(opener ? peerHello : localHello)
+                .flip();
     }
 
     @Override

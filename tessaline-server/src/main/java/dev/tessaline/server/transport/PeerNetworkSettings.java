@@ -2,20 +2,23 @@ package dev.tessaline.server.transport;
 
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How a node talks to its peers.
  *
  * @param listenAddress the local address and peer port, for TCP and UDP
- * @param tls mutual TLS for peer connections, or null for plain TCP
+ * @param secrets supplies the present cluster secrets
+ * @param tls supplies mutual TLS for new peer connections, or null for plain TCP
  * @param queueLimitBytes the memory for unsent frames, over all connections
  * @param largeFrameLimitBytes the memory for large frames in each direction
  */
 public record PeerNetworkSettings(
         InetSocketAddress listenAddress,
-        ClusterSecret secret,
-        @Nullable Tls tls,
+        Supplier<List<String>> secrets,
+        Supplier<@Nullable Tls> tls,
         long queueLimitBytes,
         long largeFrameLimitBytes) {
     /** The contexts for accepted and for opened connections. {@code serverContext} must require a client certificate. */

@@ -34,7 +34,7 @@ class StartSettingsTest {
         assertThat(options.resolveListenAddress().isLoopbackAddress()).isTrue();
         assertThat(options.getAdvertisedAddress()).hasToString("127.0.0.1:7379");
         assertThat(options.getTokenCount()).isEqualTo(256);
-        assertThat(options.getCredentials()).isEqualTo(Credentials.NONE);
+        assertThat(options.getCredentials().get()).isEqualTo(Credentials.NONE);
     }
 
     @Test
@@ -50,8 +50,8 @@ class StartSettingsTest {
         assertThat(options.getDataDirectory()).isEqualTo(Path.of("/var/my data"));
         assertThat(options.getSeeds()).containsExactly(new NodeAddress("a", 1), new NodeAddress("::1", 2));
         assertThat(options.getMemoryBytes()).isEqualTo(1L << 30);
-        assertThat(options.getCredentials().clientPassword()).isEqualTo("a#b\\c${d}");
-        assertThat(options.getCredentials().adminPassword()).isEqualTo("@x # y");
+        assertThat(options.getCredentials().get().passwords().client()).containsExactly("a#b\\c${d}");
+        assertThat(options.getCredentials().get().passwords().admin()).containsExactly("@x # y");
         assertThat(options.getAdvertisedAddress().port()).isEqualTo(7000);
     }
 
@@ -120,11 +120,12 @@ class StartSettingsTest {
 
         Credentials credentials = loadOptions(
                         Map.of("TESSALINE_PASSWORD", "unused", "TESSALINE_CLUSTER_SECRET", "from-environment"), flags)
-                .getCredentials();
+                .getCredentials()
+                .get();
 
-        assertThat(credentials.clientPassword()).isEqualTo("from-file");
-        assertThat(credentials.clusterSecret()).isEqualTo("from-environment");
-        assertThat(credentials.adminPassword()).matches("[0-9a-f]{64}");
+        assertThat(credentials.passwords().client()).containsExactly("from-file");
+        assertThat(credentials.clusterSecrets()).containsExactly("from-environment");
+        assertThat(credentials.passwords().admin().getFirst()).matches("[0-9a-f]{64}");
         assertThat(credentials.toString()).doesNotContain("from-");
     }
 

@@ -121,8 +121,11 @@ class RespServerTest {
 
     @Test
     void dataAndAdministrationNeedSeparatePasswords() throws IOException {
-        Client client = startAndConnect(
-                new RespSettings("data-password", "admin-password", 10, 1 << 20, Duration.ofSeconds(1)));
+        Client client = startAndConnect(new RespSettings(
+                () -> new Passwords(List.of(), List.of("data-password"), List.of("admin-password")),
+                10,
+                1 << 20,
+                Duration.ofSeconds(1)));
         assertThat(client.runInline("GET a")).startsWith("-NOAUTH ");
         assertThat(client.runInline("TESSALINE status")).startsWith("-NOAUTH ");
         assertThat(client.runInline("AUTH admin data-password")).startsWith("-WRONGPASS ");
@@ -219,7 +222,7 @@ class RespServerTest {
 
     @Test
     void explainsThatTheNodeHasNoClusterYet() throws IOException {
-        server = new TestServer(new RespSettings(null, null, 10, 1 << 20, Duration.ofMillis(50)));
+        server = new TestServer(new RespSettings(() -> Passwords.NONE, 10, 1 << 20, Duration.ofMillis(50)));
         Client client = server.connect();
         for (String command : List.of("GET a", "SET a v", "DEL a", "SCAN 0", "CLUSTER SLOTS")) {
             assertThat(client.runInline(command)).startsWith("-NOTREADY ").contains("tessaline init");
@@ -286,7 +289,7 @@ class RespServerTest {
 
     @Test
     void commandsWaitInOrderForANodeThatIsAboutToServe() throws IOException {
-        server = new TestServer(new RespSettings(null, null, 10, 1 << 20, Duration.ofSeconds(20)));
+        server = new TestServer(new RespSettings(() -> Passwords.NONE, 10, 1 << 20, Duration.ofSeconds(20)));
         Client client = server.connect();
         assertThat(client.runInline("PING\r\nSET a 1\r\nSET a 2")).isEqualTo("+PONG");
 

@@ -45,7 +45,13 @@ public final class TestServer implements AutoCloseable, Clock, PeerReachability 
         AdminHandler echoSubcommand =
                 arguments -> CompletableFuture.supplyAsync(() -> Reply.ofBytes(arguments.getFirst()));
         server = new RespServer(
-                settings, loops, this, () -> TimeBounds.ofExact(NOW_MILLIS * 1000), Metrics.NONE, echoSubcommand, null);
+                settings,
+                loops,
+                this,
+                () -> TimeBounds.ofExact(NOW_MILLIS * 1000),
+                Metrics.NONE,
+                echoSubcommand,
+                () -> null);
         address = server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     }
 
@@ -59,7 +65,8 @@ public final class TestServer implements AutoCloseable, Clock, PeerReachability 
     }
 
     static RespSettings createSettings(int maxConnections, long maxBufferedBytes) {
-        return new RespSettings(null, null, maxConnections, maxBufferedBytes, RespSettings.DEFAULT.requestTimeout());
+        return new RespSettings(
+                () -> Passwords.NONE, maxConnections, maxBufferedBytes, RespSettings.DEFAULT.requestTimeout());
     }
 
     void runOnControlLoop(Runnable task) {

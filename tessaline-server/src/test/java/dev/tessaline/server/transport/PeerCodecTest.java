@@ -10,6 +10,7 @@ import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.messaging.Transport;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.wire.WireFormatException;
+import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -18,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class PeerCodecTest {
     private static final ProcessStamp LARGEST_STAMP = new ProcessStamp(1, new NodeId(2), 3, -1, -1);
 
-    private final DatagramCodec codec = new DatagramCodec(new ClusterSecret("secret"));
+    private final DatagramCodec codec = new DatagramCodec(new ClusterSecret(() -> List.of("secret")));
 
     @Test
     void largestPayloadFitsInOneDatagram() {
@@ -29,6 +30,19 @@ class PeerCodecTest {
 
         assertThat(datagram).hasSizeLessThanOrEqualTo(1400);
         assertThat(codec.decode(datagram).stamp()).isEqualTo(LARGEST_STAMP);
+    }
+
+    @Test
+    void acceptsEitherSecretAndSignsWithTheFirst() {
+        DatagramCodec rotatingCodec = new DatagramCodec(new ClusterSecret(() -> List.of("new secret", "secret")));
+        TextMessage message = new TextMessage("text");
+
+        assertThat(rotatingCodec
+                        .decode(codec.encode(FeatureLevel.LATEST, LARGEST_STAMP, message))
+                        .stamp())
+                .isEqualTo(LARGEST_STAMP);
+        assertThatThrownBy(() -> codec.decode(rotatingCodec.encode(FeatureLevel.LATEST, LARGEST_STAMP, message)))
+                .hasMessageContaining("not authenticated");
     }
 
     @Property(seed = "1", tries = 300)

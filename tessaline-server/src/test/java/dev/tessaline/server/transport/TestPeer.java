@@ -36,7 +36,7 @@ final class TestPeer implements AutoCloseable, Metrics {
         process.setIdentity(clusterId, new NodeId(peerPort), 1);
         InetSocketAddress listenAddress = new InetSocketAddress(InetAddress.getLoopbackAddress(), peerPort);
         network = new PeerNetwork(
-                new PeerNetworkSettings(listenAddress, new ClusterSecret(secret), null, 3 << 20, 32 << 20),
+                new PeerNetworkSettings(listenAddress, () -> List.of(secret), () -> null, 3 << 20, 32 << 20),
                 loops,
                 process,
                 this);

@@ -1,0 +1,79 @@
+package dev.tessaline.server.config;
+
+import dev.tessaline.core.runtime.EventLog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A value that is loaded from files, and again when they change. Any thread may read it; one thread at a time calls {@link
+ * #reloadIfChanged}.
+ */
+public final class Reloadable<T extends @Nullable Object> implements Supplier<T> {
+    private final String description;
+    private final List<Path> files;
+    private final Supplier<T> loader;
+    private List<Map<String, Object>> loadedAttributes;
+    private List<Map<String, Object>> lastAttributes;
+    private volatile T value;
+    private volatile @Nullable String failureMessage;
+
+    /** @param loader reads {@code files}, or throws a {@link ConfigurationException} */
+    public Reloadable(String description, List<Path> files, Supplier<T> loader) {
+        this.description = description;
+        this.files = files;
+        this.loader = loader;
+        this.loadedAttributes = readAttributes(files);
+        this.lastAttributes = loadedAttributes;
+        this.value = loader.get();
+    }
+
+    @Override
+    public T get() {
+        return value;
+    }
+
+    /** Returns whether the files are invalid, so that the value is that of their earlier content. */
+    public boolean isOutdated() {
+        return failureMessage != null;
+    }
+
+    /** Loads files that have changed, unless they changed since the previous call and so may be half written. */
+    public void reloadIfChanged(EventLog log) {
+        List<Map<String, Object>> previousAttributes = lastAttributes;
+        lastAttributes = readAttributes(files);
+        if (!lastAttributes.equals(previousAttributes) || (lastAttributes.equals(loadedAttributes) && !isOutdated())) {
+            return;
+        }
+        try {
+            value = loader.get();
+            loadedAttributes = lastAttributes;
+            failureMessage = null;
+            log.info("reloaded " + description);
+        } catch (ConfigurationException failure) {
+            if (!Objects.equals(failureMessage, failure.getMessage())) {
+                log.warn("cannot reload %s, so the previous ones stay in use: %s"
+                        .formatted(description, failure.getMessage()));
+            }
+            failureMessage = failure.getMessage();
+        }
+    }
+
+    private static List<Map<String, Object>> readAttributes(List<Path> files) {
+        return files.stream().map(Reloadable::readAttributes).toList();
+    }
+
+    /** Returns nothing for a file that is missing or inaccessible, which the loader reports. */
+    private static Map<String, Object> readAttributes(Path file) {
+        try {
+            return Files.readAttributes(file, "fileKey,size,lastModifiedTime");
+        } catch (IOException _) {
+            return Map.of();
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package dev.tessaline.server.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.core.runtime.EventLog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ReloadableTest implements EventLog {
+    private final List<String> logLines = new ArrayList<>();
+    private Path file;
+    private Reloadable<Credentials> credentials;
+
+    @BeforeEach
+    void loadPassword(@TempDir Path directory) throws IOException {
+        file = Files.writeString(directory.resolve("password"), "old");
+        credentials = NodeOptions.parseArguments(
+                        "--name=n", "--rack=r", "--data-dir=d", "--admin-password=root", "--password-file=" + file)
+                .getCredentials();
+    }
+
+    @Test
+    void waitsUntilTheFileHasStoppedChanging() throws IOException {
+        Files.writeString(file, "n");
+        credentials.reloadIfChanged(this);
+        Files.writeString(file, "\uFEFFnew \r\n\r\nold\r\n");
+        credentials.reloadIfChanged(this);
+        assertThat(credentials.get().passwords().client()).containsExactly("old");
+
+        pollFile();
+
+        assertThat(credentials.get().passwords().client()).containsExactly("new", "old");
+        assertThat(logLines).containsExactly("reloaded the secrets");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', is empty", "root, must differ", "'a\nb\nc', has 3 lines"})
+    void keepsThePreviousValueWhileTheFileIsInvalid(String content, String expectedMessage) throws IOException {
+        Files.writeString(file, content);
+        pollFile();
+
+        assertThat(credentials.get().passwords().client()).containsExactly("old");
+        assertThat(credentials.isOutdated()).isTrue();
+        assertThat(logLines).singleElement().asString().contains(expectedMessage);
+
+        Files.writeString(file, "corrected");
+        pollFile();
+
+        assertThat(credentials.get().passwords().client()).containsExactly("corrected");
+        assertThat(credentials.isOutdated()).isFalse();
+    }
+
+    private void pollFile() {
+        for (int count = 0; count < 4; count++) {
+            credentials.reloadIfChanged(this);
+        }
+    }
+
+    @Override
+    public void info(String message) {
+        logLines.add(message);
+    }
+
+    @Override
+    public void warn(String message) {
+        logLines.add(message);
+    }
+}
