@@ -14,6 +14,7 @@ enum AuditScenario {
     CLOCK_JUMPS,
     DAMAGE,
     ROLLBACKS,
+    CLONE,
     FULL_DISKS,
     PURGES,
     MOVES,
@@ -28,6 +29,7 @@ enum AuditScenario {
             case CLOCK_JUMPS -> ProcessScenarios.runClockJumps(audit);
             case DAMAGE -> DiskScenarios.runDamage(audit);
             case ROLLBACKS -> DiskScenarios.runRollbacks(audit);
+            case CLONE -> DiskScenarios.runClone(audit);
             case FULL_DISKS -> DiskScenarios.runFullDisks(audit);
             case PURGES -> DiskScenarios.runPurges(audit);
             case MOVES -> TopologyScenarios.runMoves(audit);

@@ -7,17 +7,18 @@ import dev.tessaline.bench.cluster.Commands;
 import dev.tessaline.bench.cluster.NodeHttp;
 import dev.tessaline.bench.cluster.NodeProcess;
 import dev.tessaline.bench.cluster.Polling;
+import dev.tessaline.bench.faults.PrivateNetwork;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 
-/** Scenarios that wipe, roll back, corrupt and fill data directories. */
+/** Scenarios that wipe, roll back, clone, corrupt and fill data directories. */
 final class DiskScenarios {
     static final Duration MAX_CLOCK_OFFSET = Duration.ofSeconds(10);
 
@@ -51,14 +52,33 @@ final class DiskScenarios {
         audit.testbed.takeDiskSnapshot(node);
         loseRecentWrites(audit, node, "an old copy", () -> audit.testbed.restoreDiskSnapshot(node));
 
-        // A hard link keeps the marker's inode and creation time, as a block-level snapshot does.
-        Path marker = getFile(node, "MARKER").toPath();
-        Path oldMarker = Files.createLink(audit.cluster.getDirectory().resolve("MARKER.old"), marker);
         audit.testbed.takeDiskSnapshot(node);
-        loseRecentWrites(audit, node, "a block-level snapshot", () -> {
-            audit.testbed.restoreDiskSnapshot(node);
-            Files.move(oldMarker, marker, StandardCopyOption.ATOMIC_MOVE);
+        loseRecentWrites(
+                audit, node, "a snapshot after a reboot", () -> audit.testbed.restoreDiskSnapshotWithoutProof(node));
+    }
+
+    /** A clone starts beside a rack that is cut off. That side must refuse requests, and the clone must exit after the heal. */
+    static void runClone(AuditedCluster audit) throws IOException, InterruptedException {
+        NodeProcess original = audit.cluster.getNode(0);
+        NodeProcess clone = audit.cluster.addClone(original);
+        List<NodeProcess> minority =
+                Stream.concat(audit.getRack(2).stream(), Stream.of(clone)).toList();
+        List<NodeProcess> majority = audit.cluster.getNodesExcept(minority);
+        PrivateNetwork network = audit.testbed.getNetwork();
+        PrivateNetwork.Partition partition = network.createPartition(minority, majority, PrivateNetwork.Loss.BOTH_WAYS);
+        audit.testbed.takeDiskSnapshot(original);
+        audit.testbed.restoreDiskSnapshot(clone);
+        clone.start();
+        audit.cluster.waitUntilMember(clone, TIMEOUT);
+        audit.expectServed("a clone of %s runs and exits".formatted(original), majority, () -> {
+            audit.expectRefused("a rack reaches only a clone", minority);
+            network.healPartition(partition);
+            clone.awaitExit(TIMEOUT);
         });
+        if (!Files.readString(clone.getLogFile()).contains("also runs at " + original.getAddress())) {
+            audit.recording.addViolation("the clone did not name the address of its original");
+        }
+        audit.restoreCluster();
     }
 
     private static void loseRecentWrites(

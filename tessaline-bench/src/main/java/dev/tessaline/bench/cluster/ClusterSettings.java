@@ -35,6 +35,10 @@ public record ClusterSettings(
         return new ClusterSettings(directory, memory, cpuLists, List.of(arguments), javaOptions, launcher);
     }
 
+    ClusterSettings withDirectory(Path newDirectory) {
+        return new ClusterSettings(newDirectory, memory, cpuLists, startArguments, javaOptions, launcher);
+    }
+
     public ClusterSettings withLauncher(String newLauncher) {
         return new ClusterSettings(directory, memory, cpuLists, startArguments, javaOptions, newLauncher);
     }

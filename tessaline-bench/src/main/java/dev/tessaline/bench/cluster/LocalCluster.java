@@ -107,15 +107,22 @@ public final class LocalCluster implements AutoCloseable {
                     "-c",
                     settings.cpuLists().get(members.size() % settings.cpuLists().size())));
         }
-        NodeProcess node = new NodeProcess(
-                "n" + (index + 1),
-                rack,
-                host,
-                settings,
-                () -> getAddresses().stream().limit(MAX_SEED_COUNT).toList());
+        NodeProcess node = new NodeProcess("n" + (index + 1), rack, host, settings, this::getSeeds);
         allNodes.add(node);
         members.add(node);
         return node;
+    }
+
+    /** Defines a process with the name of {@code original} on another host and directory. It is not a member. */
+    public NodeProcess addClone(NodeProcess original) throws IOException, InterruptedException {
+        Path directory = Files.createDirectories(getDirectory().resolve("clone"));
+        allNodes.add(new NodeProcess(
+                original.getName(),
+                original.getRack(),
+                hosts.createHost(allNodes.size()),
+                settings.withDirectory(directory),
+                this::getSeeds));
+        return allNodes.getLast();
     }
 
     /** Records that a node has left or was removed, and kills its process if it still runs. */
@@ -218,6 +225,10 @@ public final class LocalCluster implements AutoCloseable {
             digests.add(status.get().tokenMapDigest() + "/" + status.get().pendingRangesDigest());
         }
         return digests.size() == 1 ? Optional.empty() : Optional.of("the nodes report different digests: " + digests);
+    }
+
+    private List<NodeAddress> getSeeds() {
+        return getAddresses().stream().limit(MAX_SEED_COUNT).toList();
     }
 
     private boolean isSettled(ClusterStatus status) {

@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.commons.io.FileUtils;
@@ -156,6 +157,13 @@ public final class NodeProcess {
     /** Deletes the data directory of a stopped node. */
     public void deleteData() throws IOException {
         FileUtils.deleteDirectory(getDataDirectory().toFile());
+    }
+
+    /** Deletes the proof that the disk of a stopped node is current, as a reboot of its machine would. */
+    public void deleteDiskProof() throws IOException {
+        Object userId = Files.getAttribute(getDataDirectory(), "unix:uid");
+        UUID fileId = UUID.nameUUIDFromBytes((name + getDataDirectory().toRealPath()).getBytes(StandardCharsets.UTF_8));
+        Files.deleteIfExists(Path.of("/dev/shm/tessaline-" + userId, fileId + ".proof"));
     }
 
     public void waitUntilListening(Duration timeout) throws IOException, InterruptedException {

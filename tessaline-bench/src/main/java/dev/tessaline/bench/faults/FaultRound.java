@@ -150,7 +150,7 @@ final class FaultRound {
         schedule.runAfter(
                 chooseDuration(MAX_FAULT_MILLIS),
                 "roll back " + node,
-                () -> replaceDisk(node, "its old disk", testbed::restoreDiskSnapshot));
+                () -> replaceDisk(node, "its old disk", testbed::restoreDiskSnapshotWithoutProof));
     }
 
     private void replaceDisk(NodeProcess node, String disk, NodeAction replacement)

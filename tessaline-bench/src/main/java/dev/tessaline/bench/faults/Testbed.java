@@ -59,6 +59,12 @@ public final class Testbed implements AutoCloseable {
                 getSnapshotDirectory(node).toFile(), node.getDataDirectory().toFile());
     }
 
+    /** Restores the snapshot as after a reboot, so that the node has no local evidence of the rollback. */
+    public void restoreDiskSnapshotWithoutProof(NodeProcess node) throws IOException {
+        restoreDiskSnapshot(node);
+        node.deleteDiskProof();
+    }
+
     public void deleteDiskSnapshot(NodeProcess node) throws IOException {
         FileUtils.deleteDirectory(getSnapshotDirectory(node).toFile());
     }

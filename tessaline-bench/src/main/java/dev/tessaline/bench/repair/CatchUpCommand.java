@@ -10,11 +10,8 @@ import dev.tessaline.bench.load.PhaseResult;
 import dev.tessaline.bench.load.Workload;
 import dev.tessaline.bench.report.RunOptions;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
-import org.apache.commons.io.FileUtils;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -47,33 +44,21 @@ public final class CatchUpCommand implements Callable<Integer> {
     @Option(names = "--trials", paramLabel = "COUNT", description = "Outages to measure.")
     int trialCount = 3;
 
-    @Option(
-            names = "--with-full-comparison",
-            description =
-                    "After each trial, repeat it with a copied data directory, which forces the comparison by hashes.")
-    boolean withFullComparison;
-
     @Override
     public Integer call() throws IOException, InterruptedException {
         Workload workload = new Workload(keyCount, 1, 0, 0, valueSizeBytes, 0, 1, 0, 1, 0, valueSizeBytes, 0, 0);
         return ClusterRun.runScript(cluster, run, workload, 0, (nodes, generator) -> {
             for (int trial = 0; trial < trialCount; trial++) {
-                measureOutage(nodes, generator, false);
-                if (withFullComparison) {
-                    measureOutage(nodes, generator, true);
-                }
+                measureOutage(nodes, generator);
             }
         });
     }
 
-    private void measureOutage(LocalCluster nodes, LoadGenerator generator, boolean copied)
-            throws IOException, InterruptedException {
+    private void measureOutage(LocalCluster nodes, LoadGenerator generator) throws IOException, InterruptedException {
         NodeProcess node = ClusterRun.getNodeWithoutClients(nodes);
         ClusterRun.waitUntilRepaired(nodes);
         node.kill();
-        if (copied) {
-            replaceWithCopy(node.getDataDirectory());
-        }
+
         PhaseResult outage = generator.runPhase(
                 "outage",
                 new Pacing.OpenLoop(WRITES_PER_SECOND),
@@ -83,20 +68,13 @@ public final class CatchUpCommand implements Callable<Integer> {
         node.start();
         node.waitUntilReady(ClusterRun.TIMEOUT);
         System.out.printf(
-                "%s directory, %,d missed writes: voting %.1f s after process start; CPU of all nodes %.1f s; "
+                "%,d missed writes: voting %.1f s after process start; CPU of all nodes %.1f s; "
                         + "checked %,.0f changes, hashed %,.0f keys, received %,.0f records%n",
-                copied ? "Copied" : "Intact",
                 outage.writes().count(),
                 (double) (System.nanoTime() - startNanos) / 1e9,
                 (double) (nodes.getCpuNanos() - startCpuNanos) / 1e9,
                 NodeHttp.fetchMetric(node.getAddress(), "repair_checked_changes_total"),
                 NodeHttp.fetchMetric(node.getAddress(), "repair_compared_keys_total"),
                 NodeHttp.fetchMetric(node.getAddress(), "streaming_received_records_total"));
-    }
-
-    private static void replaceWithCopy(Path directory) throws IOException {
-        Path original = Files.move(directory, directory.resolveSibling(directory.getFileName() + "-original"));
-        FileUtils.copyDirectory(original.toFile(), directory.toFile());
-        FileUtils.deleteDirectory(original.toFile());
     }
 }

@@ -16,7 +16,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Properties;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -34,6 +37,9 @@ class SystemdUnitIT {
 
     @TempDir
     Path root;
+
+    /** Replaces the unit's runtime directory, which must be on a memory file system. */
+    private final Path runtimeDirectory = Path.of("/dev/shm/unit-test-" + UUID.randomUUID());
 
     private Path configFile;
     private NodeAddress address;
@@ -71,6 +77,11 @@ class SystemdUnitIT {
                 .assertSuccess();
     }
 
+    @AfterEach
+    void deleteRuntimeDirectory() throws IOException {
+        FileUtils.deleteDirectory(runtimeDirectory.toFile());
+    }
+
     @Test
     void startsAndExitsCleanlyOnTheStopSignal() throws Exception {
         Path logFile = root.resolve("service.log");
@@ -106,7 +117,9 @@ class SystemdUnitIT {
     }
 
     private String readWithRelocatedPaths(Path file) throws IOException {
-        return Files.readString(file).replaceAll("/(opt|etc|var/lib)/tessaline", root + "$0");
+        return Files.readString(file)
+                .replaceAll("/(opt|etc|var/lib)/tessaline", root + "$0")
+                .replace("/run/tessaline", runtimeDirectory.toString());
     }
 
     private List<String> createStartCommand() {

@@ -3,6 +3,7 @@ package dev.tessaline.core.node;
 import dev.tessaline.core.liveness.MembershipService;
 import dev.tessaline.core.node.status.ClusterStatus;
 import dev.tessaline.core.node.status.ClusterStatus.MemberStatus;
+import dev.tessaline.core.node.status.ConfirmationOutcome;
 import dev.tessaline.core.node.status.InitProgress;
 import dev.tessaline.core.node.status.KeyLocation;
 import dev.tessaline.core.node.status.KeyLocation.ReplicaLocation;
@@ -39,6 +40,7 @@ public final class NodeAdmin {
     private final NodeServices services;
     private final MembershipService membership;
     private final ClusterCreation creation;
+    private final DiskConfirmation diskConfirmation;
     private final StatusCollector statusCollector;
 
     NodeAdmin(ControlContext context, NodeLifecycle lifecycle, NodeServices services) {
@@ -46,6 +48,7 @@ public final class NodeAdmin {
         this.lifecycle = lifecycle;
         this.services = services;
         this.membership = services.getMembership();
+        this.diskConfirmation = new DiskConfirmation(context, lifecycle, services.getOwnership());
         this.creation = new ClusterCreation(context, lifecycle.getDiscovery());
         this.statusCollector = new StatusCollector(context, services, lifecycle.getClusterName(), lifecycle::isStarted);
         context.rpc()
@@ -138,6 +141,17 @@ public final class NodeAdmin {
                 "node %s is %s, so it has no join or leave to cancel".formatted(local.name(), local.state()));
     }
 
+    /** States that the running process of member {@code name} has a disk that was not restored or cloned. */
+    public void confirmDisk(String name, Callback<ConfirmationOutcome> callback) throws AdminException {
+        List<Member> matches = findMembers(name);
+        Member local = getLocalMember();
+        if (matches.size() > 1 && !matches.contains(local)) {
+            throw new AdminException(
+                    "several members are named %s; pass the address of the intended one as --host".formatted(name));
+        }
+        diskConfirmation.confirmDisk(matches.contains(local) ? local : matches.getFirst(), callback);
+    }
+
     /** Has each UP member rebuild the unavailable ranges that it is the target of from whatever copies remain. */
     public void recoverUnavailableRanges(Consumer<RangeSet> onStarted) throws AdminException {
         checkStarted();
@@ -186,8 +200,11 @@ public final class NodeAdmin {
                 .toList();
     }
 
-    /** {@code name} may be {@code NAME@HOST:PORT}, which tells the members of an unresolved name conflict apart. */
-    private Member findRemovableMember(String name) throws AdminException {
+    /**
+     * Returns the members with {@code name}, DOWN ones first. It may be {@code NAME@HOST:PORT}, which tells the members of an
+     * unresolved name conflict apart.
+     */
+    private List<Member> findMembers(String name) throws AdminException {
         checkStarted();
         List<Member> matches = membership.getMembers().stream()
                 .filter(match -> !match.state().isDeparted())
@@ -197,6 +214,11 @@ public final class NodeAdmin {
         if (matches.isEmpty()) {
             throw new AdminException("no member is named '%s'; status lists the members".formatted(name));
         }
+        return matches;
+    }
+
+    private Member findRemovableMember(String name) throws AdminException {
+        List<Member> matches = findMembers(name);
         if (matches.size() > 1 && !membership.isUp(matches.get(1).id())) {
             throw new AdminException("several DOWN members are named %s; pass one of %s"
                     .formatted(

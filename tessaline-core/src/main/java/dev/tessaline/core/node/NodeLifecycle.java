@@ -6,13 +6,12 @@ import dev.tessaline.core.node.identity.ClusterName;
 import dev.tessaline.core.node.identity.ClusterRoster;
 import dev.tessaline.core.node.identity.IdentityRecord;
 import dev.tessaline.core.node.identity.PeerProgressTable;
-import dev.tessaline.core.node.identity.Progress;
 import dev.tessaline.core.ownership.OwnershipService;
 import dev.tessaline.core.ownership.persistence.StartMode;
 import dev.tessaline.core.ring.ClusterIdentity;
 import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeState;
-import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.DiskInspection;
 import dev.tessaline.core.store.MetadataBatch;
 import java.time.Duration;
@@ -25,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * Takes a process from its start to serving as a member, and tells it when to stop. Confined to the control loop.
  *
  * <p>A founder accepts the genesis record, and a blank process with an unused name joins. Any other process continues
- * an existing member. If a {@link PredecessorCheck} shows that the member's earlier processes got further than the
- * data directory, the directory is stale.
+ * an existing member. It runs a {@link PredecessorCheck}, and a {@link DiskAssessment} then gives the verdict on its
+ * data directory.
  *
  * <p>Invariant: a generation is durable before any message contains it, and the verdict on the directory is durable
  * with it. Otherwise a second restart would find the new generation ahead of every peer, and trust a stale directory.
@@ -38,11 +37,10 @@ final class NodeLifecycle implements ClusterJoin.Lifecycle {
     private final NodeServices services;
     private final MembershipService membership;
     private final PeerProgressTable peerProgress;
-    private final DiskInspection disk;
+    private final DiskAssessment assessment;
     private final NodeListener listener;
     private final ClusterJoin join;
     private final PredecessorCheck predecessorCheck;
-    private final long initialDurablePosition;
     private @Nullable IdentityRecord identity;
     private boolean stopped;
     private volatile boolean started;
@@ -57,10 +55,10 @@ final class NodeLifecycle implements ClusterJoin.Lifecycle {
         this.services = services;
         this.membership = services.getMembership();
         this.peerProgress = peerProgress;
-        this.disk = disk;
         this.listener = listener;
-        this.initialDurablePosition = context.localProcess().createStamp().durablePosition();
         this.identity = IdentityRecord.load(context.metadata());
+        this.assessment = new DiskAssessment(
+                identity, context.localProcess().createStamp().durablePosition(), disk, context.getLog());
         this.join = new ClusterJoin(context, listener, this);
         this.predecessorCheck = new PredecessorCheck(context, peerProgress, membership);
     }
@@ -76,8 +74,7 @@ final class NodeLifecycle implements ClusterJoin.Lifecycle {
         } else if (identity.member().name().equals(settings.name())) {
             Member known = PredecessorCheck.selectLatest(
                     identity.member(), membership.getMember(identity.member().id()));
-            Progress local = new Progress(identity.member().generation(), initialDurablePosition);
-            continueMember(new ClusterRoster(identity.cluster(), membership.getMembers(), false), known, local);
+            continueMember(new ClusterRoster(identity.cluster(), membership.getMembers(), false), known);
         } else {
             stop(
                     StopReason.REJECTED,
@@ -111,12 +108,12 @@ final class NodeLifecycle implements ClusterJoin.Lifecycle {
 
     @Override
     public void startFounder(ClusterRoster genesis, Member founder) {
-        persistAndStart(genesis, founder, StartMode.FOUNDER);
+        persistAndStart(genesis, founder, StartMode.FOUNDER, false);
     }
 
     @Override
     public void startBlankMember(ClusterRoster roster, Member member) {
-        continueMember(roster, member, Progress.NONE);
+        continueMember(roster, member);
     }
 
     @Override
@@ -124,22 +121,29 @@ final class NodeLifecycle implements ClusterJoin.Lifecycle {
         stop(StopReason.REJECTED, message);
     }
 
-    private void continueMember(ClusterRoster roster, Member known, Progress local) {
+    private void continueMember(ClusterRoster roster, Member known) {
         if (!checkRack(roster, known)) {
             return;
         }
         context.localProcess().setIdentity(roster.cluster().clusterId(), known.id(), 0);
-        checkPredecessors(roster.members(), known, findings -> {
-            // Peers may hold a record of this id in another rack, which release 0.3.0 allowed.
-            if (checkRack(roster, findings.member())) {
-                persistAndStart(
-                        roster,
-                        createLocalState(
-                                findings.member(),
-                                findings.progress().max(local).generation() + 1),
-                        chooseStartMode(local, findings.progress()));
-            }
-        });
+        checkPredecessors(
+                roster.members(),
+                known,
+                findings -> startAfterPredecessors(roster, findings),
+                address -> rejectSettings(
+                        "name %s belongs to a live member at %s; choose another --name, or stop that node first"
+                                .formatted(known.name(), address)));
+    }
+
+    private void startAfterPredecessors(ClusterRoster roster, PredecessorCheck.Findings findings) {
+        if (checkRack(roster, findings.member())) {
+            long generation = findings.progress().max(assessment.getProgress()).generation() + 1;
+            persistAndStart(
+                    roster,
+                    createLocalState(findings.member(), generation),
+                    assessment.chooseStartMode(findings.progress()),
+                    !findings.formerAddresses().isEmpty());
+        }
     }
 
     /** Stops the process and returns false unless {@code member} is in the configured rack. */
@@ -157,7 +161,11 @@ final class NodeLifecycle implements ClusterJoin.Lifecycle {
      * Runs {@code action} unless the member has departed or is running elsewhere. A member that left without any peer
      * learning of it starts once more, to gossip that.
      */
-    private void checkPredecessors(List<Member> members, Member known, Consumer<PredecessorCheck.Findings> action) {
+    private void checkPredecessors(
+            List<Member> members,
+            Member known,
+            Consumer<PredecessorCheck.Findings> action,
+            Consumer<NodeAddress> onRunningElsewhere) {
         predecessorCheck.run(
                 members,
                 known,
@@ -168,10 +176,7 @@ final class NodeLifecycle implements ClusterJoin.Lifecycle {
                         action.accept(findings);
                     }
                 },
-                address -> stop(
-                        StopReason.REJECTED,
-                        "name %s belongs to a live member at %s; choose another --name, or stop that node first"
-                                .formatted(known.name(), address)));
+                onRunningElsewhere);
     }
 
     private Member createLocalState(Member member, long generation) {
@@ -179,27 +184,7 @@ final class NodeLifecycle implements ClusterJoin.Lifecycle {
                 context.settings().address(), generation, context.localProcess().getProcessId());
     }
 
-    private StartMode chooseStartMode(Progress local, Progress seen) {
-        if (identity == null || identity.startMode() == StartMode.STALE || disk.condition() == DiskCondition.CORRUPT) {
-            return StartMode.STALE;
-        }
-        if (seen.isAheadOf(local)) {
-            context.getLog()
-                    .warn(
-                            "data directory is stale: it is at generation %d position %d, and peers saw generation %d position %d"
-                                    .formatted(
-                                            local.generation(),
-                                            local.durablePosition(),
-                                            seen.generation(),
-                                            seen.durablePosition()));
-            return StartMode.STALE;
-        }
-        return identity.startMode() == StartMode.COPIED || disk.condition() == DiskCondition.COPIED
-                ? StartMode.COPIED
-                : StartMode.INTACT;
-    }
-
-    private void persistAndStart(ClusterRoster roster, Member local, StartMode mode) {
+    private void persistAndStart(ClusterRoster roster, Member local, StartMode mode, boolean relocated) {
         IdentityRecord record = new IdentityRecord(roster.cluster(), local, mode);
         MetadataBatch batch = record.createBatch();
         if (identity == null) {
@@ -222,12 +207,15 @@ final class NodeLifecycle implements ClusterJoin.Lifecycle {
                                     local.state(),
                                     local.generation(),
                                     mode));
+            DuplicateResolver duplicates =
+                    new DuplicateResolver(context, services.getOwnership(), local, this::rejectSettings);
             services.start(
                     local,
                     mode,
+                    relocated,
                     () -> persistIntactIdentity(local, () -> {
-                        disk.acknowledge().run();
-                        membership.setSupersededListener(this::raiseGeneration);
+                        assessment.disk().acknowledge().run();
+                        watchOtherProcesses(duplicates);
                     }));
             membership.addListener(this::stopIfDeparted);
             new FeatureLevelTracker(context, membership).start();
@@ -240,19 +228,27 @@ final class NodeLifecycle implements ClusterJoin.Lifecycle {
         });
     }
 
-    /** Outranks a process of this node that gossip knows, but that no peer reachable at the start did. */
-    private void raiseGeneration(long otherGeneration) {
-        membership.setSupersededListener(_ -> {});
-        Member local = Objects.requireNonNull(identity).member();
-        checkPredecessors(membership.getMembers(), local, findings -> {
-            long generation = Math.max(otherGeneration, findings.progress().generation()) + 1;
-            persistIntactIdentity(createLocalState(local, generation), () -> {
-                context.getLog()
-                        .warn("another process of this node used generation %d; continuing as generation %d"
-                                .formatted(otherGeneration, generation));
-                membership.raiseGeneration(generation);
-                membership.setSupersededListener(this::raiseGeneration);
-            });
+    /** When gossip prefers another process of this node, this one either stops or raises its generation. */
+    private void watchOtherProcesses(DuplicateResolver duplicates) {
+        membership.setSupersededListener(otherGeneration -> {
+            membership.setSupersededListener(_ -> {});
+            checkPredecessors(
+                    membership.getMembers(),
+                    Objects.requireNonNull(identity).member(),
+                    findings -> raiseGeneration(
+                            Math.max(otherGeneration, findings.progress().generation()), duplicates),
+                    address -> duplicates.compareRanks(address, () -> raiseGeneration(otherGeneration, duplicates)));
+        });
+    }
+
+    private void raiseGeneration(long otherGeneration, DuplicateResolver duplicates) {
+        long generation = otherGeneration + 1;
+        persistIntactIdentity(createLocalState(Objects.requireNonNull(identity).member(), generation), () -> {
+            context.getLog()
+                    .warn("another process of this node used generation %d; continuing as generation %d"
+                            .formatted(otherGeneration, generation));
+            membership.raiseGeneration(generation);
+            watchOtherProcesses(duplicates);
         });
     }
 

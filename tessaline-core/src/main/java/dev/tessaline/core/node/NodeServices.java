@@ -113,11 +113,11 @@ final class NodeServices {
     }
 
     /** Starts the components, and runs {@code onDurable} once the consequences of {@code mode} are on disk. */
-    void start(Member local, StartMode mode, Runnable onDurable) {
+    void start(Member local, StartMode mode, boolean relocated, Runnable onDurable) {
         membership.start(local, seeds);
         clusterTime.start();
         repair.start();
-        ownership.start(local, mode, salvagedRanges, onDurable);
+        ownership.start(local, mode, relocated, salvagedRanges, onDurable);
     }
 
     LocalHealth getHealth() {

@@ -1,5 +1,6 @@
 package dev.tessaline.core.node;
 
+import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.node.NodeMessages.Hello;
 import dev.tessaline.core.node.NodeMessages.ProgressReport;
 import dev.tessaline.core.node.identity.PeerProgressTable;
@@ -14,6 +15,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,8 +39,9 @@ final class PredecessorCheck {
      * @param member the latest state of the node
      * @param progress the highest progress of any of its processes
      * @param departureKnown whether a peer knows that the node has departed
+     * @param formerAddresses the addresses, other than the local one, that this node or a peer holds for the node
      */
-    record Findings(Member member, Progress progress, boolean departureKnown) {}
+    record Findings(Member member, Progress progress, boolean departureKnown, List<NodeAddress> formerAddresses) {}
 
     PredecessorCheck(ControlContext context, PeerProgressTable peerProgress, ClusterView view) {
         this.context = context;
@@ -84,42 +87,60 @@ final class PredecessorCheck {
         context.createPoll(NodeMessages.GET_PROGRESS, POLL_TIMEOUT).collectReplies(peers, Empty.INSTANCE, replies -> {
             reports.addAll(replies.values());
             Findings findings = combineReports(known, reports);
-            probeAddress(findings.member(), HELLO_ATTEMPT_COUNT, () -> onComplete.accept(findings), onRunningElsewhere);
+            probeAddresses(findings.formerAddresses(), () -> onComplete.accept(findings), onRunningElsewhere);
         });
     }
 
-    private static Findings combineReports(Member known, Collection<ProgressReport> reports) {
-        Member latest = known;
-        Progress highest = Progress.NONE;
-        boolean departureKnown = false;
-        for (ProgressReport report : reports) {
-            latest = selectLatest(latest, report.member());
-            highest = highest.max(report.progress());
-            departureKnown |= report.member() != null && report.member().state().isDeparted();
-        }
-        return new Findings(latest, highest.max(new Progress(latest.generation(), 0)), departureKnown);
+    private Findings combineReports(Member known, Collection<ProgressReport> reports) {
+        List<Member> reported = reports.stream()
+                .flatMap(report -> Stream.ofNullable(report.member()))
+                .toList();
+        Member latest = reported.stream().reduce(known, PredecessorCheck::selectLatest);
+        return new Findings(
+                latest,
+                reports.stream()
+                        .map(ProgressReport::progress)
+                        .reduce(new Progress(latest.generation(), 0), Progress::max),
+                reported.stream().anyMatch(member -> member.state().isDeparted()),
+                Stream.concat(Stream.of(latest), reported.stream())
+                        .map(Member::address)
+                        .filter(address -> !address.equals(context.settings().address()))
+                        .distinct()
+                        .toList());
     }
 
-    private void probeAddress(Member member, int attemptCount, Runnable onAbsent, Consumer<NodeAddress> onRunning) {
-        if (attemptCount == 0 || member.address().equals(context.settings().address())) {
+    private void probeAddresses(List<NodeAddress> addresses, Runnable onAbsent, Consumer<NodeAddress> onRunning) {
+        if (addresses.isEmpty()) {
+            onAbsent.run();
+        } else {
+            probeAddress(
+                    addresses.getFirst(),
+                    HELLO_ATTEMPT_COUNT,
+                    () -> probeAddresses(addresses.subList(1, addresses.size()), onAbsent, onRunning),
+                    onRunning);
+        }
+    }
+
+    private void probeAddress(
+            NodeAddress address, int attemptCount, Runnable onAbsent, Consumer<NodeAddress> onRunning) {
+        if (attemptCount == 0) {
             onAbsent.run();
             return;
         }
+        LocalProcess local = context.localProcess();
         context.rpc()
                 .call(
                         NodeMessages.HELLO,
-                        member.address(),
+                        address,
                         Hello.PROBE,
                         HELLO_TIMEOUT,
                         (stamp, _) -> {
-                            if (stamp.nodeId().equals(member.id())
-                                    && stamp.processId()
-                                            != context.localProcess().getProcessId()) {
-                                onRunning.accept(member.address());
+                            if (stamp.nodeId().equals(local.getNodeId()) && stamp.processId() != local.getProcessId()) {
+                                onRunning.accept(address);
                             } else {
                                 onAbsent.run();
                             }
                         },
-                        () -> probeAddress(member, attemptCount - 1, onAbsent, onRunning));
+                        () -> probeAddress(address, attemptCount - 1, onAbsent, onRunning));
     }
 }

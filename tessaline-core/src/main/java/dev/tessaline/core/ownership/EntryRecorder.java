@@ -10,17 +10,18 @@ import dev.tessaline.core.ownership.status.WaitCause;
 final class EntryRecorder implements RangeProcedure {
     private final OwnershipContext context;
     private final OwnerLocator locator;
+    private final PredecessorDelay predecessorDelay;
 
-    EntryRecorder(OwnershipContext context, OwnerLocator locator) {
+    EntryRecorder(OwnershipContext context, OwnerLocator locator, PredecessorDelay predecessorDelay) {
         this.context = context;
         this.locator = locator;
+        this.predecessorDelay = predecessorDelay;
     }
 
     @Override
     public void reconcileRange(LocalRange range) {
         if (range.getStage() == Stage.UNRECORDED) {
-            RecordProgress progress =
-                    locator.sendRecord(range, new RangeRequest.RecordEntry(context.rack(), range.getEntry()));
+            RecordProgress progress = sendEntry(range);
             if (isRecorded(range, progress)) {
                 range.setStage(Stage.RECORDED);
             } else if (progress.isFullyRecorded()) {
@@ -30,10 +31,24 @@ final class EntryRecorder implements RangeProcedure {
             }
         }
         if (range.getStage() == Stage.RECORDED
-                && (range.needsRestartEntry || range.getEntry().reservedEpoch() != null)) {
+                && (range.needsRestartEntry || range.getEntry().reservedEpoch() != null)
+                && awaitWitnessesIfUnproved(range)) {
             range.needsRestartEntry = false;
             range.renewEntry();
         }
+    }
+
+    /** A clone that reaches one witness cannot vote, and an entry that it left there would depose its running original. */
+    private boolean awaitWitnessesIfUnproved(LocalRange range) {
+        if (!range.getRecord().unproved()) {
+            return true;
+        }
+        RecordProgress progress = sendEntry(range);
+        return predecessorDelay.awaitDelay(range, MoveKind.RESTART) && progress.isFullyRecorded();
+    }
+
+    private RecordProgress sendEntry(LocalRange range) {
+        return locator.sendRecord(range, new RangeRequest.RecordEntry(context.rack(), range.getEntry()));
     }
 
     private static boolean isRecorded(LocalRange range, RecordProgress progress) {

@@ -57,7 +57,7 @@ final class HandoffReceiver implements RangeProcedure {
         }
         acceptedEpochs.put(range.getTokens(), range.getEntry().epoch());
         range.setRecord(
-                range.getRecord().withStage(Stage.RECEIVING).withHoldsData(true).withoutCopied());
+                range.getRecord().withStage(Stage.RECEIVING).withHoldsData(true).asProved());
     }
 
     private void followOwner(LocalRange range) {

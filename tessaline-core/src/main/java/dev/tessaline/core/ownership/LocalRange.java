@@ -220,7 +220,7 @@ final class LocalRange {
     }
 
     void startVoting() {
-        setRecord(record.withoutCopied());
+        setRecord(record.asProved());
         voting = true;
         dirty = true;
         uncommitted = true;

@@ -7,9 +7,14 @@ import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.runtime.Environment;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The identity of the local process and the services that all ownership procedures use. */
+/**
+ * The identity of the local process and the services that all ownership procedures use.
+ *
+ * @param relocated whether an earlier process of this node had another address, and so may still be running
+ */
 record OwnershipContext(
         OwnershipSettings settings,
         Environment environment,
@@ -17,6 +22,7 @@ record OwnershipContext(
         OwnershipEvents events,
         ProcessRef process,
         int rack,
+        boolean relocated,
         long startNanos) {
     /** Returns the time since the service started, which is never negative. */
     long getUptimeNanos() {
@@ -46,6 +52,12 @@ record OwnershipContext(
     Member findPeer(NodeId id) {
         Member member = clusterView.getMember(id);
         return member == null || member.state().isDeparted() || isLocal(id) ? null : member;
+    }
+
+    /** Returns the command with which an operator confirms the data directory of this process. */
+    String formatConfirmCommand() {
+        Member local = Objects.requireNonNull(clusterView.getMember(process.node()));
+        return "tessaline confirm-disk %s --host %s".formatted(local.name(), local.address());
     }
 
     List<Integer> getWitnessRacks() {

@@ -28,6 +28,7 @@ import dev.tessaline.core.store.DataPlaneBarrier;
 import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.core.store.MetadataStore;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +52,8 @@ public final class OwnershipService {
     private @Nullable Components components;
 
     /** The parts that exist once the identity of the node is known. */
-    private record Components(NodeId local, RangeTable table, RangeCommitter committer, StatusReporter reporter) {}
+    private record Components(
+            NodeId local, StartMode mode, RangeTable table, RangeCommitter committer, StatusReporter reporter) {}
 
     public OwnershipService(
             OwnershipSettings settings,
@@ -96,10 +98,11 @@ public final class OwnershipService {
     /**
      * Loads the ranges and begins to answer peers. Moves begin once the cluster view shows this process as the member.
      *
+     * @param relocated whether an earlier process of this node had another address
      * @param salvagedRanges where the store may have records, whatever the metadata says
      * @param onDurable runs once the consequences of {@code mode} are on disk, before any message is sent
      */
-    public void start(Member local, StartMode mode, RangeSet salvagedRanges, Runnable onDurable) {
+    public void start(Member local, StartMode mode, boolean relocated, RangeSet salvagedRanges, Runnable onDurable) {
         OwnershipContext context = new OwnershipContext(
                 settings,
                 environment,
@@ -107,12 +110,13 @@ public final class OwnershipService {
                 new OwnershipEvents(environment, clusterView),
                 new ProcessRef(local.id(), local.processId()),
                 local.rack(),
+                relocated,
                 environment.clock().getTimeNanos());
         RangeTable table = new RangeTable(context);
         RangeCommitter committer = new RangeCommitter(context, table, metadataStore, barrier, publishedRanges);
         RangeClient client = new RangeClient(context, table, committer, rpc);
         StatusReporter reporter = new StatusReporter(context, table, committer, publishedRanges);
-        components = new Components(local.id(), table, committer, reporter);
+        components = new Components(local.id(), mode, table, committer, reporter);
 
         restoreRanges(table, committer.getDurableRecords(), mode);
         table.updateRanges(
@@ -134,7 +138,7 @@ public final class OwnershipService {
                 continue;
             }
             LocalRange range = table.splitRanges(interval.range()).getFirst();
-            range.setRecord(interval.value().adjustForStart(mode, settings.requireBothWitnesses()));
+            range.setRecord(settings.diskTrust().adjustRecord(interval.value(), mode));
             if (mode == StartMode.FOUNDER) {
                 range.startVoting();
             } else {
@@ -147,6 +151,40 @@ public final class OwnershipService {
         return components == null
                 ? new OwnershipStatus(false, RangeSet.EMPTY, 0, List.of())
                 : components.reporter().createStatus();
+    }
+
+    /** Returns whether this process started on a stale directory and does not vote on all its ranges yet. */
+    public boolean isRebuilding() {
+        return components != null
+                && components.mode() == StartMode.STALE
+                && !getStatus().ready();
+    }
+
+    /** Returns whether this node owns a range of which it is known to have every store that it acknowledged. */
+    public boolean ownsProvedRange() {
+        return components != null
+                && components.table().getRanges().stream()
+                        .anyMatch(range -> range.getRole() == Role.OWNER
+                                && !range.getRecord().unproved());
+    }
+
+    /**
+     * Accepts an operator's statement that the data directory is current, so that one witness suffices for each range.
+     *
+     * @return whether any range lacked proof
+     */
+    public boolean confirmDisk(Runnable onDurable) {
+        Components running = Objects.requireNonNull(components, "start must be called first");
+        RangeSet unprovedRanges = RangeSet.of(running.table().getRanges().stream()
+                .filter(range -> range.getRecord().unproved())
+                .map(LocalRange::getTokens)
+                .toList());
+        running.table()
+                .updateRanges(
+                        unprovedRanges,
+                        range -> range.setRecord(range.getRecord().asProved()));
+        running.committer().runAfterCommit(onDurable);
+        return !unprovedRanges.isEmpty();
     }
 
     /**

@@ -8,16 +8,12 @@ import java.time.Duration;
  * @param minRetryInterval the first delay before an unsatisfied request is repeated; it doubles with each attempt
  * @param maxRetryInterval the limit of that delay
  * @param requestTimeout how long a reply to a request is accepted
- * @param witnessTimeout how long a restarted node with an intact directory waits for the second witness
+ * @param witnessTimeout how long a restarted node with a proved directory waits for the second witness
  * @param handoffDelay how long a target must be unchanged before a handoff, so that concurrent joins move data once
  * @param pendingTimeout how long a pending node may be silent or refuse before its handoff is aborted
  * @param maxConcurrentHandoffs the number of intervals that an owner hands off at a time
  * @param exchangeInterval the period at which an owner compares descriptors with one peer
  * @param compactionInterval how long a node is idle before it aligns epochs and forgets the ranges that moved away
- * @param requireBothWitnesses makes a restart wait for both witnesses. That protects against a block-level disk
- *     rollback that no reachable peer can detect. It is off because a range then refuses requests when a replica
- *     restarts while another is down. Turn it on where volumes are restored from block snapshots. See
- *     journal/ownership.md.
  */
 public record OwnershipSettings(
         Duration minRetryInterval,
@@ -29,7 +25,7 @@ public record OwnershipSettings(
         int maxConcurrentHandoffs,
         Duration exchangeInterval,
         Duration compactionInterval,
-        boolean requireBothWitnesses) {
+        DiskTrust diskTrust) {
     public static final OwnershipSettings DEFAULT = new OwnershipSettings(
             Duration.ofMillis(50),
             Duration.ofSeconds(1),
@@ -40,7 +36,7 @@ public record OwnershipSettings(
             16,
             Duration.ofSeconds(2),
             Duration.ofMinutes(1),
-            false);
+            DiskTrust.WITH_PROOF);
 
     public OwnershipSettings {
         if (maxConcurrentHandoffs < 1) {
@@ -60,10 +56,10 @@ public record OwnershipSettings(
                 maxConcurrentHandoffs,
                 exchangeInterval,
                 interval,
-                requireBothWitnesses);
+                diskTrust);
     }
 
-    public OwnershipSettings withRequireBothWitnesses(boolean required) {
+    public OwnershipSettings withDiskTrust(DiskTrust trust) {
         return new OwnershipSettings(
                 minRetryInterval,
                 maxRetryInterval,
@@ -74,6 +70,6 @@ public record OwnershipSettings(
                 maxConcurrentHandoffs,
                 exchangeInterval,
                 compactionInterval,
-                required);
+                trust);
     }
 }

@@ -50,16 +50,17 @@ final class RangeReconciler {
         this.discarder = new CopyDiscarder(context, table, committer, rangeTransfer);
         OwnerLocator locator = new OwnerLocator(context, client);
         Takeover takeover = new Takeover(context, locator, puller, discarder);
+        PredecessorDelay predecessorDelay = new PredecessorDelay(context, client);
         this.handoffSender = new HandoffSender(context, client, locator);
         // The first procedure that waits gives the range its status.
         this.procedures = List.of(
                 takeover,
                 new Recovery(context, client, locator, puller, takeover),
                 new RestartCatchUp(context, locator, puller),
-                new EntryRecorder(context, locator),
+                new EntryRecorder(context, locator, predecessorDelay),
                 handoffSender,
                 new HandoffReceiver(context, client, puller, discarder),
-                new TakeoverTrigger(context, client, locator, takeover),
+                new TakeoverTrigger(context, client, locator, takeover, predecessorDelay),
                 new RangeCleanup(context, locator, discarder));
     }
 

@@ -16,6 +16,7 @@ final class RangeWork {
     /** The timeouts of a range. */
     enum Timeout {
         SECOND_WITNESS,
+        PREDECESSOR,
         HANDOFF_DELAY,
         PENDING_NODE,
         UNKNOWN_OWNER,
@@ -121,6 +122,10 @@ final class RangeWork {
         }
         wakeBy(deadlineNanos);
         return false;
+    }
+
+    boolean isTimeoutStarted(Timeout timeout) {
+        return deadlinesNanos.containsKey(timeout);
     }
 
     void resetTimeout(Timeout timeout) {

@@ -17,12 +17,13 @@ record RecordProgress(List<Witness> witnesses, List<NodeId> missingWitnesses, Li
         return missingWitnesses.isEmpty() && missingClaimants.isEmpty();
     }
 
-    /** Makes {@code work} wait for a node that has not accepted. There must be one. */
+    /** Returns a node that has not accepted. There must be one. */
+    NodeId getMissingNode() {
+        return (missingWitnesses.isEmpty() ? missingClaimants : missingWitnesses).getFirst();
+    }
+
+    /** Makes {@code work} wait for {@link #getMissingNode}. */
     void waitForMissingNode(RangeWork work, MoveKind kind) {
-        if (missingWitnesses.isEmpty()) {
-            work.waitFor(kind, WaitCause.CLAIMANT, missingClaimants.getFirst());
-        } else {
-            work.waitFor(kind, WaitCause.WITNESS, missingWitnesses.getFirst());
-        }
+        work.waitFor(kind, missingWitnesses.isEmpty() ? WaitCause.CLAIMANT : WaitCause.WITNESS, getMissingNode());
     }
 }

@@ -6,16 +6,23 @@ import dev.tessaline.core.ownership.message.RangeRequest;
 import dev.tessaline.core.ownership.status.MoveKind;
 import dev.tessaline.core.ownership.status.OwnershipEvent;
 import dev.tessaline.core.ownership.status.WaitCause;
+import dev.tessaline.core.ring.NodeId;
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Makes a restarted owner vote again. It merges a snapshot from each witness once both hold its restart entry, which is
- * safe even after an undetected disk rollback. With an intact directory, one witness suffices after a timeout.
+ * safe even on a restored or cloned disk. With a proved or confirmed directory, one witness suffices after a timeout.
  */
 final class RestartCatchUp implements RangeProcedure {
+    private static final Duration WARNING_DELAY = Duration.ofSeconds(3);
+    private static final Duration WARNING_INTERVAL = Duration.ofMinutes(1);
+
     private final OwnershipContext context;
     private final OwnerLocator locator;
     private final SnapshotPuller puller;
+    private long nextWarningNanos;
 
     RestartCatchUp(OwnershipContext context, OwnerLocator locator, SnapshotPuller puller) {
         this.context = context;
@@ -34,6 +41,9 @@ final class RestartCatchUp implements RangeProcedure {
         }
         RecordProgress progress =
                 locator.sendRecord(range, new RangeRequest.RecordEntry(context.rack(), range.getEntry()));
+        if (!allowsOneWitness(range) && !progress.witnesses().isEmpty() && !progress.isFullyRecorded()) {
+            requestConfirmation(work, progress.getMissingNode());
+        }
         if (work.getPulls(MoveKind.RESTART).isEmpty()) {
             startPullsIfRecorded(range, progress);
         } else {
@@ -41,16 +51,26 @@ final class RestartCatchUp implements RangeProcedure {
         }
     }
 
+    /** Tells the operator, in the status and the log, that confirming the disk would end the wait for {@code peer}. */
+    private void requestConfirmation(RangeWork work, NodeId peer) {
+        work.waitFor(MoveKind.RESTART, WaitCause.BOTH_WITNESSES, peer);
+        long nowNanos = context.getUptimeNanos();
+        long waitNanos = nowNanos - Objects.requireNonNull(work.getWait()).causeStartNanos();
+        if (waitNanos >= WARNING_DELAY.toNanos() && nowNanos >= nextWarningNanos) {
+            nextWarningNanos = nowNanos + WARNING_INTERVAL.toNanos();
+            context.environment()
+                    .log()
+                    .warn(
+                            "requests are refused until %s answers, because this node has no proof that its disk is current; if the disk was not restored or cloned, run: %s"
+                                    .formatted(context.events().getName(peer), context.formatConfirmCommand()));
+        }
+    }
+
     private void startPullsIfRecorded(LocalRange range, RecordProgress progress) {
         RangeWork work = range.getWork();
         work.restartFullyRecorded = progress.isFullyRecorded() && !range.needsRestartEntry;
         if (!work.restartFullyRecorded && !awaitWitnessTimeout(range, progress)) {
-            if (progress.witnesses().size() == 1 && !allowsOneWitness(range)) {
-                work.waitFor(
-                        MoveKind.RESTART,
-                        WaitCause.BOTH_WITNESSES,
-                        progress.missingWitnesses().getFirst());
-            } else if (!progress.isFullyRecorded()) {
+            if (!progress.isFullyRecorded()) {
                 progress.waitForMissingNode(work, MoveKind.RESTART);
             }
             return;
@@ -105,7 +125,7 @@ final class RestartCatchUp implements RangeProcedure {
         }
     }
 
-    private boolean allowsOneWitness(LocalRange range) {
-        return !range.getRecord().copied() && !context.settings().requireBothWitnesses();
+    private static boolean allowsOneWitness(LocalRange range) {
+        return !range.getRecord().unproved();
     }
 }

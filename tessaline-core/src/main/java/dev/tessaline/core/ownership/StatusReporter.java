@@ -87,6 +87,6 @@ final class StatusReporter {
                 wait.peer(),
                 ageMillis,
                 blocked,
-                wait.cause().getDescription());
+                wait.cause().formatDescription(context.formatConfirmCommand()));
     }
 }

@@ -18,12 +18,19 @@ final class TakeoverTrigger implements RangeProcedure {
     private final RangeClient client;
     private final OwnerLocator locator;
     private final Takeover takeover;
+    private final PredecessorDelay predecessorDelay;
 
-    TakeoverTrigger(OwnershipContext context, RangeClient client, OwnerLocator locator, Takeover takeover) {
+    TakeoverTrigger(
+            OwnershipContext context,
+            RangeClient client,
+            OwnerLocator locator,
+            Takeover takeover,
+            PredecessorDelay predecessorDelay) {
         this.context = context;
         this.client = client;
         this.locator = locator;
         this.takeover = takeover;
+        this.predecessorDelay = predecessorDelay;
     }
 
     @Override
@@ -32,7 +39,8 @@ final class TakeoverTrigger implements RangeProcedure {
             return;
         }
         if (range.isFenced() || (range.getRole() == Role.NONE && pollForLostOwner(range))) {
-            if (awaitVotingWitnesses(range) && awaitPendingNode(range)) {
+            boolean witnessesVote = awaitVotingWitnesses(range);
+            if (predecessorDelay.awaitDelay(range, MoveKind.TAKEOVER) && witnessesVote && awaitPendingNode(range)) {
                 context.events()
                         .recordEvent(
                                 OwnershipEvent.TAKEOVER_STARTED,

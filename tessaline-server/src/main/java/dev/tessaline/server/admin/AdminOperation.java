@@ -16,6 +16,8 @@ public enum AdminOperation {
     CANCEL(0),
     /** Takes a request of {@code tessaline backup}, which may hold S3 credentials. */
     BACKUP(1),
+    /** Takes a node name. */
+    CONFIRM_DISK(1),
     /** Accepts data loss in every unavailable range. */
     RECOVER(0);
 

@@ -101,6 +101,8 @@ public final class AdminService implements AdminHandler {
                     }
                 });
             }
+            case CONFIRM_DISK ->
+                result -> admin.confirmDisk(text, Callback.of(result::complete, result::completeExceptionally));
             case RECOVER ->
                 result -> admin.recoverUnavailableRanges(ranges ->
                         result.complete(Map.of("range_count", ranges.getRanges().size())));

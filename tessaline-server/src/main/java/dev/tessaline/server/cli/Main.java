@@ -35,6 +35,7 @@ public final class Main {
             LeaveCommand.class,
             RemoveCommand.class,
             CancelCommand.class,
+            ConfirmDiskCommand.class,
             RecoverCommand.class,
             GetCommand.class,
             SetCommand.class,

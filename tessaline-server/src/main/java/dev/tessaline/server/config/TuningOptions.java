@@ -11,6 +11,7 @@ import dev.tessaline.server.resp.RespSettings;
 import dev.tessaline.server.transport.DescriptorLimits;
 import java.time.Duration;
 import java.util.function.Supplier;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The limits and timing of a node, and the component settings that follow from them. */
@@ -54,14 +55,15 @@ public final class TuningOptions {
             description = "Bytes per second that moves may send, and receive. Default: ${DEFAULT-VALUE}.")
     private long streamBytesPerSecond = RepairSettings.DEFAULT.streaming().bytesPerSecond();
 
-    // OwnershipSettings describes the trade-off.
-    @Option(
-            names = "--require-both-witnesses",
-            description =
-                    "After a restart, vote only once both other replicas have answered. For disks that can be rolled back to a block snapshot.")
-    private boolean requireBothWitnesses;
+    @Mixin
+    private final RestartOptions restartOptions = new RestartOptions();
+
+    public RestartOptions getRestartOptions() {
+        return restartOptions;
+    }
 
     void validateSettings() {
+        restartOptions.validateSettings();
         NodeOptions.checkRange("--max-clients", maxClientCount, 1, Integer.MAX_VALUE);
         NodeOptions.checkRange(
                 "--request-timeout-ms", requestTimeoutMillis, MIN_REQUEST_TIMEOUT_MILLIS, MAX_REQUEST_TIMEOUT_MILLIS);
@@ -78,7 +80,7 @@ public final class TuningOptions {
         return new ProtocolSettings(
                 new MembershipSettings(
                         MembershipSettings.DEFAULT.gossip(), liveness, MembershipSettings.DEFAULT.tokenMapUpdater()),
-                OwnershipSettings.DEFAULT.withRequireBothWitnesses(requireBothWitnesses),
+                OwnershipSettings.DEFAULT.withDiskTrust(restartOptions.getDiskTrust()),
                 ReplicationSettings.DEFAULT
                         .withRequestTimeout(Duration.ofMillis(requestTimeoutMillis))
                         .withMaxEventTimeLead(Duration.ofMillis(maxEventTimeLeadMillis)),

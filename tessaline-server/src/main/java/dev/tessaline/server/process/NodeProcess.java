@@ -3,6 +3,7 @@ package dev.tessaline.server.process;
 import dev.tessaline.core.runtime.EventLog;
 import dev.tessaline.server.config.ConfigurationException;
 import dev.tessaline.server.config.NodeOptions;
+import dev.tessaline.server.storage.directory.ProofDirectory;
 import dev.tessaline.server.storage.directory.ResourceScope;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -47,7 +48,10 @@ public final class NodeProcess {
     private boolean runNode() throws IOException, InterruptedException {
         CompletableFuture<StopCause> stopCause = signal.copy();
         try (ResourceScope resources = new ResourceScope()) {
-            NodeRuntime runtime = new NodeRuntime(options, log, resources, stopCause::complete, this::haltProcess);
+            var proofs = new ProofDirectory(
+                    options.getTuningOptions().getRestartOptions().getProofDirectory(), options.getName());
+            NodeRuntime runtime =
+                    new NodeRuntime(options, proofs::openProof, log, resources, stopCause::complete, this::haltProcess);
             runtime.start();
             return switch (stopCause.join()) {
                 case StopCause.Corruption(String message) -> {

@@ -21,6 +21,7 @@ import dev.tessaline.server.config.Reloadable;
 import dev.tessaline.server.config.TlsOptions;
 import dev.tessaline.server.resp.RespServer;
 import dev.tessaline.server.storage.StorageEngine;
+import dev.tessaline.server.storage.directory.DiskProof;
 import dev.tessaline.server.storage.directory.ResourceScope;
 import dev.tessaline.server.storage.memory.StorageSettings;
 import dev.tessaline.server.transport.EventLoops;
@@ -32,11 +33,13 @@ import io.netty.handler.ssl.SslContext;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +71,7 @@ final class NodeRuntime {
     /** Opens the data directory and builds the node. Everything that must be closed is added to {@code resources}. */
     NodeRuntime(
             NodeOptions options,
+            Function<Path, DiskProof> proofOpener,
             EventLog log,
             ResourceScope resources,
             Consumer<StopCause> stopListener,
@@ -89,6 +93,7 @@ final class NodeRuntime {
         StorageEngine storage = resources.add(StorageEngine.open(
                 options.getDataDirectory(),
                 new StorageSettings(options.getStorageMemoryBytes()),
+                proofOpener,
                 metrics,
                 corruption -> stopListener.accept(new StopCause.Corruption(String.valueOf(corruption.getMessage())))));
         warmUp = resources.add(new WarmUp(

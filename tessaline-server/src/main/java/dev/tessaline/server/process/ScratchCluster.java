@@ -6,6 +6,7 @@ import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.EventLog;
 import dev.tessaline.server.config.NodeOptions;
+import dev.tessaline.server.storage.directory.DiskProof;
 import dev.tessaline.server.storage.directory.ResourceScope;
 import java.io.Closeable;
 import java.io.IOException;
@@ -110,7 +111,8 @@ final class ScratchCluster implements Closeable {
                 "--cluster-secret=" + clusterSecret,
                 "--password=" + password);
 
-        NodeRuntime runtime = new NodeRuntime(options, EventLog.SILENT, scope, _ -> {}, _ -> {});
+        NodeRuntime runtime =
+                new NodeRuntime(options, _ -> DiskProof.createUnsaved(), EventLog.SILENT, scope, _ -> {}, _ -> {});
         runtime.start();
         return runtime;
     }

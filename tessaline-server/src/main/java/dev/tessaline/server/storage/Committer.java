@@ -210,7 +210,7 @@ final class Committer implements AutoCloseable {
                 directory.upgradeFormat(batch.getFeatureLevel());
             }
         }
-        metadata.write(batches, records.getPosition());
+        metadata.write(batches, records);
     }
 
     private static <T extends Mutation> Stream<T> getMutations(List<CommitQueue.Request> group, Class<T> type) {

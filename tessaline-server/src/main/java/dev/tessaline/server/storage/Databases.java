@@ -3,9 +3,10 @@ package dev.tessaline.server.storage;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.server.storage.cold.RocksDatabase;
-import dev.tessaline.server.storage.directory.CopyMarker;
 import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.DataDirectory;
+import dev.tessaline.server.storage.directory.DirectoryMarker;
+import dev.tessaline.server.storage.directory.DiskProof;
 import dev.tessaline.server.storage.directory.ResourceScope;
 import dev.tessaline.server.storage.memory.StorageSettings;
 import dev.tessaline.server.storage.records.OccupiedRanges;
@@ -14,6 +15,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,26 +30,26 @@ record Databases(
     private static final Logger LOGGER = LoggerFactory.getLogger(Databases.class);
 
     /** Opens the databases. It quarantines damaged records, and keeps what is readable of damaged metadata. */
-    static Databases open(DataDirectory directory, StorageSettings settings) throws IOException {
+    static Databases open(DataDirectory directory, StorageSettings settings, DiskProof proof) throws IOException {
         RocksDatabase.loadNativeLibrary(directory.getRoot());
         if (!Files.exists(directory.getMarkerFile())
                 && !Files.exists(directory.getMetadataDirectory())
                 && !Files.exists(directory.getRecordsDirectory())) {
-            CopyMarker.EMPTY.write(directory.getMarkerFile());
+            DirectoryMarker.EMPTY.write(directory.getMarkerFile());
         }
         if (!directory.hasDamageReport()) {
             try {
-                return openIntact(directory, settings);
+                return openIntact(directory, settings, proof);
             } catch (CorruptionException e) {
                 reportDamage(directory, e);
             }
         }
         try {
-            return openDamaged(directory, settings);
+            return openDamaged(directory, settings, proof);
         } catch (CorruptionException e) {
             // The records are damaged as well as the metadata.
             reportDamage(directory, e);
-            return openDamaged(directory, settings);
+            return openDamaged(directory, settings, proof);
         }
     }
 
@@ -58,8 +60,9 @@ record Databases(
         }
     }
 
-    private static Databases openIntact(DataDirectory directory, StorageSettings settings) throws IOException {
-        CopyMarker marker = CopyMarker.read(directory.getMarkerFile());
+    private static Databases openIntact(DataDirectory directory, StorageSettings settings, DiskProof proof)
+            throws IOException {
+        DirectoryMarker marker = DirectoryMarker.read(directory.getMarkerFile());
         try (var resources = new ResourceScope()) {
             MetadataDatabase metadata = resources.add(MetadataDatabase.open(directory.getMetadataDirectory()));
             RecordDatabase records = resources.add(RecordDatabase.openResized(directory, settings));
@@ -69,8 +72,19 @@ record Databases(
             checkPosition(
                     directory.getLogFile(),
                     records.getPosition(),
-                    Math.max(marker.recordPosition(), metadata.getRequiredRecordPosition()));
-            EpochHistory epochs = EpochHistory.startEpoch(metadata, records.getPosition(), false);
+                    LongStream.of(
+                                    marker.recordPosition(),
+                                    metadata.getRequiredRecordPosition(),
+                                    records.cold().getRequiredLogPosition())
+                            .max()
+                            .orElseThrow());
+            if (records.cold().getLoadCount() < metadata.getRequiredLoadCount()) {
+                throw new CorruptionException(
+                        directory.getTablesDirectory(),
+                        "the tables hold %d loaded ranges, but %d were durable"
+                                .formatted(records.cold().getLoadCount(), metadata.getRequiredLoadCount()));
+            }
+            EpochHistory epochs = EpochHistory.startEpoch(metadata, records, proof, false);
             RangeSet salvagedRanges =
                     marker.condition() == DiskCondition.CORRUPT ? OccupiedRanges.findRanges(records) : RangeSet.EMPTY;
             resources.release();
@@ -78,10 +92,11 @@ record Databases(
         }
     }
 
-    private static Databases openDamaged(DataDirectory directory, StorageSettings settings) throws IOException {
+    private static Databases openDamaged(DataDirectory directory, StorageSettings settings, DiskProof proof)
+            throws IOException {
         // Invariant: the marker says CORRUPT before anything is discarded. Otherwise a crash could leave a directory
         // that looks intact, whose metadata does not describe its records.
-        CopyMarker.CORRUPT.write(directory.getMarkerFile());
+        DirectoryMarker.CORRUPT.write(directory.getMarkerFile());
         if (directory.hasDamageReport()) {
             LOGGER.warn(
                     "Moving the records of {} to its 'damaged' subdirectory; they will be rebuilt from the other replicas",
@@ -91,7 +106,7 @@ record Databases(
         try (var resources = new ResourceScope()) {
             MetadataDatabase metadata = resources.add(salvageMetadata(directory));
             RecordDatabase records = resources.add(RecordDatabase.openResized(directory, settings));
-            EpochHistory epochs = EpochHistory.startEpoch(metadata, records.getPosition(), true);
+            EpochHistory epochs = EpochHistory.startEpoch(metadata, records, proof, true);
             RangeSet salvagedRanges = OccupiedRanges.findRanges(records);
             resources.release();
             return new Databases(metadata, records, epochs, DiskCondition.CORRUPT, salvagedRanges);

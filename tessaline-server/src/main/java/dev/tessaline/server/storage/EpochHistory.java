@@ -5,6 +5,8 @@ import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
+import dev.tessaline.server.storage.directory.DiskProof;
+import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -18,27 +20,35 @@ import java.util.List;
 record EpochHistory(long epochId, List<ChangeCursor> ends) implements Encodable {
     private static final String METADATA_KEY = "storage/epochs";
     private static final int MAX_EPOCH_COUNT = 64;
+    private static final long NO_EPOCH_ID = 0;
 
     /**
-     * Durably starts an epoch at {@code recordPosition}.
+     * Durably starts an epoch at the position of {@code records}, and makes {@code proof} follow it.
      *
      * @param historyLost whether the records were discarded, which invalidates every earlier cursor
      */
-    static EpochHistory startEpoch(MetadataDatabase metadata, long recordPosition, boolean historyLost)
+    static EpochHistory startEpoch(
+            MetadataDatabase metadata, RecordDatabase records, DiskProof proof, boolean historyLost)
             throws IOException {
         List<ChangeCursor> ends = new ArrayList<>();
+        var lastEnd = new ChangeCursor(NO_EPOCH_ID, records.getPosition());
         byte[] stored = metadata.load(METADATA_KEY).get(METADATA_KEY);
         if (stored != null && !historyLost) {
             var reader = new WireReader(stored);
             ends.addAll(reader.readList(ChangeCursor::decode));
-            ends.add(new ChangeCursor(reader.readLong(), recordPosition));
+            lastEnd = new ChangeCursor(reader.readLong(), records.getPosition());
+            ends.add(lastEnd);
         }
         var history = new EpochHistory(
                 new SecureRandom().nextLong(),
                 List.copyOf(ends.subList(Math.max(0, ends.size() - MAX_EPOCH_COUNT), ends.size())));
         var batch = new MetadataBatch();
         batch.put(METADATA_KEY, history);
-        metadata.writeAtOpening(batch, recordPosition);
+        proof.beginEpoch(lastEnd, metadata.getPosition(), history.epochId);
+        metadata.writeAtOpening(batch, records);
+        proof.endPreviousEpoch();
+        metadata.setSyncListener(proof::setMetadataPosition);
+        records.hot().getLog().setSyncListener(proof::setRecordPosition);
         return history;
     }
 

@@ -8,6 +8,7 @@ import dev.tessaline.server.storage.cold.RocksDatabase;
 import dev.tessaline.server.storage.cold.RocksLogFile;
 import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.DurableFiles;
+import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
@@ -41,20 +43,29 @@ final class MetadataDatabase implements Closeable {
 
     private final RocksDatabase database;
     private final long requiredRecordPosition;
+    private final long requiredLoadCount;
     private final long initialChecksum;
     private volatile long position;
+    private LongConsumer syncListener = _ -> {};
 
     /**
      * The value of {@link #POSITIONS_KEY}.
      *
+     * @param loadCount the number of loads in the tables, which bypass the log
      * @param checksum the sum of the hashes of all other entries; null in a new database, and in one that 0.3.0 wrote last
      */
     private record Positions(
-            long position, long recordPosition, @Nullable Long checksum) {
+            long position,
+            long recordPosition,
+            long loadCount,
+            @Nullable Long checksum) {
         static Positions decode(byte @Nullable [] value) {
             var reader = new WireReader(value == null ? new byte[2 * Long.BYTES] : value);
             return new Positions(
-                    reader.readLong(), reader.readLong(), reader.getRemainingBytes() > 0 ? reader.readLong() : null);
+                    reader.readLong(),
+                    reader.readLong(),
+                    reader.getRemainingBytes() > 0 ? reader.readLong() : 0,
+                    reader.getRemainingBytes() > 0 ? reader.readLong() : null);
         }
     }
 
@@ -72,6 +83,7 @@ final class MetadataDatabase implements Closeable {
             Positions stored = Positions.decode(entries.remove(POSITIONS_KEY));
             position = stored.position();
             requiredRecordPosition = stored.recordPosition();
+            requiredLoadCount = stored.loadCount();
             initialChecksum = entries.entrySet().stream()
                     .mapToLong(entry -> hashEntry(entry.getKey(), entry.getValue()))
                     .sum();
@@ -110,6 +122,16 @@ final class MetadataDatabase implements Closeable {
         return requiredRecordPosition;
     }
 
+    /** Returns the number of loads that the tables held at the last write before this opening. */
+    long getRequiredLoadCount() {
+        return requiredLoadCount;
+    }
+
+    /** Sets the listener that learns the position after each write, before the writer does. Call it during the opening. */
+    void setSyncListener(LongConsumer listener) {
+        syncListener = listener;
+    }
+
     NavigableMap<String, byte[]> load(String prefix) throws IOException {
         return database.read((rocks, _) -> {
             NavigableMap<String, byte[]> entries = new TreeMap<>();
@@ -128,16 +150,16 @@ final class MetadataDatabase implements Closeable {
     }
 
     /** Applies {@code batches} in order, atomically and durably. */
-    void write(List<MetadataBatch> batches, long recordPosition) throws IOException {
-        commit(batches, position + 1, recordPosition);
+    void write(List<MetadataBatch> batches, RecordDatabase records) throws IOException {
+        commit(batches, position + 1, records);
     }
 
     /** Writes storage's own state at an opening. It keeps the position, so that restarts cannot mask a rollback. */
-    void writeAtOpening(MetadataBatch batch, long recordPosition) throws IOException {
-        commit(List.of(batch), Math.max(1, position), recordPosition);
+    void writeAtOpening(MetadataBatch batch, RecordDatabase records) throws IOException {
+        commit(List.of(batch), Math.max(1, position), records);
     }
 
-    private void commit(List<MetadataBatch> batches, long newPosition, long recordPosition) throws IOException {
+    private void commit(List<MetadataBatch> batches, long newPosition, RecordDatabase records) throws IOException {
         database.write((rocks, _) -> {
             try (var writeBatch = new WriteBatch();
                     WriteOptions options = new WriteOptions().setSync(true)) {
@@ -150,12 +172,14 @@ final class MetadataDatabase implements Closeable {
                 }
                 var positions = new WireWriter();
                 positions.writeLong(newPosition);
-                positions.writeLong(recordPosition);
+                positions.writeLong(records.getPosition());
+                positions.writeLong(records.cold().getLoadCount());
                 positions.writeLong(checksum);
                 writeBatch.put(encodeKey(POSITIONS_KEY), positions.toByteArray());
                 rocks.write(options, writeBatch);
             }
         });
+        syncListener.accept(newPosition);
         position = newPosition;
     }
 

@@ -8,9 +8,10 @@ import dev.tessaline.core.store.DiskInspection;
 import dev.tessaline.core.store.MetadataStore;
 import dev.tessaline.core.store.RecordStore;
 import dev.tessaline.server.storage.cold.ColdStore;
-import dev.tessaline.server.storage.directory.CopyMarker;
 import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.DataDirectory;
+import dev.tessaline.server.storage.directory.DirectoryMarker;
+import dev.tessaline.server.storage.directory.DiskProof;
 import dev.tessaline.server.storage.directory.ResourceScope;
 import dev.tessaline.server.storage.directory.SpaceReserve;
 import dev.tessaline.server.storage.memory.StorageSettings;
@@ -23,6 +24,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,21 +37,24 @@ public final class StorageEngine implements Closeable {
     private static final long MAINTENANCE_INTERVAL_SECONDS = 10;
 
     private final DataDirectory directory;
+    private final DiskProof proof;
     private final Databases databases;
     private final StorageSession.Backend backend;
     private final AtomicBoolean closed = new AtomicBoolean();
     private final ScheduledExecutorService maintenanceThread = StorageThreads.createScheduler("storage-maintenance");
     private volatile DiskCondition unacknowledgedCondition;
-    private @Nullable CopyMarker lastMarker;
+    private @Nullable DirectoryMarker lastMarker;
 
     private StorageEngine(
             DataDirectory directory,
+            DiskProof proof,
             Databases databases,
             StorageSettings settings,
             Metrics metrics,
             Consumer<CorruptionException> onCorruption)
             throws IOException {
         this.directory = directory;
+        this.proof = proof;
         this.databases = databases;
         unacknowledgedCondition = databases.condition();
         var health = new StorageHealth(directory, onCorruption);
@@ -77,19 +82,25 @@ public final class StorageEngine implements Closeable {
     /**
      * Opens or creates a data directory. Damaged records are quarantined, and the condition is then CORRUPT.
      *
+     * @param proofOpener opens the proof for the real path of the directory, once that is locked
      * @param onCorruption called at most once, on any thread, when damage is found later. Every operation fails from
      *     then on; the caller closes the engine from another thread and opens the directory again.
      * @throws IOException with a message for the operator, if the directory is locked, unwritable or of another format
      */
     public static StorageEngine open(
-            Path path, StorageSettings settings, Metrics metrics, Consumer<CorruptionException> onCorruption)
+            Path path,
+            StorageSettings settings,
+            Function<Path, DiskProof> proofOpener,
+            Metrics metrics,
+            Consumer<CorruptionException> onCorruption)
             throws IOException {
         try (var resources = new ResourceScope()) {
             DataDirectory directory = resources.add(DataDirectory.open(path));
             new SpaceReserve(directory.getRoot()).release();
             directory.upgradeFormat(FeatureLevel.LEVEL_1);
-            Databases databases = resources.add(Databases.open(directory, settings));
-            var engine = new StorageEngine(directory, databases, settings, metrics, onCorruption);
+            DiskProof proof = resources.add(proofOpener.apply(directory.getRoot()));
+            Databases databases = resources.add(Databases.open(directory, settings, proof));
+            var engine = new StorageEngine(directory, proof, databases, settings, metrics, onCorruption);
             resources.release();
             return engine;
         }
@@ -105,7 +116,8 @@ public final class StorageEngine implements Closeable {
     }
 
     public DiskInspection getInspection() {
-        return new DiskInspection(databases.condition(), databases.salvagedRanges(), this::acknowledgeCondition);
+        return new DiskInspection(
+                databases.condition(), proof.getFreshness(), databases.salvagedRanges(), this::acknowledgeCondition);
     }
 
     /** Returns a number that rises with every durable change, and falls only if the directory loses data. */
@@ -121,6 +133,7 @@ public final class StorageEngine implements Closeable {
             return;
         }
         try (directory;
+                proof;
                 databases) {
             backend.committer().close();
             backend.loaders().close();
@@ -149,6 +162,7 @@ public final class StorageEngine implements Closeable {
     }
 
     private void acknowledgeCondition() {
+        proof.markProved();
         unacknowledgedCondition = DiskCondition.INTACT;
         try {
             maintenanceThread.execute(this::refreshMarker);
@@ -166,7 +180,7 @@ public final class StorageEngine implements Closeable {
     }
 
     private void refreshMarker() {
-        var marker = new CopyMarker(
+        var marker = new DirectoryMarker(
                 unacknowledgedCondition,
                 databases.records().getPosition(),
                 databases.metadata().getPosition());

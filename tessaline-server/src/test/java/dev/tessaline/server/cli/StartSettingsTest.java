@@ -3,6 +3,7 @@ package dev.tessaline.server.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tessaline.core.ownership.DiskTrust;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.server.config.ConfigurationException;
 import dev.tessaline.server.config.Credentials;
@@ -53,6 +54,25 @@ class StartSettingsTest {
         assertThat(options.getCredentials().get().passwords().client()).containsExactly("a#b\\c${d}");
         assertThat(options.getCredentials().get().passwords().admin()).containsExactly("@x # y");
         assertThat(options.getAdvertisedAddress().port()).isEqualTo(7000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "require-both-witnesses = true, NEVER",
+        "require-both-witnesses = false, WITH_PROOF",
+        "trust-disk = true, ALWAYS"
+    })
+    void readsDiskTrust(String setting, DiskTrust expectedTrust) throws IOException {
+        NodeOptions options = loadWithRequiredFlags("--config=" + writeFile(setting));
+
+        assertThat(options.getTuningOptions().getRestartOptions().getDiskTrust())
+                .isEqualTo(expectedTrust);
+    }
+
+    @Test
+    void rejectsContradictoryDiskTrust() {
+        assertThatThrownBy(() -> loadWithRequiredFlags("--trust-disk", "--require-both-witnesses"))
+                .hasMessageContaining("set at most one");
     }
 
     @Test

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.KeyedValue;
-import dev.tessaline.server.storage.directory.CopyMarker;
 import dev.tessaline.server.storage.directory.Directories;
+import dev.tessaline.server.storage.directory.DirectoryMarker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,7 +47,7 @@ class DamagedMetadataTest {
             store.writeMetadata("node/last", 1);
             damage.applyTo(log, start, end, new SplittableRandom(1));
         }
-        CopyMarker.EMPTY.write(directory.resolve("MARKER"));
+        DirectoryMarker.EMPTY.write(directory.resolve("MARKER"));
         assertRecordsAreSalvaged("node/id");
     }
 

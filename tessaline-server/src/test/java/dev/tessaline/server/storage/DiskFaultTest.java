@@ -17,8 +17,8 @@ import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.storage.cold.ColdStore;
 import dev.tessaline.server.storage.cold.RocksDatabase;
-import dev.tessaline.server.storage.directory.CopyMarker;
 import dev.tessaline.server.storage.directory.DataDirectory;
+import dev.tessaline.server.storage.directory.DirectoryMarker;
 import dev.tessaline.server.storage.format.LogChange;
 import dev.tessaline.server.storage.log.LogFile;
 import dev.tessaline.server.storage.memory.StorageSettings;
@@ -327,7 +327,7 @@ class DiskFaultTest {
     /** Leaves the marker as a crash would: it predates the records. */
     private void writeRecordsAndCrash() throws IOException {
         writeRecords();
-        CopyMarker.EMPTY.write(directory.resolve("MARKER"));
+        DirectoryMarker.EMPTY.write(directory.resolve("MARKER"));
     }
 
     private void moveRecordsToTables() throws IOException {

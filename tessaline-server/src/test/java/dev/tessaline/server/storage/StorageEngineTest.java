@@ -144,24 +144,6 @@ class StorageEngineTest {
     }
 
     @Test
-    void reportsACopyUntilItIsAcknowledged() throws IOException {
-        Path copy = directory.resolve("copy");
-        try (var store = new TestStore(directory.resolve("original"))) {
-            store.write(KEY, TestStore.createValue(1, 10));
-        }
-        TestFiles.copyDirectory(directory.resolve("original"), copy);
-        new TestStore(copy).close();
-        try (var store = new TestStore(copy)) {
-            assertThat(store.getCondition()).isEqualTo(DiskCondition.COPIED);
-            assertThat(store.read(KEY)).isEqualTo(TestStore.createValue(1, 10));
-            store.engine.getInspection().acknowledge().run();
-        }
-        try (var store = new TestStore(copy)) {
-            assertThat(store.getCondition()).isEqualTo(DiskCondition.INTACT);
-        }
-    }
-
-    @Test
     void rejectsACursorIntoHistoryThatARollbackErased() throws IOException {
         Path original = directory.resolve("original");
         List<KeyedValue> records = TestStore.createRecords(0, 3, 10);

@@ -23,6 +23,7 @@ import dev.tessaline.core.store.RecordStore;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.storage.directory.CorruptionException;
+import dev.tessaline.server.storage.directory.DiskProof;
 import dev.tessaline.server.storage.memory.StorageSettings;
 import java.io.Closeable;
 import java.io.IOException;
@@ -55,7 +56,11 @@ final class TestStore implements Closeable {
     }
 
     TestStore(Path directory, StorageSettings settings) throws IOException {
-        engine = StorageEngine.open(directory, settings, Metrics.NONE, corruption::complete);
+        this(directory, settings, _ -> DiskProof.createUnsaved());
+    }
+
+    TestStore(Path directory, StorageSettings settings, Function<Path, DiskProof> proofOpener) throws IOException {
+        engine = StorageEngine.open(directory, settings, proofOpener, Metrics.NONE, corruption::complete);
         EventLoop loop = createDirectLoop();
         session = engine.openSession(loop);
         metadata = engine.openMetadata(loop);

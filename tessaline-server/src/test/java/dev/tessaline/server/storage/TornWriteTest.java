@@ -6,8 +6,8 @@ import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.MetadataBatch;
-import dev.tessaline.server.storage.directory.CopyMarker;
 import dev.tessaline.server.storage.directory.Directories;
+import dev.tessaline.server.storage.directory.DirectoryMarker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -132,7 +132,7 @@ class TornWriteTest {
         for (int seed = 0; seed < SEED_COUNT; seed++) {
             Path copy = copies.resolve("seed-" + seed);
             TestFiles.copyDirectory(directory, copy);
-            CopyMarker.EMPTY.write(copy.resolve("MARKER"));
+            DirectoryMarker.EMPTY.write(copy.resolve("MARKER"));
             tear.applyTo(copy.resolve(directory.relativize(file)), start, end, new SplittableRandom(seed));
             for (int opening = 0; opening < 2; opening++) {
                 try (var store = new TestStore(copy)) {

@@ -1,7 +1,9 @@
 package dev.tessaline.simulator.disk;
 
 import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.store.ChangeCursor;
 import dev.tessaline.core.store.DiskCondition;
+import dev.tessaline.core.store.DiskFreshness;
 import dev.tessaline.core.store.DiskInspection;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.MetadataBatch;
@@ -28,6 +30,8 @@ public final class SimulatedDisk {
     private final List<DiskSession> sessions = new ArrayList<>();
     private DiskImage image = new DiskImage();
     private DiskCondition condition = DiskCondition.INTACT;
+    private DiskFreshness freshness = DiskFreshness.UNPROVED;
+    private boolean restored;
     private Consumer<KeyedValue> writeListener = _ -> {};
     private Runnable erasureListener = () -> {};
     private Consumer<MetadataBatch> metadataListener = _ -> {};
@@ -59,7 +63,25 @@ public final class SimulatedDisk {
     }
 
     public DiskInspection inspect() {
-        return new DiskInspection(condition, RangeSet.EMPTY, () -> condition = DiskCondition.INTACT);
+        return new DiskInspection(condition, freshness, RangeSet.EMPTY, () -> {
+            condition = DiskCondition.INTACT;
+            freshness = DiskFreshness.PROVED;
+        });
+    }
+
+    /** Discards the proof that the host's memory holds for this disk, as a reboot does. */
+    public void discardProof() {
+        freshness = DiskFreshness.UNPROVED;
+    }
+
+    /** Returns whether the contents come from a snapshot, so that a truthful operator does not confirm them. */
+    public boolean isRestored() {
+        return restored;
+    }
+
+    /** Records that the node has caught up since its disk was restored. */
+    public void clearRestored() {
+        restored = false;
     }
 
     /** Returns the live durable contents; {@link DiskImage#copy} takes a snapshot. */
@@ -71,14 +93,23 @@ public final class SimulatedDisk {
         replaceImage(new DiskImage(), DiskCondition.INTACT);
     }
 
-    /** Restores a file-level backup, which storage recognizes as a copy. */
+    /** Restores a backup while the host keeps running. Its proof exposes a backup that the last process outlived. */
     public void restoreCopy(DiskImage snapshot) {
-        replaceImage(snapshot.copy(), DiskCondition.COPIED);
+        ChangeCursor latest = image.getChangeLog().getCursor();
+        ChangeCursor copied = snapshot.getChangeLog().getCursor();
+        boolean exposed = freshness != DiskFreshness.UNPROVED
+                && copied.epochId() == latest.epochId()
+                && copied.position() < latest.position();
+        rollBack(snapshot);
+        if (exposed) {
+            freshness = DiskFreshness.OUTDATED;
+        }
     }
 
-    /** Restores a block-level snapshot, which storage cannot tell from an intact disk. */
+    /** Restores a snapshot on a host that has no proof, which storage cannot tell from a reboot. */
     public void rollBack(DiskImage snapshot) {
         replaceImage(snapshot.copy(), DiskCondition.INTACT);
+        restored = true;
     }
 
     /** Discards a random half of the records, and reports corruption at the next opening. */
@@ -186,5 +217,6 @@ public final class SimulatedDisk {
         }
         image = newImage;
         condition = newCondition;
+        discardProof();
     }
 }

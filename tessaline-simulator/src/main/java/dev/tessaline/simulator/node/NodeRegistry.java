@@ -2,6 +2,7 @@ package dev.tessaline.simulator.node;
 
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.simulator.disk.DiskImage;
 import dev.tessaline.simulator.environment.Simulation;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -29,6 +30,14 @@ public final class NodeRegistry {
         SimulatedNode node = new SimulatedNode(this, simulation.addHost(name));
         nodesByName.put(name, node);
         return node;
+    }
+
+    /** Adds a stopped node on a new host, with the settings of {@code original} and a snapshot of its disk. */
+    public SimulatedNode addClone(SimulatedNode original, DiskImage snapshot) {
+        SimulatedNode clone = addNode(original.getName() + "-clone" + nodesByName.size());
+        clone.setMemberName(original.getMemberName());
+        clone.getDisk().rollBack(snapshot);
+        return clone;
     }
 
     public SimulatedNode getNode(String name) {

@@ -5,7 +5,6 @@ import dev.tessaline.core.node.Node;
 import dev.tessaline.core.node.NodeAdmin;
 import dev.tessaline.core.node.NodeListener;
 import dev.tessaline.core.node.NodeSettings;
-import dev.tessaline.core.node.ProtocolSettings;
 import dev.tessaline.core.node.identity.ClusterName;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ring.ClusterView;
@@ -28,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedNode {
     private final NodeRegistry registry;
     private final SimulatedHost host;
-    private ProtocolSettings protocol;
     private String memberName;
     private ClusterName clusterName = ClusterName.NONE;
     private @Nullable List<NodeAddress> seeds;
@@ -43,7 +41,6 @@ public final class SimulatedNode {
         this.registry = registry;
         this.host = host;
         this.memberName = host.getName();
-        this.protocol = registry.getSettings().protocol();
         getDisk()
                 .setWriteListener(
                         record -> registry.notifyObservers(observer -> observer.onRecordStored(this, record)));
@@ -67,7 +64,7 @@ public final class SimulatedNode {
                         host.getAddress(),
                         Objects.requireNonNullElseGet(seeds, registry::getSeeds),
                         settings.tokenCount(),
-                        protocol),
+                        settings.protocol()),
                 process.getLocalProcess(),
                 createContext(process.getControlLoop()),
                 process.getDataLoops().stream()
@@ -78,15 +75,6 @@ public final class SimulatedNode {
                 this::handleStop);
         node.getPublishedRanges().addListener(this::reportRangesChanged);
         node.start();
-    }
-
-    /** Sets {@code requireBothWitnesses} for the later processes of this node. */
-    public void setRequireBothWitnesses(boolean required) {
-        protocol = new ProtocolSettings(
-                protocol.membership(),
-                protocol.ownership().withRequireBothWitnesses(required),
-                protocol.replication(),
-                protocol.repair());
     }
 
     /** Sets {@code --name} for the later processes of this node. It is the host's name by default. */
@@ -107,7 +95,7 @@ public final class SimulatedNode {
         seeds = seedNodes.stream().map(seed -> seed.getHost().getAddress()).toList();
     }
 
-    /** Ends the process, if any, and drops its unsynced writes. */
+    /** Ends the process, if any, and drops its unsynced writes. The host keeps the proof for its disk. */
     public void crash() {
         if (node != null) {
             lastId = getId();
@@ -115,6 +103,12 @@ public final class SimulatedNode {
             reportRangesChanged();
             host.crash();
         }
+    }
+
+    /** Ends the process, if any, together with the host's memory. */
+    public void losePower() {
+        crash();
+        getDisk().discardProof();
     }
 
     /** Ends the process after it has told its peers. */
@@ -223,6 +217,12 @@ public final class SimulatedNode {
 
     public String getName() {
         return host.getName();
+    }
+
+    /** Returns whether another node that is expected to run has the same member name and rack. */
+    public boolean hasActiveDuplicate() {
+        return registry.getActiveNodes(getRack()).stream()
+                .anyMatch(other -> !other.equals(this) && other.memberName.equals(memberName));
     }
 
     public int getRack() {

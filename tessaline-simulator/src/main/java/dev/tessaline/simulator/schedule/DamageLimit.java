@@ -15,7 +15,7 @@ import java.util.List;
 
 /**
  * Keeps a schedule within the product's stated limit: data is damaged in one rack at a time. A rack counts as damaged
- * from a wipe, rollback or removal until it has an undisputed voting owner for every token, and no message from before
+ * from a wipe, rollback, clone or removal until it has one undisputed voting owner per token, and no message from before
  * the damage, which could carry an abandoned claim or a conflicting entry, is still in flight.
  */
 final class DamageLimit {
@@ -42,8 +42,7 @@ final class DamageLimit {
             if (context.parameters.profile() != RunProfile.UNLIMITED_DAMAGE && !isRecovered()) {
                 return false;
             }
-            // With this setting every restart counts as damage: it waits for a rack that in turn waits for it.
-            context.nodes.getAllNodes().forEach(node -> node.setRequireBothWitnesses(false));
+            context.nodes.getActiveNodes().forEach(node -> node.getDisk().clearRestored());
         }
 
         damagedRack = rack;
@@ -68,6 +67,14 @@ final class DamageLimit {
         };
     }
 
+    /** Keeps the damaged rack damaged for as long as two hosts run one of its members. */
+    void trackDuplicates() {
+        tryDamageRack(damagedRack);
+        if (context.nodes.getActiveNodes().stream().anyMatch(SimulatedNode::hasActiveDuplicate)) {
+            context.scheduler.schedule(maxMessageDelay, this::trackDuplicates);
+        }
+    }
+
     boolean hasPendingRemoval() {
         return pendingRemovalCount > 0;
     }
@@ -81,6 +88,7 @@ final class DamageLimit {
         return !hasPendingRemoval()
                 && context.scheduler.getTime().compareTo(lastDeliveryTime) > 0
                 && holdStartTimes.stream().allMatch(startTime -> startTime.compareTo(damageTime) > 0)
+                && nodes.stream().noneMatch(SimulatedNode::hasActiveDuplicate)
                 && nodes.stream().allMatch(DamageLimit::publishesItsState)
                 && nodes.stream()
                                 .map(node -> node.getView().getTokenMap().getDigest())

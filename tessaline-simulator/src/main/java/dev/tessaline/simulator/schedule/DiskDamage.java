@@ -1,10 +1,10 @@
 package dev.tessaline.simulator.schedule;
 
+import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.simulator.disk.DiskImage;
 import dev.tessaline.simulator.disk.SimulatedDisk;
-import dev.tessaline.simulator.environment.NetworkConditions;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,26 +12,27 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Replaces or corrupts the disks of nodes, within the {@link DamageLimit}. Each method returns whether it did. */
+/** Replaces, clones or corrupts disks, within the {@link DamageLimit}. Each method returns whether it did. */
 final class DiskDamage {
     /** Longer than a starting node waits for peers to report its earlier progress. */
     private static final Duration UNDETECTED_START_DURATION = Duration.ofMillis(1100);
-    /** Long enough for every node to start, and to hear from its peers. */
-    private static final Duration QUIET_DURATION = Duration.ofSeconds(4);
 
     private final FaultContext context;
     private final DamageLimit limit;
     private final NetworkFaults networkFaults;
+    private final ProcessFaults processFaults;
     private final Map<NodeId, List<Snapshot>> snapshots = new HashMap<>();
 
     record Snapshot(Duration time, DiskImage image) {}
 
-    DiskDamage(FaultContext context, DamageLimit limit, NetworkFaults networkFaults) {
+    DiskDamage(FaultContext context, DamageLimit limit, NetworkFaults networkFaults, ProcessFaults processFaults) {
         this.context = context;
         this.limit = limit;
         this.networkFaults = networkFaults;
+        this.processFaults = processFaults;
     }
 
     /** Keeps the present contents of the disk of {@code node} for a later rollback. */
@@ -62,34 +63,54 @@ final class DiskDamage {
                         disk -> disk.restoreCopy(snapshot.image));
     }
 
-    /** Unless the node waits for both witnesses, a rollback is within the limits only while peers can detect it. */
     boolean rollBackDisk(SimulatedNode node) {
         Snapshot snapshot = drawSnapshot(node);
-        if (snapshot == null) {
-            return false;
-        }
-        if (context.random.drawBoolean(0.15)) {
-            return rollBackInQuietCluster(node, snapshot);
-        }
-        return damageDisk(node, "roll back to " + snapshot.time, disk -> {
-            disk.rollBack(snapshot.image);
-            node.setRequireBothWitnesses(true);
-        });
+        return snapshot != null
+                && damageDisk(node, "roll back to " + snapshot.time, disk -> disk.rollBack(snapshot.image));
     }
 
-    private boolean rollBackInQuietCluster(SimulatedNode node, Snapshot snapshot) {
-        NodeId id = node.getId();
-        context.endAllFaults();
-        context.cluster.getNetwork().setConditions(NetworkConditions.RELIABLE);
-        context.cluster.runFor(QUIET_DURATION);
-        boolean allowed = node.isMember() && node.getId().equals(id) && limit.tryDamageRack(node.getRack());
-        if (allowed) {
-            context.log("roll back to %s the disk of %s".formatted(snapshot.time, node));
-            node.restartWithDisk(disk -> disk.rollBack(snapshot.image));
-            context.cluster.runFor(UNDETECTED_START_DURATION);
+    /** Rolls back writes that one other rack missed, and then lets only that rack answer. */
+    boolean rollBackBesideLaggingRack(SimulatedNode node) {
+        takeSnapshot(node);
+        int laggingRack = drawOtherRack(node);
+        List<SimulatedNode> laggingNodes = context.nodes.getActiveNodes(laggingRack);
+        laggingNodes.forEach(processFaults::crashNode);
+        context.cluster.runFor(context.random.drawMillis(100, 3000));
+        if (node.isRetired() || !rollBackDisk(node)) {
+            return false;
         }
-        context.cluster.getNetwork().setConditions(context.parameters.network());
-        return allowed;
+        context.nodes.getActiveNodes().stream()
+                .filter(other -> other.getRack() != laggingRack)
+                .forEach(processFaults::crashNode);
+        laggingNodes.forEach(ProcessFaults::startIfStopped);
+        return true;
+    }
+
+    /** Starts a snapshot of {@code node} on another host, often beside a rack that the original cannot reach. */
+    boolean startClone(SimulatedNode node) {
+        takeSnapshot(node);
+        Snapshot snapshot = drawSnapshot(node);
+        if (snapshot == null || node.hasActiveDuplicate() || !limit.tryDamageRack(node.getRack())) {
+            return false;
+        }
+        SimulatedNode clone = context.nodes.addClone(node, snapshot.image);
+        context.log("start %s on the disk that %s had at %s".formatted(clone, node, snapshot.time));
+        List<SimulatedNode> side = context.random.drawBoolean(0.5)
+                ? context.nodes.getActiveNodes(drawOtherRack(node))
+                : networkFaults.drawNodes();
+        if (context.random.drawBoolean(0.2)) {
+            networkFaults.cutLink(clone, List.of(node));
+        } else {
+            networkFaults.partitionNodes(
+                    Stream.concat(side.stream(), Stream.of(clone)).toList());
+        }
+        clone.start();
+        limit.trackDuplicates();
+        return true;
+    }
+
+    private int drawOtherRack(SimulatedNode node) {
+        return (node.getRack() + context.random.drawInt(1, Member.RACK_COUNT - 1)) % Member.RACK_COUNT;
     }
 
     private boolean damageDisk(SimulatedNode node, String description, Consumer<SimulatedDisk> damage) {

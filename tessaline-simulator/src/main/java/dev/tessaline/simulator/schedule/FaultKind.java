@@ -28,6 +28,12 @@ public enum FaultKind {
     WIPE_DISK(3),
     RESTORE_COPY(3),
     ROLL_BACK_DISK(3),
+    /** Rolls back writes that one rack missed, while the only other rack that has them is down. */
+    ROLL_BACK_BESIDE_LAGGING_RACK(1),
+    /** Starts a snapshot of a node's disk on another host, while the original may be running. */
+    START_CLONE(2),
+    /** Confirms a disk that was not restored. */
+    CONFIRM_DISK(2),
     CORRUPT_DISK(1),
     JOIN(3),
     /** Joins a node to each rack, so that the handoffs of one range overlap. */

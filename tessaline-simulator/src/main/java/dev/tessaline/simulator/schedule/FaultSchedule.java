@@ -27,6 +27,7 @@ final class FaultSchedule implements NodeObserver {
     private final ProcessFaults processes;
     private final DiskDamage disks;
     private final SimulatedOperator operator;
+    private final DiskOperator diskOperator;
     private @Nullable SimulatedNode lastSteppedNode;
     private long stepCount;
 
@@ -36,7 +37,8 @@ final class FaultSchedule implements NodeObserver {
         this.workload = workload;
         this.network = new NetworkFaults(context, limit);
         this.processes = new ProcessFaults(context);
-        this.disks = new DiskDamage(context, limit, network);
+        this.disks = new DiskDamage(context, limit, network, processes);
+        this.diskOperator = new DiskOperator(context, limit);
         this.operator = new SimulatedOperator(context, limit, network);
     }
 
@@ -61,6 +63,7 @@ final class FaultSchedule implements NodeObserver {
         context.endAllFaults();
         context.cluster.getNetwork().setConditions(NetworkConditions.RELIABLE);
         operator.superviseCluster();
+        diskOperator.superviseDisks();
     }
 
     DiskDamage getDiskDamage() {
@@ -140,6 +143,9 @@ final class FaultSchedule implements NodeObserver {
             case WIPE_DISK -> injected = disks.wipeDisk(node);
             case RESTORE_COPY -> injected = disks.restoreCopy(node);
             case ROLL_BACK_DISK -> injected = disks.rollBackDisk(node);
+            case ROLL_BACK_BESIDE_LAGGING_RACK -> injected = disks.rollBackBesideLaggingRack(node);
+            case START_CLONE -> injected = disks.startClone(node);
+            case CONFIRM_DISK -> injected = diskOperator.confirmDisk(node);
             case CORRUPT_DISK -> injected = disks.corruptDisk(node);
             case JOIN -> injected = operator.joinRack(context.random.drawInt(0, Member.RACK_COUNT - 1));
             case JOIN_ALL_RACKS -> injected = operator.joinAllRacks();

@@ -71,7 +71,11 @@ final class NetworkFaults {
 
     /** Cuts {@code node} off from one rack, which may be its own. */
     void cutLink(SimulatedNode node) {
-        List<SimulatedHost> peers = getHosts(context.nodes.getActiveNodes(random.drawInt(0, Member.RACK_COUNT - 1)));
+        cutLink(node, context.nodes.getActiveNodes(random.drawInt(0, Member.RACK_COUNT - 1)));
+    }
+
+    void cutLink(SimulatedNode node, List<SimulatedNode> otherNodes) {
+        List<SimulatedHost> peers = getHosts(otherNodes);
         SimulatedHost host = node.getHost();
         NetworkRule rule = network.drop(packet -> (packet.source().equals(host) && peers.contains(packet.destination()))
                 || (packet.destination().equals(host) && peers.contains(packet.source())));

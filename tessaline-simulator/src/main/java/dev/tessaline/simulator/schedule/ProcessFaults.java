@@ -18,8 +18,15 @@ final class ProcessFaults {
         this.random = context.random;
     }
 
+    /** Kills the process, or in a third of the cases reboots its host. */
     void crashNode(SimulatedNode node) {
-        if (node.isRunning()) {
+        if (!node.isRunning()) {
+            return;
+        }
+        if (random.drawBoolean(1.0 / 3)) {
+            context.beginFault("reboot " + node, () -> startIfStopped(node));
+            node.losePower();
+        } else {
             context.beginFault("crash " + node, () -> startIfStopped(node));
             node.crash();
         }

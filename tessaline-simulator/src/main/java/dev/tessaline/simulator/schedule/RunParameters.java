@@ -2,6 +2,7 @@ package dev.tessaline.simulator.schedule;
 
 import dev.tessaline.core.liveness.MembershipSettings;
 import dev.tessaline.core.node.ProtocolSettings;
+import dev.tessaline.core.ownership.DiskTrust;
 import dev.tessaline.core.ownership.OwnershipSettings;
 import dev.tessaline.core.repair.settings.RepairSettings;
 import dev.tessaline.core.replication.ReplicationSettings;
@@ -65,7 +66,7 @@ record RunParameters(
                 random.drawElement(List.of(1, 2, 16)),
                 random.drawMillis(300, 4000),
                 random.drawMillis(1000, 60_000),
-                false);
+                DiskTrust.WITH_PROOF);
     }
 
     private static RepairSettings drawRepair(RandomChoices random, boolean severe) {

@@ -10,7 +10,11 @@ enum RunProfile {
     /** Any fault on any node, on an unreliable network, within the {@link DamageLimit}. Requests may fail. */
     ONE_DAMAGED_RACK(EnumSet.allOf(FaultKind.class)),
     /** The same with wipes and removals in any racks at once. Ranges may stay unavailable, but no answer may be wrong. */
-    UNLIMITED_DAMAGE(EnumSet.complementOf(EnumSet.of(FaultKind.RESTORE_COPY, FaultKind.ROLL_BACK_DISK))),
+    UNLIMITED_DAMAGE(EnumSet.complementOf(EnumSet.of(
+            FaultKind.RESTORE_COPY,
+            FaultKind.ROLL_BACK_DISK,
+            FaultKind.ROLL_BACK_BESIDE_LAGGING_RACK,
+            FaultKind.START_CLONE))),
     /** Joins and leaves without faults. */
     MOVES_ONLY(EnumSet.of(FaultKind.JOIN, FaultKind.JOIN_ALL_RACKS, FaultKind.LEAVE, FaultKind.CANCEL_MOVE)),
     /** Faults in {@link #FAULTY_RACK} only, without moves. Requests to that rack's nodes may fail. */

@@ -113,7 +113,7 @@ final class SimulatedOperator {
             }
         }
         for (SimulatedNode node : nodes.getAllNodes()) {
-            if (node.isRetired() && limit.hasDamagedAnyRack()) {
+            if (node.isRetired() && !node.hasActiveDuplicate() && limit.hasDamagedAnyRack()) {
                 tryRemoval(node);
             }
         }
@@ -138,7 +138,7 @@ final class SimulatedOperator {
     private boolean tryReserveRemoval(SimulatedNode node) {
         boolean rackRemains = nodes.getActiveNodes(node.getRack()).stream()
                 .anyMatch(other -> !other.equals(node) && other.isMember() && !departingNodes.contains(other));
-        if (!node.isMember() || !rackRemains || !limit.tryDamageRack(node.getRack())) {
+        if (!node.isMember() || node.hasActiveDuplicate() || !rackRemains || !limit.tryDamageRack(node.getRack())) {
             return false;
         }
         departingNodes.add(node);

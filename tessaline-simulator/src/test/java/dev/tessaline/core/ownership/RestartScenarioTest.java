@@ -1,7 +1,6 @@
 package dev.tessaline.core.ownership;
 
 import static dev.tessaline.core.ownership.OwnershipScenario.LONG_WAIT;
-import static dev.tessaline.core.ownership.OwnershipScenario.createSettings;
 import static dev.tessaline.core.ownership.OwnershipScenario.getRecord;
 import static dev.tessaline.core.ownership.OwnershipScenario.matchTransferRequests;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -62,9 +61,8 @@ class RestartScenarioTest {
     }
 
     @Test
-    void requireBothWitnessesRefusesRequestsInsteadOfLosingAWrite() {
-        OwnershipScenario scenario =
-                new OwnershipScenario(3, createSettings(OwnershipSettings.DEFAULT.withRequireBothWitnesses(true)));
+    void rollbackThatNoPeerDetectsRefusesRequestsInsteadOfLosingAWrite() {
+        OwnershipScenario scenario = new OwnershipScenario(3);
         DiskImage image = scenario.ownerB.getDisk().getImage().copy();
         NetworkRule withheld = scenario.withholdWrites(scenario.ownerC);
         scenario.writeKey(scenario.ownerA);
@@ -80,12 +78,12 @@ class RestartScenarioTest {
     }
 
     @Test
-    void requireBothWitnessesDisownsTheClaimsOfAnEarlierProcess() {
-        OwnershipScenario scenario =
-                new OwnershipScenario(4, createSettings(OwnershipSettings.DEFAULT.withRequireBothWitnesses(true)));
+    void unprovedDirectoryDisownsTheClaimsOfAnEarlierProcess() {
+        OwnershipScenario scenario = new OwnershipScenario(4);
         SimulatedNode claimant = scenario.getSuccessor(scenario.ownerA);
 
         scenario.restartWithAbandonedClaim(claimant);
+        claimant.restartWithDisk(SimulatedDisk::discardProof);
         scenario.cluster.runUntil("the claimant has loaded its ranges", claimant::hasPublishedRanges);
 
         assertThat(getRecord(claimant).descriptor().claims()).hasSize(1);
@@ -103,7 +101,7 @@ class RestartScenarioTest {
         scenario.ownerB.restart();
         scenario.cluster.runFor(LONG_WAIT);
 
-        assertThat(getRecord(scenario.ownerB).copied()).isTrue();
+        assertThat(getRecord(scenario.ownerB).unproved()).isTrue();
         scenario.assertKeyIsRefused(scenario.ownerC);
         scenario.ownerA.start();
         scenario.healAndVerify();

@@ -71,7 +71,7 @@ class TakeoverScenarioTest {
     @Test
     void rolledBackWitnessThatDoesNotVoteIsNoSource() {
         OwnershipScenario scenario =
-                new OwnershipScenario(6, createSettings(OwnershipSettings.DEFAULT.withRequireBothWitnesses(true)));
+                new OwnershipScenario(6, createSettings(OwnershipSettings.DEFAULT.withDiskTrust(DiskTrust.NEVER)));
         SimulatedNode target = scenario.getSuccessor(scenario.ownerA);
         DiskImage image = scenario.ownerB.getDisk().getImage().copy();
         NetworkRule withheld = scenario.withholdWrites(scenario.ownerC);

@@ -24,6 +24,7 @@ import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
 import dev.tessaline.simulator.client.SimulatedCall;
 import dev.tessaline.simulator.disk.SimulatedDisk;
+import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.environment.Packet;
 import dev.tessaline.simulator.environment.SimulatedLoop;
 import dev.tessaline.simulator.environment.SimulatedProcess;
@@ -145,6 +146,8 @@ class MessageFuzzTest {
             runStep(() -> cluster.join("b2"));
             runStep(() -> cluster.getNode("c1").crash());
             runStep(() -> cluster.getNode("c1").start());
+            runStep(() -> cluster.getNodes().getRunningMembers().forEach(this::confirmDisk));
+            runStep(this::runCloneInIsolation);
             runStep(() -> cluster.getNode("a2").restartWithDisk(SimulatedDisk::wipe));
             runStep(() -> cluster.getNodes().getRunningMembers().forEach(this::requestRecovery));
             runStep(() -> cluster.getNodes().getRunningMembers().forEach(this::requestLeave));
@@ -184,6 +187,21 @@ class MessageFuzzTest {
                     writer.writeLong(0);
                 }
             });
+        }
+
+        private void confirmDisk(SimulatedNode node) {
+            assertThatCode(() -> node.getAdmin().confirmDisk(node.getMemberName(), Callback.of(_ -> {}, _ -> {})))
+                    .doesNotThrowAnyException();
+        }
+
+        private void runCloneInIsolation() {
+            SimulatedNode original = cluster.getNode("b1");
+            SimulatedNode clone =
+                    cluster.getNodes().addClone(original, original.getDisk().getImage());
+            NetworkRule partition = cluster.partition(clone.getName());
+            clone.start();
+            cluster.runFor(STEP_DURATION.multipliedBy(2));
+            partition.remove();
         }
 
         private void requestRecovery(SimulatedNode node) {

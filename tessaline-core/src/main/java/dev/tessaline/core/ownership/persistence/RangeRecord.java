@@ -14,10 +14,11 @@ import java.util.List;
  *
  * @param ownClaims the claims of {@code descriptor} that this node made and still answers for
  * @param holdsData whether the node's store may have records of the range
- * @param copied whether the range was loaded from a copied directory and has not caught up from both witnesses since
+ * @param unproved whether the range was loaded from an unproved directory, and has neither caught up from both
+ *     witnesses nor been confirmed by an operator since
  */
 public record RangeRecord(
-        Stage stage, RangeDescriptor descriptor, List<Claim> ownClaims, boolean holdsData, boolean copied)
+        Stage stage, RangeDescriptor descriptor, List<Claim> ownClaims, boolean holdsData, boolean unproved)
         implements Encodable {
     public static final RangeRecord EMPTY =
             new RangeRecord(Stage.NONE, RangeDescriptor.UNKNOWN, List.of(), false, false);
@@ -38,38 +39,36 @@ public record RangeRecord(
     }
 
     public RangeRecord withStage(Stage newStage) {
-        return new RangeRecord(newStage, descriptor, ownClaims, holdsData, copied);
+        return new RangeRecord(newStage, descriptor, ownClaims, holdsData, unproved);
     }
 
     public RangeRecord withDescriptor(RangeDescriptor newDescriptor) {
-        return new RangeRecord(stage, newDescriptor, ownClaims, holdsData, copied);
+        return new RangeRecord(stage, newDescriptor, ownClaims, holdsData, unproved);
     }
 
     public RangeRecord withOwnClaim(Claim claim) {
         List<Claim> newOwnClaims = new ArrayList<>(ownClaims);
         newOwnClaims.add(claim);
-        return new RangeRecord(stage, descriptor.withClaim(claim), newOwnClaims, holdsData, copied);
+        return new RangeRecord(stage, descriptor.withClaim(claim), newOwnClaims, holdsData, unproved);
     }
 
     public RangeRecord withHoldsData(boolean newHoldsData) {
-        return new RangeRecord(stage, descriptor, ownClaims, newHoldsData, copied);
+        return new RangeRecord(stage, descriptor, ownClaims, newHoldsData, unproved);
     }
 
-    public RangeRecord withoutCopied() {
+    public RangeRecord asProved() {
         return new RangeRecord(stage, descriptor, ownClaims, holdsData, false);
     }
 
     /**
-     * Returns the part of this record that a process may trust if it starts in {@code mode}.
-     *
-     * @param assumeRollback whether an intact directory may be an undetected rollback. A claim in it may then belong to a
-     *     takeover that has since finished and acknowledged stores, so the node must not answer as its maker.
+     * Returns the part of this record that a process may trust if it starts in {@code mode}. A claim in an unproved
+     * directory may belong to a takeover that has since finished and acknowledged stores, so the node must not answer as
+     * its maker.
      */
-    public RangeRecord adjustForStart(StartMode mode, boolean assumeRollback) {
+    public RangeRecord adjustForStart(StartMode mode) {
         return switch (mode) {
-            case FOUNDER, INTACT ->
-                assumeRollback ? new RangeRecord(stage, descriptor, List.of(), holdsData, copied) : this;
-            case COPIED -> new RangeRecord(stage, descriptor, List.of(), holdsData, stage.getRole() != Role.NONE);
+            case FOUNDER, INTACT -> this;
+            case UNPROVED -> new RangeRecord(stage, descriptor, List.of(), holdsData, stage.getRole() != Role.NONE);
             case STALE -> new RangeRecord(Stage.NONE, descriptor, List.of(), holdsData, false);
         };
     }
@@ -80,6 +79,6 @@ public record RangeRecord(
         descriptor.encode(writer);
         writer.writeList(ownClaims);
         writer.writeBoolean(holdsData);
-        writer.writeBoolean(copied);
+        writer.writeBoolean(unproved);
     }
 }

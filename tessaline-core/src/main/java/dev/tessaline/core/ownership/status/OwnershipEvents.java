@@ -65,7 +65,7 @@ public final class OwnershipEvents {
                 .formatted(String.join(", ", names.subList(0, MAX_LOGGED_NAMES)), names.size() - MAX_LOGGED_NAMES);
     }
 
-    private String getName(NodeId id) {
+    public String getName(NodeId id) {
         Member member = clusterView.getMember(id);
         return member == null ? "an unknown node" : member.name();
     }

@@ -8,9 +8,8 @@ public enum WaitCause {
                     + " run recover --accept-data-loss"),
     BOTH_WITNESSES(
             true,
-            "the peer does not answer as the owner in its rack, and a copied directory or"
-                    + " --require-both-witnesses needs it; restart it, or if it lost its disk, restart this node without that flag"
-                    + " or run recover --accept-data-loss"),
+            "the peer does not answer in its role, and this node has no proof that its own disk is current; restart"
+                    + " the peer, or if this node's disk was not restored or cloned, run: %s"),
     VOTING_WITNESS(true, "the peer has not caught up after its restart"),
     CLAIMANT(
             true,
@@ -24,6 +23,7 @@ public enum WaitCause {
     SNAPSHOT(false, "transferring records"),
     HANDOFF_QUEUE(false, "queued for a handoff"),
     RESTART_QUEUE(false, "queued to catch up after a restart"),
+    PREDECESSOR(false, "waiting in case this node still runs at its former address"),
     TAKEOVER(false, "waiting for a takeover by the peer to finish"),
     COPY_SEARCH(false, "looking for retained copies"),
     DISCARD(false, "deleting the old copy");
@@ -41,7 +41,8 @@ public enum WaitCause {
         return blocking;
     }
 
-    public String getDescription() {
-        return description;
+    /** Returns the cause and its remedy, which may be {@code confirmCommand}. */
+    public String formatDescription(String confirmCommand) {
+        return description.formatted(confirmCommand);
     }
 }

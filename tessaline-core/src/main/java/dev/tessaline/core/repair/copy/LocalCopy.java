@@ -129,15 +129,13 @@ public final class LocalCopy {
     }
 
     /**
-     * Forgets what may claim more than the records hold: a copy need not have been taken at one instant, and corruption
-     * loses records. The writes precede those of the ownership protocol, and a failed one is repeated by the next save.
+     * Forgets what may claim more than the records hold after corruption.
+     * The writes precede those of the ownership protocol, and a failed one is repeated by the next save.
      */
     public void forgetUnreliableState(DiskInspection disk, long wallTimeMicros) {
-        if (disk.condition() != DiskCondition.INTACT) {
+        if (disk.condition() == DiskCondition.CORRUPT) {
             cursors.removeCursorsOfAllPeers((_, covered) -> covered);
             cursors.save(_ -> {});
-        }
-        if (disk.condition() == DiskCondition.CORRUPT) {
             bounds.update(RangeSet.ALL, _ -> PurgeBounds.INITIAL);
             bounds.update(disk.salvagedRanges(), _ -> PurgeBounds.createForSalvagedCopy(wallTimeMicros));
             bounds.save(_ -> {});

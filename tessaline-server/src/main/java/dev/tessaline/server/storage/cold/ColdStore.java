@@ -14,7 +14,6 @@ import dev.tessaline.server.storage.memory.StorageSettings;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,6 +46,9 @@ public final class ColdStore implements Closeable {
     private final VersionSummary versions = new VersionSummary();
 
     private long unflushedBytes;
+    private long requiredLogPosition;
+    private long loadCount;
+    private volatile long durableLoadCount;
 
     /** The range erasures before this log position are durable here, and must not be applied again. */
     private long erasurePosition;
@@ -90,15 +92,27 @@ public final class ColdStore implements Closeable {
         if (row == null) {
             return 0;
         }
-        ByteBuffer fields = ByteBuffer.wrap(row);
-        long checkpoint = fields.getLong();
-        long maxTimestampMicros = fields.getLong();
-        // The row of format 1 ends here.
-        erasurePosition = fields.hasRemaining() ? fields.getLong() : checkpoint;
-        // Without the last field, any record may have a report history.
-        versions.addVersions(
-                maxTimestampMicros, fields.hasRemaining() ? fields.get() != 0 : maxTimestampMicros != Long.MIN_VALUE);
-        return checkpoint;
+        CheckpointRow fields = CheckpointRow.decode(row);
+        erasurePosition = fields.erasurePosition();
+        requiredLogPosition = fields.requiredLogPosition();
+        loadCount = fields.loadCount();
+        durableLoadCount = loadCount;
+        versions.addVersions(fields.maxTimestampMicros(), fields.hasReportHistory());
+        return fields.checkpoint();
+    }
+
+    public long getRequiredLogPosition() {
+        return requiredLogPosition;
+    }
+
+    /** Makes later writes record that this store omits entries which the log overwrote before {@code position}. */
+    public void requireLogPosition(long position) {
+        requiredLogPosition = position;
+    }
+
+    /** Returns the number of durable ingestions. For any thread. */
+    public long getLoadCount() {
+        return durableLoadCount;
     }
 
     /** Returns empty files for {@link #ingestFiles}, whose names start with {@code pathPrefix}. */
@@ -152,12 +166,14 @@ public final class ColdStore implements Closeable {
                         case LogChange.OfRange(TokenRange range) -> addRangeErasure(batch, families, range);
                     }
                 }
-                byte[] row = ByteBuffer.allocate(3 * Long.BYTES + 1)
-                        .putLong(checkpoint)
-                        .putLong(versions.getMaxTimestampMicros())
-                        .putLong(erasurePosition)
-                        .put((byte) (versions.hasReportHistory() ? 1 : 0))
-                        .array();
+                byte[] row = new CheckpointRow(
+                                checkpoint,
+                                versions.getMaxTimestampMicros(),
+                                erasurePosition,
+                                versions.hasReportHistory(),
+                                requiredLogPosition,
+                                loadCount)
+                        .encode();
                 batch.put(ColdFamily.CHECKPOINT.getHandle(families), CHECKPOINT_KEY, row);
                 unflushedBytes += batch.getDataSize();
                 rocks.write(options, batch);
@@ -214,6 +230,10 @@ public final class ColdStore implements Closeable {
             }
         });
         database.recordManifestSize();
+        loadCount++;
+        write(List.of(), checkpoint);
+        flush();
+        durableLoadCount = loadCount;
     }
 
     /** Makes all writes durable. If it or any of them fails, the writes since the last flush may be lost. */

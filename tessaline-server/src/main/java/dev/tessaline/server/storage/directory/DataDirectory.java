@@ -102,7 +102,7 @@ public final class DataDirectory implements Closeable {
     public void writeDamageReport(CorruptionException cause) throws IOException {
         if (!cause.isWithin(getMetadataDirectory())) {
             DurableFiles.replaceFile(
-                    getDamageReportFile(), _ -> (cause.getMessage() + "\n").getBytes(StandardCharsets.UTF_8));
+                    getDamageReportFile(), (cause.getMessage() + "\n").getBytes(StandardCharsets.UTF_8));
         }
     }
 
@@ -160,7 +160,7 @@ public final class DataDirectory implements Closeable {
 
     private void writeFormat(FeatureLevel level) throws IOException {
         DurableFiles.replaceFile(
-                getFormatFile(root), _ -> (FORMATS.get(level.getNumber()) + "\n").getBytes(StandardCharsets.UTF_8));
+                getFormatFile(root), (FORMATS.get(level.getNumber()) + "\n").getBytes(StandardCharsets.UTF_8));
     }
 
     private static IOException createLockedError(Path root) {

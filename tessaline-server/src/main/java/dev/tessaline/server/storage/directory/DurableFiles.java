@@ -10,20 +10,14 @@ import java.util.Objects;
 
 /** File operations that survive a power loss once they return. */
 public final class DurableFiles {
-    /** Computes the contents of a file that already exists, and is empty. */
-    @FunctionalInterface
-    interface Contents {
-        byte[] compute(Path file) throws IOException;
-    }
-
     private DurableFiles() {}
 
     /** Atomically replaces {@code file} with a new file. */
-    static void replaceFile(Path file, Contents contents) throws IOException {
+    static void replaceFile(Path file, byte[] contents) throws IOException {
         Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
         Files.deleteIfExists(temporaryFile);
         Files.createFile(temporaryFile);
-        Files.write(temporaryFile, contents.compute(temporaryFile), StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        Files.write(temporaryFile, contents, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
         syncParentDirectory(file);
     }

@@ -12,6 +12,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,7 @@ public final class RingLog implements Closeable {
     private volatile long origin;
     private volatile long head;
     private long tail;
+    private LongConsumer syncListener = _ -> {};
 
     /** Loads the file and finds its tail. {@code usableBytes} applies only if the file is empty. */
     public RingLog(Path path, long head, long usableBytes) throws IOException {
@@ -135,7 +137,13 @@ public final class RingLog implements Closeable {
         frame.write(memory, offset);
         file.write(memory, offset, offset + FrameHeader.BYTES + payloadBytes);
         tail = getNextPosition(frame);
+        syncListener.accept(tail);
         return frame;
+    }
+
+    /** Sets the listener that learns the tail after each append, before any reader does. Call it during the opening. */
+    public void setSyncListener(LongConsumer listener) {
+        syncListener = listener;
     }
 
     /**

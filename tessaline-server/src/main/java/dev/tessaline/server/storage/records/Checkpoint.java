@@ -86,6 +86,7 @@ public final class Checkpoint {
     }
 
     private void writeBatch(long checkpoint) throws IOException {
+        cold.requireLogPosition(hot.getDurablePosition());
         cold.write(batch, checkpoint);
         batch.clear();
         batchBytes = 0;

@@ -1,0 +1,33 @@
+package dev.tessaline.core.ownership;
+
+import dev.tessaline.core.ownership.persistence.RangeRecord;
+import dev.tessaline.core.ownership.persistence.StartMode;
+
+/** When a starting node takes its data directory to be current, so that it may vote after hearing from one witness. */
+public enum DiskTrust {
+    /**
+     * Only after an operator's confirmation. This also protects against restoring a machine's memory with its disk, which
+     * restores the proof. It is off because a range then refuses requests whenever a process restarts while another replica
+     * is down. Turn it on where machines are restored from memory snapshots. See journal/restart-proof.md.
+     */
+    NEVER,
+    /** With proof from outside the directory, or after an operator's confirmation. */
+    WITH_PROOF,
+    /**
+     * Unless the directory is known to be stale. A machine that reboots while another replica is down then serves without
+     * an operator. It is off because a restored or cloned disk can then lose acknowledged writes. Turn it on for machines
+     * whose disks are never restored or cloned. See journal/restart-proof.md.
+     */
+    ALWAYS;
+
+    /** Returns the part of {@code record} that a process with this setting trusts if it starts in {@code mode}. */
+    RangeRecord adjustRecord(RangeRecord record, StartMode mode) {
+        return switch (this) {
+            case NEVER -> record.adjustForStart(mode == StartMode.INTACT ? StartMode.UNPROVED : mode);
+            case WITH_PROOF -> record.adjustForStart(mode);
+            case ALWAYS ->
+                record.adjustForStart(mode == StartMode.UNPROVED ? StartMode.INTACT : mode)
+                        .asProved();
+        };
+    }
+}

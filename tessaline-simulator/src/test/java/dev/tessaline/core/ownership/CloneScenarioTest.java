@@ -1,0 +1,97 @@
+package dev.tessaline.core.ownership;
+
+import static dev.tessaline.core.ownership.OwnershipScenario.LONG_WAIT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.core.node.NodeListener.StopReason;
+import dev.tessaline.core.ownership.descriptor.Entry;
+import dev.tessaline.simulator.disk.DiskImage;
+import dev.tessaline.simulator.node.SimulatedNode;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two running processes of node a1, and snapshots of two racks. */
+class CloneScenarioTest {
+    private final OwnershipScenario scenario = new OwnershipScenario(3);
+    private final SimulatedNode original = scenario.ownerA;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cloneInTheMinorityServesNothingAndStopsAfterTheHeal(boolean cloneIsKnownToBeStale) {
+        SimulatedNode clone = addClone();
+        if (cloneIsKnownToBeStale) {
+            scenario.writeKeys(original);
+        }
+        Entry entry = OwnershipScenario.getEntry(original);
+        startBesideRackC(clone);
+        Map<String, Integer> valueIds = scenario.writeKeys(original);
+        scenario.assertKeyIsRefused(clone);
+
+        scenario.network.heal();
+        scenario.cluster.awaitSettled();
+
+        assertThat(clone.getStopReason()).isEqualTo(StopReason.REJECTED);
+        assertThat(OwnershipScenario.getEntry(original)).isEqualTo(entry);
+        scenario.assertReadable(scenario.ownerC, valueIds);
+    }
+
+    @Test
+    void generationOfAStoppedCloneDoesNotMakeTheOriginalStale() {
+        SimulatedNode clone = addClone();
+        startBesideRackC(clone);
+        Map<String, Integer> valueIds = scenario.writeKeys(original);
+        clone.retire();
+        scenario.ownerB.crash();
+        scenario.network.heal();
+        original.restart();
+        scenario.cluster.runFor(LONG_WAIT);
+
+        scenario.assertReadable(scenario.ownerC, valueIds);
+    }
+
+    @Test
+    void originalStopsIfItsCloneHasReplacedIt() {
+        SimulatedNode clone = addClone();
+        scenario.cluster.partition(original.getName());
+        clone.start();
+        scenario.awaitVoting(clone);
+        Map<String, Integer> valueIds = scenario.writeKeys(clone);
+
+        scenario.network.heal();
+        scenario.cluster.awaitSettled();
+
+        assertThat(original.getStopReason()).isEqualTo(StopReason.REJECTED);
+        scenario.assertReadable(clone, valueIds);
+    }
+
+    @Test
+    void twoRolledBackRacksWaitForTheWritesOfTheThird() {
+        DiskImage snapshotA = original.getDisk().getImage().copy();
+        DiskImage snapshotB = scenario.ownerB.getDisk().getImage().copy();
+        Map<String, Integer> valueIds = scenario.writeKeys(original);
+        scenario.cluster.getLiveness().awaitReplicasConverged();
+        scenario.cluster.partition("c1");
+        scenario.ownerB.crash();
+        scenario.rollBackUndetected(original, snapshotA);
+        scenario.rollBackUndetected(scenario.ownerB, snapshotB);
+        scenario.cluster.runFor(LONG_WAIT);
+        scenario.assertKeyIsRefused(original);
+
+        scenario.network.heal();
+        scenario.cluster.awaitSettled();
+        scenario.ownerC.crash();
+        scenario.assertReadable(original, valueIds);
+    }
+
+    private SimulatedNode addClone() {
+        return scenario.cluster.getNodes().addClone(original, original.getDisk().getImage());
+    }
+
+    private void startBesideRackC(SimulatedNode clone) {
+        scenario.cluster.partition(clone.getName(), "c1");
+        clone.start();
+        scenario.cluster.runFor(LONG_WAIT);
+    }
+}

@@ -1,0 +1,109 @@
+package dev.tessaline.core.ownership;
+
+import static dev.tessaline.core.ownership.OwnershipScenario.LONG_WAIT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tessaline.core.node.AdminException;
+import dev.tessaline.core.node.status.ConfirmationOutcome;
+import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.simulator.disk.DiskImage;
+import dev.tessaline.simulator.disk.SimulatedDisk;
+import dev.tessaline.simulator.environment.NetworkRule;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Reboots while another replica is down, and the ways in which an operator ends the wait. */
+class DiskConfirmationScenarioTest {
+    private static final int CONFIRM_DISK_MESSAGE_TYPE = 10;
+
+    @Test
+    void rebootedNodeServesWithOneWitnessOnlyAfterConfirmation() {
+        OwnershipScenario scenario = new OwnershipScenario(3);
+        Map<String, Integer> valueIds = rebootBesideDeadReplica(scenario);
+        scenario.assertKeyIsRefused(scenario.ownerC);
+
+        assertThat(confirmDisk(scenario, "c1")).isEqualTo(ConfirmationOutcome.NOT_NEEDED);
+        assertThat(confirmDisk(scenario, "b1")).isEqualTo(ConfirmationOutcome.CONFIRMED);
+        scenario.cluster.runFor(LONG_WAIT);
+        scenario.assertReadable(scenario.ownerC, valueIds);
+
+        scenario.ownerB.restart();
+        scenario.cluster.runFor(LONG_WAIT);
+        scenario.assertReadable(scenario.ownerC, valueIds);
+    }
+
+    @Test
+    void delayedConfirmationDoesNotApplyToALaterProcess() throws AdminException {
+        OwnershipScenario scenario = new OwnershipScenario(3);
+        rebootBesideDeadReplica(scenario);
+        NetworkRule delayed = scenario.network.hold(packet -> packet.type() == CONFIRM_DISK_MESSAGE_TYPE);
+        scenario.ownerC.getAdmin().confirmDisk("b1", Callback.of(_ -> {}, _ -> {}));
+        scenario.ownerB.restartWithDisk(SimulatedDisk::discardProof);
+        scenario.cluster.runFor(LONG_WAIT);
+        delayed.release();
+        scenario.cluster.runFor(LONG_WAIT);
+
+        scenario.assertKeyIsRefused(scenario.ownerC);
+    }
+
+    @Test
+    void confirmationIsRefusedForUnknownStoppedAndStaleNodes() {
+        OwnershipScenario scenario = new OwnershipScenario(3);
+        scenario.ownerA.crash();
+        scenario.ownerB.restartWithDisk(SimulatedDisk::wipe);
+        scenario.cluster.runFor(LONG_WAIT);
+
+        assertThatThrownBy(() -> confirmDisk(scenario, "a9")).hasMessageContaining("no member is named 'a9'");
+        assertThatThrownBy(() -> confirmDisk(scenario, "a1")).hasMessageContaining("start the node first");
+        assertThatThrownBy(() -> confirmDisk(scenario, "b1")).hasMessageContaining("cannot be confirmed");
+    }
+
+    @Test
+    void trustedDiskServesAfterARebootButNotWhenKnownToBeOutdated() {
+        OwnershipScenario scenario = createScenario(DiskTrust.ALWAYS);
+        scenario.assertReadable(scenario.ownerC, rebootBesideDeadReplica(scenario));
+
+        DiskImage snapshot = scenario.ownerB.getDisk().getImage().copy();
+        scenario.writeKey(scenario.ownerB);
+        NetworkRule partition = scenario.cluster.partition("b1");
+        scenario.ownerB.restartWithDisk(disk -> disk.restoreCopy(snapshot));
+        scenario.cluster.runFor(LONG_WAIT);
+        partition.remove();
+        scenario.cluster.runFor(LONG_WAIT);
+        scenario.assertKeyIsRefused(scenario.ownerC);
+    }
+
+    @Test
+    void untrustedDiskNeedsConfirmationEvenWithProof() {
+        OwnershipScenario scenario = createScenario(DiskTrust.NEVER);
+        Map<String, Integer> valueIds = scenario.writeKeys(scenario.ownerA);
+        scenario.ownerA.crash();
+        scenario.ownerB.restart();
+        scenario.cluster.runFor(LONG_WAIT);
+        scenario.assertKeyIsRefused(scenario.ownerC);
+
+        confirmDisk(scenario, "b1");
+        scenario.cluster.runFor(LONG_WAIT);
+        scenario.assertReadable(scenario.ownerC, valueIds);
+    }
+
+    private static OwnershipScenario createScenario(DiskTrust trust) {
+        return new OwnershipScenario(
+                3, OwnershipScenario.createSettings(OwnershipSettings.DEFAULT.withDiskTrust(trust)));
+    }
+
+    /** Writes keys, kills a1 and reboots b1. Returns the id of each key's value. */
+    private static Map<String, Integer> rebootBesideDeadReplica(OwnershipScenario scenario) {
+        Map<String, Integer> valueIds = scenario.writeKeys(scenario.ownerA);
+        scenario.ownerA.crash();
+        scenario.ownerB.restartWithDisk(SimulatedDisk::discardProof);
+        scenario.cluster.runFor(LONG_WAIT);
+        return valueIds;
+    }
+
+    private static ConfirmationOutcome confirmDisk(OwnershipScenario scenario, String name) {
+        return scenario.cluster.runCommand(
+                "confirm-disk", callback -> scenario.ownerC.getAdmin().confirmDisk(name, callback));
+    }
+}
