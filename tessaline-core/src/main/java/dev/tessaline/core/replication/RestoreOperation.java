@@ -50,7 +50,7 @@ final class RestoreOperation extends Operation {
         if (found == null) {
             return version;
         }
-        long foundMicros = found.version().toUnsealed().timestampMicros();
+        long foundMicros = found.version().withoutPendingErasure().timestampMicros();
         if (foundMicros < version.timestampMicros()) {
             return version;
         }

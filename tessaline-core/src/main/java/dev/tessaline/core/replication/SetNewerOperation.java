@@ -23,13 +23,13 @@ final class SetNewerOperation extends Operation {
         this.timeAdmission = timeAdmission;
     }
 
-    /** A sealed tombstone still rejects an earlier report here, because an unsealed copy of it may remain. */
+    /** A tombstone pending erasure still rejects an earlier report here, because an ordinary copy of it may remain. */
     static VersionedValue selectLater(VersionedValue report, @Nullable VersionedValue found) {
         if (found == null) {
             return report;
         }
         return report.supersedes(found)
-                        && report.version().compareTo(found.version().toUnsealed()) >= 0
+                        && report.version().compareTo(found.version().withoutPendingErasure()) >= 0
                 ? report
                 : found;
     }

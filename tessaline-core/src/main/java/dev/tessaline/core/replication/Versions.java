@@ -1,5 +1,6 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.store.WriteKind;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.store.Version;
@@ -10,7 +11,7 @@ import java.util.OptionalLong;
  * Creates the versions of writes. An instance is confined to one data loop.
  *
  * <pre>
- * Write            Timestamp                                     Write id, after the prefix that {@link Version} defines
+ * Write            Timestamp                                     Write id, besides its {@link WriteKind}
  * SET or DEL       cluster time, or above the queried record     a counter that starts at a random value, then a 0
  * Report           the event time, a whole millisecond           a hash of the arguments
  * Restored report  just above a tombstone, no whole millisecond  the event time, then 20 bits of that hash
@@ -36,7 +37,7 @@ public final class Versions {
                 : report.expiry().millis();
         long hash =
                 Hashing.xxh3_64().hashLongLongToLong(Hashing.xxh3_64().hashBytesToLong(report.value()), statedExpiry);
-        return new Version(report.eventTimeMillis() * MICROS_PER_MILLI, hash | Version.REPORT_FLAG);
+        return new Version(report.eventTimeMillis() * MICROS_PER_MILLI, WriteKind.REPORT.createWriteId(hash));
     }
 
     /** Returns a version that keeps the event time of {@code report}, but is ordered at {@code minTimestampMicros}. */
@@ -45,7 +46,7 @@ public final class Versions {
         long hash = report.writeId() & ((1L << RESTORED_HASH_BITS) - 1);
         return new Version(
                 minTimestampMicros + (minTimestampMicros % MICROS_PER_MILLI == 0 ? 1 : 0),
-                Version.REPORT_FLAG | (eventTimeMillis << RESTORED_HASH_BITS) | hash);
+                WriteKind.REPORT.createWriteId((eventTimeMillis << RESTORED_HASH_BITS) | hash));
     }
 
     static boolean isRestored(Version version) {
@@ -55,7 +56,7 @@ public final class Versions {
     /** Returns the event time of a report's version. */
     public static OptionalLong getEventTimeMillis(Version version) {
         if (isRestored(version)) {
-            return OptionalLong.of((version.writeId() & ~Version.REPORT_FLAG) >> RESTORED_HASH_BITS);
+            return OptionalLong.of((version.writeId() >> RESTORED_HASH_BITS) & EventTimeWrite.MAX_EVENT_TIME_MILLIS);
         }
         return version.isReport()
                 ? OptionalLong.of(version.timestampMicros() / MICROS_PER_MILLI)
@@ -65,11 +66,11 @@ public final class Versions {
     /** Returns a unique version for a SET or DEL that replaces everything that {@code query} found. */
     Version createVersionAfter(QueryResult query, long nowMicros) {
         VersionedValue latest = query.latest();
-        long prefix = latest != null && latest.version().hasReportHistory()
-                ? Version.AFTER_REPORT_PREFIX
-                : Version.MARKABLE_PREFIX;
+        WriteKind kind = latest != null && latest.version().hasReportHistory()
+                ? WriteKind.AFTER_REPORT
+                : WriteKind.PLAIN;
         return new Version(
                 Math.max(nowMicros, query.highestTimestampMicros() + 1),
-                prefix | ((nextWriteId++ << 1) & ~Version.PREFIX_MASK));
+                kind.createWriteId(nextWriteId++ << 1));
     }
 }

@@ -4,26 +4,26 @@ package dev.tessaline.core.store;
  * Decides which of two records of one key a replica keeps.
  *
  * <ol>
- *   <li>A sealed tombstone loses to every record with a report history. Replicas do not erase it at the same instant, so a
+ *   <li>A tombstone pending erasure loses to every record with a report history. Replicas do not erase it at the same instant, so a
  *       remaining copy must not remove a report that was stored on those that have.
- *   <li>Otherwise the higher version wins, whether sealed or not.
- *   <li>Within one version the order is: sealed tombstone, tombstone, earlier expiry, later expiry. So repeating a report
+ *   <li>Otherwise the higher version wins, pending erasure or not.
+ *   <li>Within one version the order is: tombstone pending erasure, tombstone, earlier expiry, later expiry. So repeating a report
  *       neither extends its expiry nor undoes it.
- *   <li>The winner inherits the loser's report history, which its query misses if the two writes are concurrent. That mark
+ *   <li>The winner inherits the loser's report history, which its query misses if the two writes are concurrent. Inheriting it
  *       does not count in rules 2 and 3.
  * </ol>
  *
- * <p>Rule 1 makes the relation cyclic: a report can lose to a tombstone and beat its sealed form. Purge rounds keep the three
- * from coexisting: they seal a tombstone after all older records are gone, and erase it after all unsealed copies are gone.
+ * <p>Rule 1 makes the relation cyclic: a report can lose to a tombstone and beat it once that is pending erasure. Purge rounds keep the three
+ * from coexisting: they prepare an erasure after all older records are gone, and erase once every copy is pending erasure.
  */
 final class MergeRule {
     private MergeRule() {}
 
     static boolean supersedes(Version version, long endMillis, Version otherVersion, long otherEndMillis) {
-        if (version.isSealed() != otherVersion.isSealed()) {
-            return version.isSealed() ? !replacesSealed(otherVersion, version) : replacesSealed(version, otherVersion);
+        if (version.isPendingErasure() != otherVersion.isPendingErasure()) {
+            return version.isPendingErasure() ? !replacesPendingErasure(otherVersion, version) : replacesPendingErasure(version, otherVersion);
         }
-        int order = version.toUnmarked().compareTo(otherVersion.toUnmarked());
+        int order = version.withoutInheritedHistory().compareTo(otherVersion.withoutInheritedHistory());
         return order > 0 || (order == 0 && endMillis < otherEndMillis);
     }
 
@@ -35,7 +35,7 @@ final class MergeRule {
         return expiresAtMillis == VersionedValue.NO_EXPIRY ? Long.MAX_VALUE : expiresAtMillis;
     }
 
-    private static boolean replacesSealed(Version version, Version sealed) {
-        return version.hasReportHistory() || version.compareTo(sealed.toUnsealed()) > 0;
+    private static boolean replacesPendingErasure(Version version, Version pendingErasure) {
+        return version.hasReportHistory() || version.compareTo(pendingErasure.withoutPendingErasure()) > 0;
     }
 }

@@ -39,21 +39,21 @@ class VersionedValueTest {
 
     @Test
     void anInheritedHistoryDoesNotUndoAnExpiry() {
-        var version = new Version(2, Version.MARKABLE_PREFIX);
-        var marked = new VersionedValue(version.toMarked(), new byte[1], 5);
+        var version = new Version(2, WriteKind.PLAIN.createWriteId(0));
+        var withHistory = new VersionedValue(version.withInheritedHistory(), new byte[1], 5);
 
-        assertThat(marked.mergeInto(VersionedValue.createTombstone(version)))
-                .isEqualTo(VersionedValue.createTombstone(version.toMarked()));
+        assertThat(withHistory.mergeInto(VersionedValue.createTombstone(version)))
+                .isEqualTo(VersionedValue.createTombstone(version.withInheritedHistory()));
     }
 
     private static List<VersionedValue> createUnsealedRecords() {
         List<VersionedValue> records = new ArrayList<>();
         long[] writeIds = {
-            Version.REPORT_FLAG,
-            Version.AFTER_REPORT_PREFIX,
-            Version.MARKABLE_PREFIX,
-            Version.MARKABLE_PREFIX + 1,
-            Version.MARKABLE_PREFIX + 2
+            WriteKind.REPORT.createWriteId(0),
+            WriteKind.AFTER_REPORT.createWriteId(0),
+            WriteKind.PLAIN.createWriteId(0),
+            WriteKind.MERGED_WITH_REPORT.createWriteId(0),
+            WriteKind.PLAIN.createWriteId(2)
         };
         for (long timestampMicros = 1; timestampMicros <= 2; timestampMicros++) {
             for (long writeId : writeIds) {

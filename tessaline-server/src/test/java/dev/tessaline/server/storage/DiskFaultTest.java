@@ -1,5 +1,6 @@
 package dev.tessaline.server.storage;
 
+import dev.tessaline.core.store.WriteKind;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -198,8 +199,8 @@ class DiskFaultTest {
     @EnabledOnOs(OS.LINUX)
     void outdatedReportsLoadFewLargeValuesAtATime() throws Exception {
         var largeValue = new VersionedValue(
-                new Version(2, Version.MARKABLE_PREFIX), new byte[1 << 20], VersionedValue.NO_EXPIRY);
-        var report = new VersionedValue(new Version(1, Version.REPORT_FLAG), new byte[1], VersionedValue.NO_EXPIRY);
+                new Version(2, WriteKind.PLAIN.createWriteId(0)), new byte[1 << 20], VersionedValue.NO_EXPIRY);
+        var report = new VersionedValue(new Version(1, WriteKind.REPORT.createWriteId(0)), new byte[1], VersionedValue.NO_EXPIRY);
         var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         try (DataDirectory files = DataDirectory.open(directory)) {
             RocksDatabase.loadNativeLibrary(directory);

@@ -34,16 +34,16 @@ class StorageEngineTest {
     Path directory;
 
     @Test
-    void sealedTombstoneInTheTablesRejectsAnOlderValue() throws IOException {
+    void tombstonePendingErasureInTheTablesRejectsAnOlderValue() throws IOException {
         Key key = Key.of("deleted");
-        VersionedValue sealed = VersionedValue.createTombstone(new Version(10, 1).toSealed());
+        VersionedValue pendingErasure = VersionedValue.createTombstone(new Version(10, 1).withPendingErasure());
         try (var store = new TestStore(directory)) {
-            store.write(key, sealed);
+            store.write(key, pendingErasure);
         }
         // Another memory setting moves the log to the tables, and leaves the caches empty.
         try (var store = new TestStore(directory, StorageSettings.DEFAULT)) {
             store.write(key, TestStore.createValue(5, 10));
-            assertThat(store.read(key)).isEqualTo(sealed);
+            assertThat(store.read(key)).isEqualTo(pendingErasure);
         }
     }
 

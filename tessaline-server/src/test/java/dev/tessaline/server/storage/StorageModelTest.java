@@ -1,5 +1,6 @@
 package dev.tessaline.server.storage;
 
+import dev.tessaline.core.store.WriteKind;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.ring.RangeSet;
@@ -101,7 +102,7 @@ class StorageModelTest {
                         new VersionedValue(
                                 new Version(
                                         record.value().version().timestampMicros(),
-                                        Version.MARKABLE_PREFIX + 4L * random.nextInt(2)),
+                                        WriteKind.PLAIN.createWriteId(0) + 4L * random.nextInt(2)),
                                 new byte[10],
                                 VersionedValue.NO_EXPIRY)))
                 .toList();

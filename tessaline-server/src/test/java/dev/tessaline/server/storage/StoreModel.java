@@ -1,5 +1,6 @@
 package dev.tessaline.server.storage;
 
+import dev.tessaline.core.store.WriteKind;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Completion;
@@ -109,7 +110,7 @@ final class StoreModel {
     }
 
     private KeyedValue createRecord() {
-        long writeId = withReports && random.nextInt(8) == 0 ? Version.REPORT_FLAG : Version.MARKABLE_PREFIX + 2;
+        long writeId = withReports && random.nextInt(8) == 0 ? WriteKind.REPORT.createWriteId(0) : WriteKind.PLAIN.createWriteId(2);
         var version = new Version(Math.max(0, clock++ / 100 - random.nextInt(8)), writeId);
         int choice = random.nextInt(100);
         if (choice < 15) {

@@ -1,5 +1,6 @@
 package dev.tessaline.simulator.repair;
 
+import dev.tessaline.core.store.WriteKind;
 import static dev.tessaline.simulator.repair.RepairOnlyCluster.createKey;
 import static dev.tessaline.simulator.repair.RepairOnlyCluster.createState;
 import static dev.tessaline.simulator.repair.RepairOnlyCluster.setVotingOwners;
@@ -134,13 +135,13 @@ class PurgeRoundTest {
                 cluster.simulation.getNetwork().drop(packet -> packet.requestType() != PURGE_STEP_TYPE);
         Key key = createKey(1000);
         RepairOnlyCluster.writeRecord(
-                key, VersionedValue.createTombstone(new Version(2, Version.MARKABLE_PREFIX)), first, second, third);
+                key, VersionedValue.createTombstone(new Version(2, WriteKind.PLAIN.createWriteId(0))), first, second, third);
         cluster.waitUntil(
                 "the replicatedRound is raised",
                 () -> third.service.getPurgeFence().getReplicatedRound(0) > 0);
 
         RepairOnlyCluster.writeRecord(
-                key, new VersionedValue(new Version(1, Version.REPORT_FLAG), new byte[1], 0), third);
+                key, new VersionedValue(new Version(1, WriteKind.REPORT.createWriteId(0)), new byte[1], 0), third);
         cluster.simulation.runFor(Duration.ofSeconds(30));
 
         assertThat(List.of(first, second, third))
@@ -153,17 +154,17 @@ class PurgeRoundTest {
                                 replica.getRecords().get(key).version().hasReportHistory()));
     }
 
-    /** Release 0.2.0 seals a marked tombstone, which a newer replica refuses to do. */
+    /** Release 0.2.0 prepares the erasure of a tombstone with an inherited report history, which a newer replica refuses to do. */
     @Test
-    void permanentTombstonesThatWereSealedDuringAnUpgradeBlockNoRound() {
+    void permanentTombstonesPendingErasureSinceAnUpgradeBlockNoRound() {
         cluster.simulation.getNetwork().drop(packet -> packet.requestType() != PURGE_STEP_TYPE);
-        Version marked = new Version(2, Version.MARKABLE_PREFIX + 1);
+        Version withHistory = new Version(2, WriteKind.MERGED_WITH_REPORT.createWriteId(0));
         List<Replica> replicas = List.of(first, second, third);
         for (int index = 0; index < replicas.size(); index++) {
             Key key = createKey(1000 + index);
-            RepairOnlyCluster.writeRecord(key, VersionedValue.createTombstone(marked.toSealed()), replicas.get(index));
+            RepairOnlyCluster.writeRecord(key, VersionedValue.createTombstone(withHistory.withPendingErasure()), replicas.get(index));
             RepairOnlyCluster.writeRecord(
-                    key, VersionedValue.createTombstone(marked), replicas.get((index + 1) % replicas.size()));
+                    key, VersionedValue.createTombstone(withHistory), replicas.get((index + 1) % replicas.size()));
         }
         Key deletedKey = createKey(2000);
         RepairOnlyCluster.writeRecord(

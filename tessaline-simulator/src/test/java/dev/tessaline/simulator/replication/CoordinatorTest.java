@@ -1,5 +1,6 @@
 package dev.tessaline.simulator.replication;
 
+import dev.tessaline.core.store.WriteKind;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.ownership.descriptor.Entry;
@@ -363,7 +364,7 @@ class CoordinatorTest {
         CompletableFuture<String> read = first.get(KEY);
         cluster.simulation.runFor(Duration.ofMillis(50));
         assertThat(writeBacks.getMatchCount()).isPositive();
-        var version = new Version(SimulatedHost.START_WALL_TIME_MICROS, Version.MARKABLE_PREFIX);
+        var version = new Version(SimulatedHost.START_WALL_TIME_MICROS, WriteKind.PLAIN.createWriteId(0));
         second.host.getDisk().mergeRecord(new KeyedValue(KEY, VersionedValue.createTombstone(version)));
         raisePurgeFence(version.timestampMicros() - 1);
 

@@ -21,7 +21,7 @@ public final class PurgeProtocol {
     public enum Step {
         /** Changes nothing. */
         INSPECT,
-        /** Stores the tombstones, then raises the promise. Refused if the key of a sealed one has a report history. */
+        /** Stores the tombstones, then raises the promise. Refused if the key of one pending erasure has a report history. */
         PREPARE,
         RAISE_REPLICATED_ROUND,
         /** Raises the purged round, then erases the tombstones. */

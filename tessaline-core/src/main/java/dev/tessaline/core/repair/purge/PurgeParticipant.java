@@ -103,28 +103,28 @@ public final class PurgeParticipant {
     }
 
     /**
-     * Refuses to seal the tombstone of a key that has a report history here, because the others must not erase theirs while that
+     * Refuses to prepare the erasure of a tombstone whose key has a report history here, because the others must not erase theirs while that
      * record can still reach them. The first pass has ended, so no tombstone inherits a history after this check.
      */
     private void checkNoReportHistory(Request request, Completion outcome) {
-        List<KeyedValue> sealed = request.tombstones().getRecords().stream()
-                .filter(tombstone -> tombstone.value().version().isSealed())
+        List<KeyedValue> pendingErasure = request.tombstones().getRecords().stream()
+                .filter(tombstone -> tombstone.value().version().isPendingErasure())
                 .toList();
-        if (sealed.isEmpty()) {
+        if (pendingErasure.isEmpty()) {
             outcome.onComplete(null);
             return;
         }
-        Completion onChecked = Completions.joinAll(sealed.size(), outcome);
+        Completion onChecked = Completions.joinAll(pendingErasure.size(), outcome);
         Consumer<@Nullable RecordHeader> onHeader = header -> {
             if (header != null
-                    && !header.version().isSealed()
+                    && !header.version().isPendingErasure()
                     && header.version().hasReportHistory()) {
                 refuseStep(request, onChecked);
             } else {
                 onChecked.onComplete(null);
             }
         };
-        for (KeyedValue tombstone : sealed) {
+        for (KeyedValue tombstone : pendingErasure) {
             context.store()
                     .readHeader(tombstone.key(), Callback.<@Nullable RecordHeader>of(onHeader, onChecked::onComplete));
         }

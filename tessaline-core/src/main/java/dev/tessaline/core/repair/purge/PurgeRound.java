@@ -34,7 +34,7 @@ import java.util.function.Consumer;
  * accepted the previous one. Any replica may run a round, and rounds may overlap.
  *
  * <p>The steps run twice. After a pass, no replica holds or admits a record that the pass's tombstones supersede. The first
- * pass thus eliminates the deleted values. The second stores the tombstones in sealed form and eliminates the unsealed
+ * pass thus eliminates the deleted values. The second stores the tombstones as pending erasure and eliminates the ordinary
  * ones, which could otherwise spread from a replica that missed the erasure, and remove a report that the others accepted
  * as the first of a new key.
  */
@@ -61,8 +61,8 @@ final class PurgeRound {
 
     /** Returns whether {@code header} is a tombstone or an expired value that is old enough at {@code clusterTimeMicros}. */
     static boolean isPurgeable(RecordHeader header, long clusterTimeMicros, RepairSettings.Purging settings) {
-        if (header.version().isSealed()) {
-            // Release 0.2.0 seals a tombstone that has inherited a report history. Its rounds would always be refused.
+        if (header.version().isPendingErasure()) {
+            // Release 0.2.0 prepared the erasure of tombstones that had inherited a report history. Its rounds would always be refused.
             return !header.isPermanentTombstone();
         }
         long cutoffMillis = clusterTimeMicros / 1000 - settings.minimumAge().toMillis();
@@ -98,41 +98,41 @@ final class PurgeRound {
     }
 
     /**
-     * Ends the first pass and starts the second. {@link #prepare} must have succeeded. Tombstones that were found sealed are
+     * Ends the first pass and starts the second. {@link #prepare} must have succeeded. Tombstones that were pending erasure are
      * not stored again, or overlapping rounds could undo each other's erasures forever.
      */
-    void sealTombstones(Completion outcome) {
-        List<KeyedValue> unsealed = erasableTombstones.stream()
-                .filter(tombstone -> !tombstone.value().version().isSealed())
+    void prepareErasure(Completion outcome) {
+        List<KeyedValue> unprepared = erasableTombstones.stream()
+                .filter(tombstone -> !tombstone.value().version().isPendingErasure())
                 .toList();
         runStep(
                 Step.PURGE,
                 RecordBatch.EMPTY,
                 outcome,
-                replies -> startPass(createSealedBatch(unsealed), replies, outcome));
+                replies -> startPass(createErasureBatch(unprepared), replies, outcome));
     }
 
-    /** Ends the second pass on all replicas, and only then erases. {@link #sealTombstones} must have succeeded. */
+    /** Ends the second pass on all replicas, and only then erases. {@link #prepareErasure} must have succeeded. */
     void eraseTombstones(Completion outcome) {
         runStep(
                 Step.PURGE,
                 RecordBatch.EMPTY,
                 outcome,
                 _ -> runStep(
-                        Step.PURGE, createSealedBatch(erasableTombstones), outcome, _ -> outcome.onComplete(null)));
+                        Step.PURGE, createErasureBatch(erasableTombstones), outcome, _ -> outcome.onComplete(null)));
     }
 
     long getSizeBytes() {
         return erasableTombstones.stream().mapToLong(KeyedValue::getSizeBytes).sum();
     }
 
-    /** A sealed tombstone supersedes nothing that is still valid, so it may be sent under any replicated round. */
-    private RecordBatch createSealedBatch(List<KeyedValue> tombstones) {
-        List<KeyedValue> sealed = tombstones.stream()
+    /** A tombstone pending erasure supersedes nothing that is still valid, so it may be sent under any replicated round. */
+    private RecordBatch createErasureBatch(List<KeyedValue> tombstones) {
+        List<KeyedValue> pendingErasure = tombstones.stream()
                 .map(tombstone -> createTombstone(
-                        tombstone.key(), tombstone.value().version().toSealed()))
+                        tombstone.key(), tombstone.value().version().withPendingErasure()))
                 .toList();
-        return RecordBatch.of(sealed, context.bounds().getSnapshot());
+        return RecordBatch.of(pendingErasure, context.bounds().getSnapshot());
     }
 
     private static KeyedValue createTombstone(Key key, Version version) {
@@ -142,7 +142,7 @@ final class PurgeRound {
     private void startPass(RecordBatch tombstones, List<Reply> latestReplies, Completion outcome) {
         round = latestReplies.stream().mapToLong(Reply::promise).max().orElseThrow() + 1;
         for (KeyedValue tombstone : tombstones.getRecords()) {
-            round = Math.max(round, tombstone.value().version().toUnsealed().timestampMicros());
+            round = Math.max(round, tombstone.value().version().withoutPendingErasure().timestampMicros());
         }
         runStep(Step.PREPARE, tombstones, outcome, _ -> {
             if (erasableTombstones.isEmpty()) {

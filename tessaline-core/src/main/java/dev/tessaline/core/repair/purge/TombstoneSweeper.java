@@ -144,9 +144,9 @@ public final class TombstoneSweeper {
     private void finishRound(PurgeRound round) {
         waitingBytes += round.getSizeBytes();
         Completion onFinished = _ -> waitingBytes -= round.getSizeBytes();
-        Completion onSealed = Completions.continueWith(
+        Completion onErasurePrepared = Completions.continueWith(
                 onFinished, () -> loop.schedule(settings.purgeDelay(), () -> round.eraseTombstones(onFinished)));
-        loop.schedule(settings.purgeDelay(), () -> enqueuePassStart(round::sealTombstones, onSealed));
+        loop.schedule(settings.purgeDelay(), () -> enqueuePassStart(round::prepareErasure, onErasurePrepared));
     }
 
     private void enqueuePassStart(Consumer<Completion> passStart, Completion outcome) {

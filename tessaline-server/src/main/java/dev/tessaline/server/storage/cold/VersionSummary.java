@@ -8,7 +8,7 @@ final class VersionSummary {
     private volatile boolean reportHistory;
 
     void addVersion(Version version) {
-        addVersions(version.toUnsealed().timestampMicros(), version.hasReportHistory());
+        addVersions(version.withoutPendingErasure().timestampMicros(), version.hasReportHistory());
     }
 
     void addVersions(long timestampMicros, boolean withReportHistory) {
