@@ -49,15 +49,17 @@ def mutate_source(name, mutation):
     return mutated_source
 
 
-def find_first_failure(class_path, first_seed, seed_count):
-    """Returns the lowest failed seed and the name of its check, or None."""
+def find_first_failure(class_path, first_seed, seed_count, required_check=None):
+    """Returns the lowest failed seed and the name of its check, which must be any required_check, or None."""
+    max_failures = 100 if required_check else 1
     command = [get_jdk_tool("java"), "-Xmx4g", "-XX:+UseParallelGC", "-cp", class_path,
-               "dev.tessaline.simulator.cli.Main", f"--seed={first_seed}", f"--count={seed_count}", "--max-failures=1"]
+               "dev.tessaline.simulator.cli.Main", f"--seed={first_seed}", f"--count={seed_count}",
+               f"--max-failures={max_failures}"]
     result = subprocess.run(command, stdout=subprocess.PIPE, text=True)
     failures = [(int(seed), check) for seed, check in FAILURE_PATTERN.findall(result.stdout)]
     if not failures:
         result.check_returncode()
-    return min(failures, default=None)
+    return min((failure for failure in failures if required_check in (None, failure[1])), default=None)
 
 
 def run_random_schedules(mutation, mutated_source, seed_count):
@@ -66,13 +68,14 @@ def run_random_schedules(mutation, mutated_source, seed_count):
         source_path = Path(scratch_directory, Path(mutation["file"]).name)
         source_path.write_text(mutated_source)
         subprocess.run([get_jdk_tool("javac"), "-cp", SIMULATOR_JAR, "-d", scratch_directory, source_path], check=True)
-        failure = find_first_failure(f"{scratch_directory}{os.pathsep}{SIMULATOR_JAR}", 1, seed_count)
-    if failure is None:
+        class_path = f"{scratch_directory}{os.pathsep}{SIMULATOR_JAR}"
+        failures = [find_first_failure(class_path, 1, seed_count, check) for check in mutation.get("checks", [None])]
+    if None in failures:
         return None
-    seed, check = failure
-    if find_first_failure(SIMULATOR_JAR, seed, 1):
-        sys.exit(f"seed {seed} fails without a mutation")
-    return f"`{check}` at seed {seed}"
+    for seed, _ in failures:
+        if find_first_failure(SIMULATOR_JAR, seed, 1):
+            sys.exit(f"seed {seed} fails without a mutation")
+    return ", ".join(f"`{check}` at seed {seed}" for seed, check in failures)
 
 
 def run_directed_test(mutation, mutated_source):

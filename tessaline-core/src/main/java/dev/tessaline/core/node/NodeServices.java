@@ -48,7 +48,7 @@ final class NodeServices {
                 () -> context.localProcess().getSupportedLevel().getNumber());
         membership = new MembershipService(
                 settings.membership(), environment, control.transport(), control.dispatcher(), context.metadata());
-        clusterTime = new ClusterTimeService(environment, context.rpc(), context.localProcess(), membership);
+        clusterTime = new ClusterTimeService(environment, context.rpc(), context.localProcess(), membership, health);
         repair = new RepairService(
                 settings.repair(),
                 environment,
@@ -96,6 +96,7 @@ final class NodeServices {
                 loop.dispatcher(),
                 loop.store(),
                 membership,
+                clusterTime,
                 publishedRanges,
                 repair.getPurgeFence(),
                 repair.getLoadFence());

@@ -7,6 +7,7 @@ import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Environment;
+import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.time.ClusterClock;
@@ -28,6 +29,7 @@ public final class Coordinator implements KeyValueService {
     private final Clock clock;
     private final ClusterClock clusterClock;
     private final TimeAdmission timeAdmission;
+    private final Metrics.Counter ignoredReports;
     private final Versions versions;
     private final RoundTable rounds;
     private final KeyQueue queue;
@@ -46,7 +48,11 @@ public final class Coordinator implements KeyValueService {
         this.clock = environment.clock();
 
         this.clusterClock = clusterClock;
-        this.timeAdmission = new TimeAdmission(clusterClock, environment.loop(), settings.maxEventTimeLead());
+        this.timeAdmission = new TimeAdmission(clusterClock, environment, settings);
+        this.ignoredReports = environment
+                .metrics()
+                .registerCounter(
+                        "reports_ignored", "Acknowledged reports that were older than the record of their key.");
         this.versions = new Versions(environment);
         PeerLatencies latencies = new PeerLatencies(settings, clock);
         Router router = new Router(transport, localProcess, cluster, ranges, localReplica, latencies);
@@ -106,7 +112,7 @@ public final class Coordinator implements KeyValueService {
 
     private void startOperation(KeyQueue.Batch batch) {
         Operation operation = switch (batch.getRequests().getFirst()) {
-            case ClientRequest.SetNewer _ -> new SetNewerOperation(rounds, timeAdmission, batch);
+            case ClientRequest.SetNewer _ -> new SetNewerOperation(rounds, timeAdmission, ignoredReports, batch);
             case ClientRequest.Restore _ -> new RestoreOperation(rounds, timeAdmission, batch);
             case ClientRequest.Get _, ClientRequest.Write _ ->
                 new RegisterOperation(rounds, timeAdmission, versions, batch);

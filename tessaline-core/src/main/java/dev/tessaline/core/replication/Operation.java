@@ -1,6 +1,9 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.time.TimeBounds;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of the register protocol for a batch of requests on one key. It starts query and store rounds and receives
@@ -10,7 +13,13 @@ abstract class Operation {
     final RoundTable rounds;
     final KeyQueue.Batch batch;
 
-    Operation(RoundTable rounds, KeyQueue.Batch batch) {
+    final TimeAdmission timeAdmission;
+
+    /** The time at which the batch runs. It is unknown before {@link #admitBatch}, which most reads do not need. */
+    TimeBounds now = TimeBounds.UNKNOWN;
+
+    Operation(RoundTable rounds, TimeAdmission timeAdmission, KeyQueue.Batch batch) {
+        this.timeAdmission = timeAdmission;
         this.rounds = rounds;
         this.batch = batch;
     }
@@ -21,8 +30,24 @@ abstract class Operation {
 
     abstract void handleStored(VersionedValue value);
 
+    /** Like {@link #handleStored}, if a replica has answered that it holds the later {@code version}. */
+    void handleSuperseded(VersionedValue value, Version version) {
+        handleStored(value);
+    }
+
     /** Returns, during a query, whether a write of the batch may have taken effect already. */
     abstract boolean isPossiblyApplied();
+
+    /** Sets {@link #now}, or returns false if {@link TimeAdmission#admitBatch} has ended this operation. */
+    final boolean admitBatch(@Nullable VersionedValue found) {
+        now = timeAdmission.getTime();
+        return timeAdmission.admitBatch(batch, found, now);
+    }
+
+    /** Returns a cluster time by which the admitted batch has ended. */
+    final long getDeadlineMillis() {
+        return timeAdmission.getDeadlineMillis(now);
+    }
 
     final void handleQueryTimeout() {
         if (isPossiblyApplied()) {

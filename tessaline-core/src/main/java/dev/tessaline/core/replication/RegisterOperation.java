@@ -2,7 +2,6 @@ package dev.tessaline.core.replication;
 
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
-import dev.tessaline.core.time.TimeBounds;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,18 +17,14 @@ import org.jspecify.annotations.Nullable;
  * write return the queried value without a write-back, because the store hides every older value.
  */
 final class RegisterOperation extends Operation {
-    private final TimeAdmission timeAdmission;
+
     private final Versions versions;
     private ClientRequest.@Nullable Write lastWrite;
     /** The value that the next request of the batch observes, or null if the key has none. */
     private @Nullable VersionedValue current;
 
-    /** The time of the query's result. It stays unknown for reads of a record without an expiry. */
-    private TimeBounds now = TimeBounds.UNKNOWN;
-
     RegisterOperation(RoundTable rounds, TimeAdmission timeAdmission, Versions versions, KeyQueue.Batch batch) {
-        super(rounds, batch);
-        this.timeAdmission = timeAdmission;
+        super(rounds, timeAdmission, batch);
         this.versions = versions;
         for (ClientRequest request : batch.getRequests()) {
             if (request instanceof ClientRequest.Write write) {
@@ -51,12 +46,10 @@ final class RegisterOperation extends Operation {
     void handleQueryResult(QueryResult result) {
         VersionedValue latest = result.latest();
 
-        if (lastWrite != null || (latest != null && latest.expiresAtMillis() != VersionedValue.NO_EXPIRY)) {
-            TimeBounds admissionTime = timeAdmission.admitBatch(batch, latest);
-            if (admissionTime == null) {
-                return;
-            }
-            now = admissionTime;
+        boolean needsTime =
+                lastWrite != null || (latest != null && latest.expiresAtMillis() != VersionedValue.NO_EXPIRY);
+        if (needsTime && !admitBatch(latest)) {
+            return;
         }
         boolean expired = latest != null && Expiry.isExpired(latest.expiresAtMillis(), now);
         current = latest == null || latest.isTombstone() || expired ? null : latest;

@@ -20,6 +20,7 @@ import dev.tessaline.core.store.Page;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.RecordStore;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.time.ClusterClock;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ public final class Replica {
     private final RecordStore store;
     private final PublishedRanges ranges;
     private final ClusterView cluster;
+    private final ClusterClock clusterClock;
     private final PurgeFence purgeFence;
     private final LoadFence loadFence;
     private final Metrics.Counter storageFailures;
@@ -48,12 +50,14 @@ public final class Replica {
             MessageDispatcher dispatcher,
             RecordStore store,
             ClusterView cluster,
+            ClusterClock clusterClock,
             PublishedRanges ranges,
             PurgeFence purgeFence,
             LoadFence loadFence) {
         this.store = store;
         this.ranges = ranges;
         this.cluster = cluster;
+        this.clusterClock = clusterClock;
         this.purgeFence = purgeFence;
         this.loadFence = loadFence;
         this.storageFailures = environment
@@ -62,6 +66,8 @@ public final class Replica {
                         "replica_storage_failures", "Replica requests that the storage engine failed or refused.");
         dispatcher.register(ReplicaRequest.Query.TYPE, ReplicaRequest.Query::decode, this::serveRemoteRequest);
         dispatcher.register(ReplicaRequest.Store.TYPE, ReplicaRequest.Store::decode, this::serveRemoteRequest);
+        dispatcher.register(
+                ReplicaRequest.Store.LEVEL_1_TYPE, ReplicaRequest.Store::decodeLevel1, this::serveRemoteRequest);
         dispatcher.register(ReplicaRequest.Scan.TYPE, ReplicaRequest.Scan::decode, this::serveRemoteRequest);
     }
 
@@ -106,6 +112,12 @@ public final class Replica {
             attempt.reply(ReplyBody.Status.STORAGE_FAILED);
             return;
         }
+        // A coordinator that was paused with all its clocks cannot tell that its time is behind.
+        if (request.deadlineMillis() != ReplicaRequest.Store.NO_DEADLINE
+                && request.deadlineMillis() < clusterClock.getTime().getEarliestMillis()) {
+            attempt.reply(ReplyBody.Status.DEADLINE_PASSED);
+            return;
+        }
         long purgedRound = purgeFence.getPurgedRound(attempt.token);
         if (request.value().version().timestampMicros() > purgedRound
                 || request.sourceReplicatedRound() >= purgedRound) {
@@ -118,7 +130,7 @@ public final class Replica {
                         header -> attempt.reply(
                                 needsWrite(request, header)
                                         ? ReplyBody.Status.BELOW_PURGED_ROUND
-                                        : ReplyBody.Status.STORED),
+                                        : request.createAcknowledgement(header)),
                         attempt::replyFailure));
     }
 
@@ -128,9 +140,7 @@ public final class Replica {
      */
     private static boolean needsWrite(ReplicaRequest.Store request, @Nullable RecordHeader present) {
         RecordHeader received = new KeyedValue(request.key(), request.value()).getHeader();
-        return request.sourceReplicatedRound() == ReplicaRequest.Store.NEW_REPORT
-                ? received.supersedes(present)
-                : received.changes(present);
+        return request.newReport() ? received.supersedes(present) : received.changes(present);
     }
 
     private void serveScan(ReplicaRequest.Scan scan, Attempt attempt) {
@@ -188,10 +198,15 @@ public final class Replica {
 
         @Override
         public void onComplete(@Nullable Exception failure) {
-            if (failure == null) {
-                reply(ReplyBody.Status.STORED);
-            } else {
+            if (failure != null) {
                 replyFailure(failure);
+            } else if (request instanceof ReplicaRequest.Store write && write.isOutcomeRequested()) {
+                store.readHeader(
+                        write.key(),
+                        Callback.<@Nullable RecordHeader>of(
+                                header -> reply(write.createAcknowledgement(header)), this::replyFailure));
+            } else {
+                reply(ReplyBody.Status.STORED);
             }
         }
 

@@ -2,7 +2,6 @@ package dev.tessaline.core.replication;
 
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
-import dev.tessaline.core.time.TimeBounds;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -13,15 +12,14 @@ import org.jspecify.annotations.Nullable;
  * tombstone rejected stays rejected, and every other one still takes effect.
  */
 final class RestoreOperation extends Operation {
-    private final TimeAdmission timeAdmission;
+
     private final ClientRequest.Restore request;
 
     /** Chosen at the first query only: a record that was stored under two versions could take effect twice. */
     private @Nullable VersionedValue restored;
 
     RestoreOperation(RoundTable rounds, TimeAdmission timeAdmission, KeyQueue.Batch batch) {
-        super(rounds, batch);
-        this.timeAdmission = timeAdmission;
+        super(rounds, timeAdmission, batch);
         this.request = (ClientRequest.Restore) batch.getRequests().getFirst();
     }
 
@@ -33,19 +31,19 @@ final class RestoreOperation extends Operation {
     @Override
     void handleQueryResult(QueryResult result) {
         if (restored == null) {
-            TimeBounds now = timeAdmission.admitBatch(batch, result.latest());
-            if (now == null) {
+            if (!admitBatch(result.latest())) {
                 return;
             }
             VersionedValue report = request.write().toRecord(now.getEarliestMillis());
             restored = new VersionedValue(
-                    chooseVersion(report, result.latest(), now), report.value(), report.expiresAtMillis());
+                    chooseVersion(report, result.latest()), report.value(), report.expiresAtMillis());
         }
         VersionedValue value = SetNewerOperation.selectLater(restored, result.latest());
-        new StoreRound(this, StoreRound.Kind.EVENT, value, result.sourceReplicatedRound()).start(result.descriptor());
+        new StoreRound(this, StoreRound.Kind.QUERIED_REPORT, value, result.sourceReplicatedRound())
+                .start(result.descriptor());
     }
 
-    private Version chooseVersion(VersionedValue report, @Nullable VersionedValue found, TimeBounds now) {
+    private Version chooseVersion(VersionedValue report, @Nullable VersionedValue found) {
         Version version = report.version();
         if (found == null) {
             return version;

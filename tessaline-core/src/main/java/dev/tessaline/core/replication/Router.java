@@ -1,5 +1,6 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.Transport;
@@ -126,6 +127,10 @@ final class Router {
     boolean isDeparted(NodeId node) {
         Member member = cluster.getMember(node);
         return member != null && member.state().isDeparted();
+    }
+
+    FeatureLevel getMessageFormat() {
+        return localProcess.isActive(FeatureLevel.LEVEL_2) ? FeatureLevel.LEVEL_2 : FeatureLevel.LEVEL_1;
     }
 
     boolean isLocal(NodeId node) {

@@ -1,8 +1,9 @@
 package dev.tessaline.core.replication;
 
-import dev.tessaline.core.replication.protocol.ReplicaRequest;
+import dev.tessaline.core.runtime.Metrics;
+import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
-import dev.tessaline.core.time.TimeBounds;
+import dev.tessaline.core.time.ClusterClock;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -15,12 +16,15 @@ import org.jspecify.annotations.Nullable;
  * record and the one that it found, under the replicated round of that query.
  */
 final class SetNewerOperation extends Operation {
-    private final TimeAdmission timeAdmission;
-    private @Nullable VersionedValue newest;
 
-    SetNewerOperation(RoundTable rounds, TimeAdmission timeAdmission, KeyQueue.Batch batch) {
-        super(rounds, batch);
-        this.timeAdmission = timeAdmission;
+    private final Metrics.Counter ignoredReports;
+    private @Nullable VersionedValue newest;
+    private int ignoredCount;
+
+    SetNewerOperation(
+            RoundTable rounds, TimeAdmission timeAdmission, Metrics.Counter ignoredReports, KeyQueue.Batch batch) {
+        super(rounds, timeAdmission, batch);
+        this.ignoredReports = ignoredReports;
     }
 
     /** A tombstone pending erasure still rejects an earlier report here, because an ordinary copy of it may remain. */
@@ -36,22 +40,31 @@ final class SetNewerOperation extends Operation {
 
     @Override
     void start() {
-        TimeBounds now = timeAdmission.admitBatch(batch, null);
-        if (now == null) {
+        if (!admitBatch(null)) {
             return;
         }
         for (ClientRequest request : batch.getRequests()) {
             VersionedValue value = ((ClientRequest.SetNewer) request).write().toRecord(now.getEarliestMillis());
             newest = value.supersedes(newest) ? value : newest;
+            ignoredCount +=
+                    value.version().equals(Objects.requireNonNull(newest).version()) ? 0 : 1;
         }
-        new StoreRound(this, StoreRound.Kind.EVENT, Objects.requireNonNull(newest), ReplicaRequest.Store.NEW_REPORT)
+        storeReport(Objects.requireNonNull(newest));
+    }
+
+    private void storeReport(VersionedValue report) {
+        new StoreRound(this, StoreRound.Kind.NEW_REPORT, report, 0)
                 .start(rounds.getRouter().guessOwners(batch.getKey().getToken()));
     }
 
     @Override
     void handleQueryResult(QueryResult result) {
         VersionedValue value = selectLater(Objects.requireNonNull(newest), result.latest());
-        new StoreRound(this, StoreRound.Kind.EVENT, value, result.sourceReplicatedRound()).start(result.descriptor());
+        if (!value.version().equals(newest.version())) {
+            ignoredCount = batch.getRequests().size();
+        }
+        new StoreRound(this, StoreRound.Kind.QUERIED_REPORT, value, result.sourceReplicatedRound())
+                .start(result.descriptor());
     }
 
     /** A replica with a lower purge fence may have accepted the first store. */
@@ -60,8 +73,28 @@ final class SetNewerOperation extends Operation {
         return true;
     }
 
+    /**
+     * A version beyond the limit on event times comes from an earlier release or from wrong clocks in two racks, and hides every
+     * report. Once such a key has been restored, its reports take the restored timestamp, within which event times decide.
+     */
+    @Override
+    void handleSuperseded(VersionedValue value, Version version) {
+        if (Versions.isRestored(version)
+                && !Versions.isRestored(value.version())
+                && version.timestampMicros() / 1000
+                        > timeAdmission.getMaxEventTimeMillis(now) + ClusterClock.TOLERANCE.toMillis()) {
+            Version restoredVersion = Versions.createRestoredVersion(value.version(), version.timestampMicros());
+            newest = new VersionedValue(restoredVersion, value.value(), value.expiresAtMillis());
+            storeReport(newest);
+        } else {
+            ignoredCount = batch.getRequests().size();
+            handleStored(value);
+        }
+    }
+
     @Override
     void handleStored(VersionedValue value) {
+        ignoredReports.add(ignoredCount);
         WriteResult result = new WriteResult(value.version(), false);
         batch.complete(request -> ((ClientRequest.SetNewer) request).call().onSuccess(result));
     }

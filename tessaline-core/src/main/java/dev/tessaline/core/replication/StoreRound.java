@@ -6,7 +6,9 @@ import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.replication.protocol.ReplyBody;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.store.WriteKind;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +19,10 @@ final class StoreRound extends Round {
     enum Kind {
         /** A SET or DEL. Some replica may already expose its version, so it is never repeated under another one. */
         WRITE,
-        /** A SETNEWER, whose version follows from its arguments. */
-        EVENT,
+        /** A report that follows no query. Its version follows from its arguments. */
+        NEW_REPORT,
+        /** A report, or the later record that its query found. */
+        QUERIED_REPORT,
         /** A read that stores what it is about to return. It does not need the majority of nodes. */
         WRITE_BACK;
 
@@ -32,6 +36,7 @@ final class StoreRound extends Round {
     private final Kind kind;
     private final VersionedValue value;
     private final long sourceReplicatedRound;
+    private @Nullable Version supersedingVersion;
 
     StoreRound(Operation operation, Kind kind, VersionedValue value, long sourceReplicatedRound) {
         super(operation.rounds, operation.batch.getKey().getToken(), operation.batch.getDeadlineNanos());
@@ -55,7 +60,17 @@ final class StoreRound extends Round {
 
     @Override
     ReplicaRequest createRequest(long roundId) {
-        return new ReplicaRequest.Store(roundId, operation.batch.getKey(), value, sourceReplicatedRound);
+        boolean timeDependent = kind != Kind.WRITE_BACK
+                && (value.expiresAtMillis() != VersionedValue.NO_EXPIRY
+                        || value.version().getKind() == WriteKind.AFTER_REPORT);
+        return new ReplicaRequest.Store(
+                roundId,
+                operation.batch.getKey(),
+                value,
+                sourceReplicatedRound,
+                kind == Kind.NEW_REPORT,
+                timeDependent ? operation.getDeadlineMillis() : ReplicaRequest.Store.NO_DEADLINE,
+                operation.rounds.getRouter().getMessageFormat());
     }
 
     @Override
@@ -65,7 +80,11 @@ final class StoreRound extends Round {
                         || QuorumRule.hasNodeMajority(replies, operation.rounds.getRouter()::isDeparted))) {
             finishWithQuorum();
             sampleLag();
-            operation.handleStored(value);
+            if (supersedingVersion == null) {
+                operation.handleStored(value);
+            } else {
+                operation.handleSuperseded(value, supersedingVersion);
+            }
         } else if (kind.isRepeatable() && isRefusedByPurgeFence(replies)) {
             finish();
             operation.repeatQuery();
@@ -84,6 +103,12 @@ final class StoreRound extends Round {
     @Override
     @Nullable
     ReplyBody acceptBody(ReplyBody body) {
+        if (body instanceof ReplyBody.Superseded(Version version)) {
+            if (supersedingVersion == null || version.compareTo(supersedingVersion) > 0) {
+                supersedingVersion = version;
+            }
+            return ReplyBody.Status.STORED;
+        }
         return body == ReplyBody.Status.STORED ? body : null;
     }
 

@@ -1,10 +1,10 @@
 package dev.tessaline.core.replication;
 
-import dev.tessaline.core.store.WriteKind;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.store.WriteKind;
 import java.util.OptionalLong;
 
 /**
@@ -66,11 +66,9 @@ public final class Versions {
     /** Returns a unique version for a SET or DEL that replaces everything that {@code query} found. */
     Version createVersionAfter(QueryResult query, long nowMicros) {
         VersionedValue latest = query.latest();
-        WriteKind kind = latest != null && latest.version().hasReportHistory()
-                ? WriteKind.AFTER_REPORT
-                : WriteKind.PLAIN;
+        WriteKind kind =
+                latest != null && latest.version().hasReportHistory() ? WriteKind.AFTER_REPORT : WriteKind.PLAIN;
         return new Version(
-                Math.max(nowMicros, query.highestTimestampMicros() + 1),
-                kind.createWriteId(nextWriteId++ << 1));
+                Math.max(nowMicros, query.highestTimestampMicros() + 1), kind.createWriteId(nextWriteId++ << 1));
     }
 }

@@ -21,7 +21,9 @@ final class MergeRule {
 
     static boolean supersedes(Version version, long endMillis, Version otherVersion, long otherEndMillis) {
         if (version.isPendingErasure() != otherVersion.isPendingErasure()) {
-            return version.isPendingErasure() ? !replacesPendingErasure(otherVersion, version) : replacesPendingErasure(version, otherVersion);
+            return version.isPendingErasure()
+                    ? !replacesPendingErasure(otherVersion, version)
+                    : replacesPendingErasure(version, otherVersion);
         }
         int order = version.withoutInheritedHistory().compareTo(otherVersion.withoutInheritedHistory());
         return order > 0 || (order == 0 && endMillis < otherEndMillis);

@@ -9,7 +9,6 @@ import dev.tessaline.core.wire.WireWriter;
  * {@link WriteKind}, and the sign bit of the timestamp encodes {@link #isPendingErasure}.
  */
 public record Version(long timestampMicros, long writeId) implements Comparable<Version>, Encodable {
-    
 
     private static final long PENDING_ERASURE_FLAG = Long.MIN_VALUE;
 
@@ -18,19 +17,19 @@ public record Version(long timestampMicros, long writeId) implements Comparable<
     }
 
     public WriteKind getKind() {
-return WriteKind.fromWriteId(writeId);
-}
+        return WriteKind.fromWriteId(writeId);
+    }
 
-public boolean isReport() {
-return getKind() == WriteKind.REPORT;
-}
+    public boolean isReport() {
+        return getKind() == WriteKind.REPORT;
+    }
 
     /** Returns whether the key has held a report. Its tombstone is then never purged, because a report can be late by any time. */
     public boolean hasReportHistory() {
         return switch (getKind()) {
-case REPORT, AFTER_REPORT, MERGED_WITH_REPORT -> true;
-case PLAIN, LEGACY -> false;
-};
+            case REPORT, AFTER_REPORT, MERGED_WITH_REPORT -> true;
+            case PLAIN, LEGACY -> false;
+        };
     }
 
     /** Returns whether this write has no report history yet, but would take it from an earlier record. */
@@ -48,10 +47,10 @@ case PLAIN, LEGACY -> false;
     }
 
     Version withoutInheritedHistory() {
-        return getKind() == WriteKind.MERGED_WITH_REPORT ? new Version(timestampMicros, WriteKind.PLAIN.createWriteId(writeId)) : this;
+        return getKind() == WriteKind.MERGED_WITH_REPORT
+                ? new Version(timestampMicros, WriteKind.PLAIN.createWriteId(writeId))
+                : this;
     }
-
-    
 
     /** Returns whether this is the version of a tombstone that a purge round is about to erase. */
     public boolean isPendingErasure() {

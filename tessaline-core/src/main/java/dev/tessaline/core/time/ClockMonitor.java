@@ -1,55 +1,70 @@
 package dev.tessaline.core.time;
 
-import dev.tessaline.core.runtime.Environment;
-import dev.tessaline.core.runtime.EventLog;
+import dev.tessaline.core.health.LocalHealth;
+import dev.tessaline.core.health.Measure;
+import dev.tessaline.core.health.Problem;
+import dev.tessaline.core.health.ProblemKind;
+import dev.tessaline.core.runtime.Metrics;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 
-/** Reports the state of this node's clocks in metrics and in the log. Confined to the control loop. */
+/** Reports the state of this node's clocks to operators. Confined to the control loop. */
 final class ClockMonitor {
-    private final EventLog log;
-    private final Supplier<ClockStatus> statusSource;
-    private ClockStatus loggedStatus = new ClockStatus(true, 0);
+    private final Supplier<TimeBounds> errorSource;
 
-    ClockMonitor(Environment environment, Supplier<ClockStatus> statusSource) {
-        this.log = environment.log();
-        this.statusSource = statusSource;
-        environment
-                .metrics()
-                .registerGauge(
-                        "clock_offset_seconds",
-                        "This node's wall clock minus cluster time",
-                        () -> statusSource.get().offsetMillis() / 1e3);
-        environment
-                .metrics()
-                .registerGauge(
-                        "cluster_time_established",
-                        "1 if this node has an exact cluster time",
-                        () -> statusSource.get().established() ? 1 : 0);
+    /** {@code errorSource} returns cluster time minus the wall clock. */
+    ClockMonitor(Supplier<TimeBounds> errorSource) {
+        this.errorSource = errorSource;
     }
 
-    /** Logs what a round has changed. The arguments are the offsets of cluster time before and after it. */
-    void logChanges(TimeBounds previous, TimeBounds current) {
-        long stepMicros = current.earliestMicros() - previous.earliestMicros();
-        if (previous.isExact() && current.isExact() && Math.abs(stepMicros) > TimeEstimate.TOLERANCE_MICROS) {
-            log.warn("cluster time stepped by %+d ms to follow the racks' wall clocks".formatted(stepMicros / 1000));
-        }
-        ClockStatus status = statusSource.get();
-        if (status.established() != loggedStatus.established() || status.isSkewed() != loggedStatus.isSkewed()) {
-            loggedStatus = status;
-            logStatus(status);
-        }
+    void register(Metrics metrics, LocalHealth health) {
+        metrics.registerGauge(
+                "clock_offset_seconds",
+                "This node's wall clock minus cluster time",
+                () -> getOffsetMillis().orElse(0) / 1e3);
+        metrics.registerGauge(
+                "cluster_time_established",
+                "1 if this node has an exact cluster time",
+                () -> errorSource.get().isExact() ? 1 : 0);
+        health.addOptionalMeasure(Measure.CLOCK_OFFSET_MILLIS, this::getOffsetMillis);
+        health.addCheck(this::findProblem);
     }
 
-    private void logStatus(ClockStatus status) {
-        String offset = "this node's wall clock is %d ms %s"
-                .formatted(Math.abs(status.offsetMillis()), status.offsetMillis() > 0 ? "ahead of" : "behind");
-        if (!status.established()) {
-            log.warn(offset + " another rack's, and no third rack answers; commands that depend on the time"
-                    + " are refused until the wrong clock is corrected or the third rack is back");
-        } else if (status.isSkewed()) {
-            log.warn(offset + " cluster time, which requests use instead; check the time synchronization of this host");
-        } else {
-            log.info("this node's wall clock agrees with cluster time again");
+    /** Returns the wall clock minus cluster time, or minus its more distant bound. */
+    private OptionalLong getOffsetMillis() {
+        TimeBounds error = errorSource.get();
+        if (!error.isKnown()) {
+            return OptionalLong.empty();
         }
+        boolean ahead = error.earliestMicros() + error.latestMicros() < 0;
+        return OptionalLong.of(ahead ? -error.getEarliestMillis() : -error.getLatestMillis());
+    }
+
+    private Optional<Problem> findProblem(String nodeName) {
+        long offsetMillis = getOffsetMillis().orElse(0);
+        String cause = String.format(
+                Locale.ROOT,
+                "the wall clock of %s is %,.1f s %s",
+                nodeName,
+                Math.abs(offsetMillis) / 1e3,
+                offsetMillis > 0 ? "ahead of" : "behind");
+        TimeBounds error = errorSource.get();
+        if (error.isKnown() && !error.isExact()) {
+            return Optional.of(new Problem(
+                    ProblemKind.CLUSTER_TIME_UNKNOWN,
+                    nodeName,
+                    cause
+                            + " another rack's and no third rack answers, so it refuses the commands that depend on the time",
+                    "correct the wrong clock, or bring the third rack back"));
+        }
+        return Math.abs(offsetMillis) <= ClusterClock.TOLERANCE.toMillis()
+                ? Optional.empty()
+                : Optional.of(new Problem(
+                        ProblemKind.CLOCK_WRONG,
+                        nodeName,
+                        cause + " cluster time",
+                        "check the time synchronization of its host"));
     }
 }

@@ -1,5 +1,6 @@
 package dev.tessaline.core.time;
 
+import dev.tessaline.core.health.LocalHealth;
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.Rpc;
@@ -22,12 +23,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * <p>A routine round reads one node per rack, so traffic does not grow with the cluster. The first estimate and every large
  * step need a full round of several nodes per rack, so that single wrong clocks in different racks cannot combine.
  *
- * <p>The monotonic clock stops while a machine is suspended, which looks like a forward jump of the wall clock. So the time is
- * unknown from such a jump until the round that it triggers has ended.
+ * <p>The monotonic clock stops while a machine is suspended, which looks like a jump of the wall clock. So after a jump the
+ * old time is neither used nor passed on until the round that the jump triggers has confirmed it.
  */
 public final class ClusterTimeService implements ClusterClock {
     private static final Duration ROUND_INTERVAL = Duration.ofSeconds(1);
-    private static final Duration UNKNOWN_TIME_ROUND_INTERVAL = Duration.ofMillis(10);
+
     private static final int FULL_ROUND_NODES_PER_RACK = 5;
     private static final long MAX_ROUTINE_STEP_MICROS = 100_000;
 
@@ -36,7 +37,6 @@ public final class ClusterTimeService implements ClusterClock {
     private final Rpc rpc;
     private final LocalProcess localProcess;
     private final ClusterView cluster;
-    private final ClockMonitor monitor;
 
     /** True while a round is running or has been requested, and before the start. */
     private final AtomicBoolean roundPending = new AtomicBoolean(true);
@@ -45,15 +45,23 @@ public final class ClusterTimeService implements ClusterClock {
     private volatile State state = new State(TimeEstimate.NONE, 0);
 
     /** An estimate, and the offset of the local wall clock when its round started. */
-    private record State(TimeEstimate estimate, long wallOffsetMicros) {}
+    private record State(TimeEstimate estimate, long wallOffsetMicros) {
+        /** Returns the estimate, or none if the wall clock, whose offset is now {@code presentOffsetMicros}, has jumped since. */
+        TimeEstimate getValidEstimate(long presentOffsetMicros) {
+            return Math.abs(presentOffsetMicros - wallOffsetMicros) <= MAX_ROUTINE_STEP_MICROS
+                    ? estimate
+                    : TimeEstimate.NONE;
+        }
+    }
 
-    public ClusterTimeService(Environment environment, Rpc rpc, LocalProcess localProcess, ClusterView cluster) {
+    public ClusterTimeService(
+            Environment environment, Rpc rpc, LocalProcess localProcess, ClusterView cluster, LocalHealth health) {
         this.environment = environment;
         this.clock = environment.clock();
         this.rpc = rpc;
         this.localProcess = localProcess;
         this.cluster = cluster;
-        this.monitor = new ClockMonitor(environment, this::getStatus);
+        new ClockMonitor(this::getWallClockError).register(environment.metrics(), health);
         rpc.register(ClockReading.READ_CLOCKS, (_, _, reply) -> reply.accept(readClocks()));
     }
 
@@ -64,27 +72,28 @@ public final class ClusterTimeService implements ClusterClock {
 
     @Override
     public TimeBounds getTime() {
-        State current = state;
-        // In this order, a pause between the two readings does not look like a forward jump.
-        long wallTimeMicros = clock.getWallTimeMicros();
         long monotonicMicros = getMonotonicMicros();
-        if (current.estimate.bounds().isKnown()
-                && wallTimeMicros - monotonicMicros - current.wallOffsetMicros <= MAX_ROUTINE_STEP_MICROS) {
-            return current.estimate.bounds().addMicros(monotonicMicros);
+        TimeBounds offsets = state.getValidEstimate(clock.getWallTimeMicros() - monotonicMicros)
+                .bounds();
+        if (offsets.isKnown()) {
+            return offsets.addMicros(monotonicMicros);
         }
         requestRound();
         return TimeBounds.UNKNOWN;
     }
 
-    public ClockStatus getStatus() {
-        TimeBounds bounds = state.estimate.bounds();
-        if (!bounds.isKnown()) {
-            return new ClockStatus(false, 0);
+    private TimeBounds getWallClockError() {
+        TimeBounds offsets = state.estimate.bounds();
+        return offsets.isKnown() ? offsets.addMicros(getMonotonicMicros() - clock.getWallTimeMicros()) : offsets;
+    }
+
+    private void logLargeStep(TimeBounds previous, TimeBounds current) {
+        long stepMillis = current.getEarliestMillis() - previous.getEarliestMillis();
+        if (previous.isExact() && current.isExact() && Math.abs(stepMillis) > TOLERANCE.toMillis()) {
+            environment
+                    .log()
+                    .warn("cluster time stepped by %+d ms to follow the racks' wall clocks".formatted(stepMillis));
         }
-        long wallOffsetMicros = clock.getWallTimeMicros() - getMonotonicMicros();
-        long leadMicros = wallOffsetMicros - bounds.earliestMicros();
-        long lagMicros = bounds.latestMicros() - wallOffsetMicros;
-        return new ClockStatus(bounds.isExact(), (leadMicros > lagMicros ? leadMicros : -lagMicros) / 1000);
     }
 
     private void requestRound() {
@@ -123,12 +132,13 @@ public final class ClusterTimeService implements ClusterClock {
     }
 
     private ClockReading readClocks() {
-        OptionalLong offsetMicros = state.estimate.offsetMicros();
+        long monotonicMicros = getMonotonicMicros();
+        long wallTimeMicros = clock.getWallTimeMicros();
+        OptionalLong offsetMicros =
+                state.getValidEstimate(wallTimeMicros - monotonicMicros).offsetMicros();
         return new ClockReading(
-                clock.getWallTimeMicros(),
-                offsetMicros.isPresent()
-                        ? OptionalLong.of(getMonotonicMicros() + offsetMicros.getAsLong())
-                        : offsetMicros);
+                wallTimeMicros,
+                offsetMicros.isPresent() ? OptionalLong.of(monotonicMicros + offsetMicros.getAsLong()) : offsetMicros);
     }
 
     private long getMonotonicMicros() {
@@ -166,11 +176,10 @@ public final class ClusterTimeService implements ClusterClock {
                     new Update(FULL_ROUND_NODES_PER_RACK).start();
                     return;
                 }
-                TimeBounds previousBounds = state.estimate.bounds();
+                logLargeStep(state.estimate.bounds(), estimate.bounds());
                 state = new State(estimate, wallOffsetMicros);
-                monitor.logChanges(previousBounds, estimate.bounds());
             }
-            Duration delay = getTime().isKnown() ? ROUND_INTERVAL : UNKNOWN_TIME_ROUND_INTERVAL;
+            Duration delay = getTime().isKnown() ? ROUND_INTERVAL : UNKNOWN_TIME_RETRY_DELAY;
             roundTimer = environment.loop().schedule(delay, ClusterTimeService.this::requestRound);
             roundPending.set(false);
         }
@@ -178,6 +187,10 @@ public final class ClusterTimeService implements ClusterClock {
         /** Below level 2, peers may run a release that does not answer, so a node cannot wait for their agreement. */
         private TimeEstimate computeEstimate(List<ClockSample> samples) {
             TimeEstimate estimate = state.estimate.applySamples(samples, wallOffsetMicros);
+            if (!estimate.bounds().isExact()) {
+                estimate = new TimeEstimate(
+                        state.getValidEstimate(wallOffsetMicros).offsetMicros(), estimate.bounds());
+            }
             return localProcess.isActive(FeatureLevel.LEVEL_2) ? estimate : estimate.assumeLocalClock(wallOffsetMicros);
         }
     }

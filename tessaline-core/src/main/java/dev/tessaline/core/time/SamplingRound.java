@@ -16,7 +16,7 @@ import java.util.List;
 final class SamplingRound {
     private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(50);
     private static final Duration LAST_RETRY_DELAY = Duration.ofMillis(800);
-    private static final Duration MAX_ROUND_TRIP = Duration.ofNanos(TimeEstimate.TOLERANCE_MICROS * 1000);
+    private static final Duration MAX_ROUND_TRIP = ClusterClock.TOLERANCE;
 
     /** Evaluates the samples of a round. */
     interface Listener {

@@ -21,8 +21,7 @@ import java.util.stream.IntStream;
 record TimeEstimate(OptionalLong offsetMicros, TimeBounds bounds) {
     static final TimeEstimate NONE = new TimeEstimate(OptionalLong.empty(), TimeBounds.UNKNOWN);
 
-    /** Clocks that differ by at most this much agree. */
-    static final long TOLERANCE_MICROS = 1_000_000;
+    private static final long TOLERANCE_MICROS = ClusterClock.TOLERANCE.toNanos() / 1000;
 
     /**
      * Returns the estimate after one round. Its bounds are unknown unless {@code samples} cover two racks.

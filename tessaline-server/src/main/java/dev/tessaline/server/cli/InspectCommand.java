@@ -34,7 +34,8 @@ final class InspectCommand implements Callable<Integer> {
     }
 
     private static String formatHeader(RecordHeader header) {
-        return escapeKey(header.key()) + "\t" + header.version().withoutPendingErasure().timestampMicros() + "\t"
+        return escapeKey(header.key()) + "\t"
+                + header.version().withoutPendingErasure().timestampMicros() + "\t"
                 + header.version().writeId() + (header.tombstone() ? "\ttombstone\t" : "\tvalue\t")
                 + header.expiresAtMillis();
     }

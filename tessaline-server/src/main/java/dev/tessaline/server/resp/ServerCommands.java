@@ -3,6 +3,7 @@ package dev.tessaline.server.resp;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.server.resp.limits.AdmissionQueue;
 import dev.tessaline.server.resp.protocol.CommandException;
@@ -93,6 +94,12 @@ final class ServerCommands {
 
     private void runTime(Request request) {
         TimeBounds now = server.getClusterTime();
+        if (!now.isKnown()
+                && server.getClock().getTimeNanos() - request.getArrivalNanos()
+                        < server.getRequestTimeout().toNanos()) {
+            request.getConnection().getLoop().schedule(ClusterClock.UNKNOWN_TIME_RETRY_DELAY, () -> runTime(request));
+            return;
+        }
         if (!now.isExact()) {
             request.complete(OperationGroup.formatFailure(RequestException.createClusterTimeError()));
             return;

@@ -1,6 +1,5 @@
 package dev.tessaline.server.storage;
 
-import dev.tessaline.core.store.WriteKind;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -16,6 +15,7 @@ import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.StorageException;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.store.WriteKind;
 import dev.tessaline.server.storage.cold.ColdStore;
 import dev.tessaline.server.storage.cold.RocksDatabase;
 import dev.tessaline.server.storage.directory.DataDirectory;
@@ -200,7 +200,8 @@ class DiskFaultTest {
     void outdatedReportsLoadFewLargeValuesAtATime() throws Exception {
         var largeValue = new VersionedValue(
                 new Version(2, WriteKind.PLAIN.createWriteId(0)), new byte[1 << 20], VersionedValue.NO_EXPIRY);
-        var report = new VersionedValue(new Version(1, WriteKind.REPORT.createWriteId(0)), new byte[1], VersionedValue.NO_EXPIRY);
+        var report = new VersionedValue(
+                new Version(1, WriteKind.REPORT.createWriteId(0)), new byte[1], VersionedValue.NO_EXPIRY);
         var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         try (DataDirectory files = DataDirectory.open(directory)) {
             RocksDatabase.loadNativeLibrary(directory);

@@ -1,6 +1,5 @@
 package dev.tessaline.server.storage;
 
-import dev.tessaline.core.store.WriteKind;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.ring.RangeSet;
@@ -12,6 +11,7 @@ import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.store.WriteKind;
 import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.format.LogChange;
 import dev.tessaline.server.storage.memory.StorageSettings;

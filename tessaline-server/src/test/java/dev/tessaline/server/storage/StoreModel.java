@@ -1,6 +1,5 @@
 package dev.tessaline.server.storage;
 
-import dev.tessaline.core.store.WriteKind;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Completion;
@@ -10,6 +9,7 @@ import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.RecordStore;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.store.WriteKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -110,7 +110,9 @@ final class StoreModel {
     }
 
     private KeyedValue createRecord() {
-        long writeId = withReports && random.nextInt(8) == 0 ? WriteKind.REPORT.createWriteId(0) : WriteKind.PLAIN.createWriteId(2);
+        long writeId = withReports && random.nextInt(8) == 0
+                ? WriteKind.REPORT.createWriteId(0)
+                : WriteKind.PLAIN.createWriteId(2);
         var version = new Version(Math.max(0, clock++ / 100 - random.nextInt(8)), writeId);
         int choice = random.nextInt(100);
         if (choice < 15) {

@@ -24,6 +24,12 @@ public enum Check {
     SCAN_COMPLETENESS,
     /** A backup of a range holds every write that completed before it began, or a later one. */
     BACKUP_COMPLETENESS,
+    /** While the clocks of at most one rack are wrong, a key expires neither early nor late by true time. */
+    EXPIRY_TIME,
+    /** Under the same condition, a report takes effect exactly if its event time is after the true time of a DEL. */
+    REPORT_ORDER,
+    /** Under the same condition, a report is refused exactly if its event time leads true time by more than the limit. */
+    EVENT_TIME_LEAD,
     /** Once faults stop, every join, leave and removal completes and every member is UP. */
     MEMBERSHIP_SETTLED,
     /** Once faults stop, exactly the targets of each range vote on it. */

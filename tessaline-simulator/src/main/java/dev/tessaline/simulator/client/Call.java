@@ -1,6 +1,7 @@
 package dev.tessaline.simulator.client;
 
 import dev.tessaline.checker.Outcome;
+import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.simulator.check.Check;
 import dev.tessaline.simulator.check.CheckFailure;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class Call {
     private final List<Runnable> listeners = new ArrayList<>();
     private @Nullable Outcome outcome;
+    private @Nullable RequestException failure;
     private int valueId;
 
     Call(int valueId) {
@@ -42,6 +44,16 @@ public final class Call {
         } else {
             listeners.add(listener);
         }
+    }
+
+    @Nullable
+    RequestException getFailure() {
+        return failure;
+    }
+
+    void completeWithFailure(RequestException cause) {
+        failure = cause;
+        complete(cause.getKind() == RequestException.Kind.UNCERTAIN ? Outcome.UNCERTAIN : Outcome.REFUSED);
     }
 
     void setValueId(int valueId) {

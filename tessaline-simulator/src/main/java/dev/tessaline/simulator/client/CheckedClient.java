@@ -56,6 +56,10 @@ public final class CheckedClient {
         return backups;
     }
 
+    Connections getConnections() {
+        return connections;
+    }
+
     public ReportClient getReportClient() {
         return reportClient;
     }

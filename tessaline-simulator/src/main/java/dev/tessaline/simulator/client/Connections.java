@@ -56,7 +56,7 @@ final class Connections implements NodeObserver {
                 },
                 failure -> {
                     node.getHost().getProcess().info("request failed: " + failure.getMessage());
-                    call.complete(getOutcome((RequestException) failure));
+                    call.completeWithFailure((RequestException) failure);
                 });
         int maxReadBytes = ++callCount % CALLS_PER_SMALL_READ_LIMIT == 0 ? 1 : VersionedValue.MAX_VALUE_BYTES;
         Environment environment = dataLoops.get(loopIndex).environment();
@@ -76,9 +76,5 @@ final class Connections implements NodeObserver {
                     .toList()
                     .forEach(call -> call.complete(Outcome.UNCERTAIN));
         }
-    }
-
-    private static Outcome getOutcome(RequestException failure) {
-        return failure.getKind() == RequestException.Kind.UNCERTAIN ? Outcome.UNCERTAIN : Outcome.REFUSED;
     }
 }

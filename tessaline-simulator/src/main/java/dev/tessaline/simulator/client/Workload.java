@@ -51,6 +51,11 @@ public final class Workload {
         sendPeriodicBurst();
     }
 
+    /** Adds the requests of a {@link TimeChecker}, which requires that the clocks of at most one rack are wrong. */
+    public void startTimeChecks() {
+        new TimeChecker(nodes, client.getConnections(), () -> stopped).startSequences();
+    }
+
     /** Sends an additional burst for a key whose range {@code node} sees in a handoff or a takeover, if it sees any. */
     public void sendBurstDuringMove(SimulatedNode node) {
         int firstIndex = random.nextInt(settings.keyCount());
@@ -158,7 +163,7 @@ public final class Workload {
 
     private Call startRequest(SimulatedNode coordinator, int keyIndex) {
         Key key = registerKeys.get(keyIndex);
-        long nowMillis = coordinator.getHost().getWallTimeMicros() / 1000;
+        long nowMillis = nodes.getSimulation().getTrueTimeMillis();
         return switch (settings.requestKinds()
                 .get(random.nextInt(settings.requestKinds().size()))) {
             case GET -> client.startGet(coordinator, key);

@@ -5,6 +5,7 @@ import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.simulator.disk.SimulatedDisk;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A machine with an address, a disk and a wall clock. It runs at most one process at a time. */
@@ -50,6 +51,13 @@ public final class SimulatedHost {
     /** Freezes every event loop of the process for {@code duration}. Its clocks keep running. */
     public void pause(Duration duration) {
         getProcess().getLoops().forEach(loop -> loop.eventLoop().pause(duration));
+    }
+
+    /** Stops the process and its monotonic clock, but not the wall clock, until the result is run. */
+    public Runnable suspend() {
+        List<SimulatedLoop> loops = getProcess().getLoops();
+        loops.forEach(loop -> loop.eventLoop().suspend());
+        return () -> loops.forEach(loop -> loop.eventLoop().endSuspension());
     }
 
     /** Steps the wall clock to the true time plus {@code skew}. */

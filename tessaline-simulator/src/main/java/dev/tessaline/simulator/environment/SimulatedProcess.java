@@ -71,7 +71,7 @@ public final class SimulatedProcess implements Clock, EventLog {
 
     @Override
     public long getTimeNanos() {
-        return monotonicOriginNanos + simulation.getScheduler().getTimeNanos();
+        return monotonicOriginNanos + getControlLoop().eventLoop().getMonotonicNanos();
     }
 
     @Override

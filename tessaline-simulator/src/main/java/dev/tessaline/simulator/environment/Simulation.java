@@ -32,6 +32,11 @@ public final class Simulation {
         return host;
     }
 
+    /** Returns the Unix time that a correct clock shows. */
+    public long getTrueTimeMillis() {
+        return SimulatedHost.START_WALL_TIME_MICROS / 1000 + scheduler.getTime().toMillis();
+    }
+
     public Scheduler getScheduler() {
         return scheduler;
     }

@@ -5,6 +5,9 @@ import dev.tessaline.core.store.MetadataBatch;
 
 /** Learns of changes to the nodes of a cluster at the instant at which they happen. */
 public interface NodeObserver {
+    /** The node exists, and has not run yet. */
+    default void onNodeAdded(SimulatedNode node) {}
+
     /** The node has published range states, or has lost them in a crash. Its disk is still as it was. */
     default void onRangesChanged(SimulatedNode node) {}
 

@@ -29,6 +29,7 @@ public final class NodeRegistry {
     public SimulatedNode addNode(String name) {
         SimulatedNode node = new SimulatedNode(this, simulation.addHost(name));
         nodesByName.put(name, node);
+        notifyObservers(observer -> observer.onNodeAdded(node));
         return node;
     }
 

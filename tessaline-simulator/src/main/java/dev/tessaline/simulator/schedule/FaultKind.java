@@ -21,6 +21,9 @@ public enum FaultKind {
     PAUSE_PROCESS(2),
     PAUSE_LOOP(2),
     SKEW_CLOCK(2),
+    SKEW_RACK_CLOCKS(1),
+    /** Pauses a process together with its monotonic clock. */
+    SUSPEND_HOST(1),
     SLOW_DISK(2),
     FILL_DISK(1),
     /** Fails a share of all reads and mutations, as a full queue or an I/O error does. */

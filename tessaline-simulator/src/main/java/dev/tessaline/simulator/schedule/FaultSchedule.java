@@ -25,16 +25,18 @@ final class FaultSchedule implements NodeObserver {
     private final Workload workload;
     private final NetworkFaults network;
     private final ProcessFaults processes;
+    private final ClockFaults clocks;
     private final DiskDamage disks;
     private final SimulatedOperator operator;
     private final DiskOperator diskOperator;
     private @Nullable SimulatedNode lastSteppedNode;
     private long stepCount;
 
-    FaultSchedule(FaultContext context, Workload workload) {
+    FaultSchedule(FaultContext context, ClockFaults clocks, Workload workload) {
         DamageLimit limit = new DamageLimit(context);
         this.context = context;
         this.workload = workload;
+        this.clocks = clocks;
         this.network = new NetworkFaults(context, limit);
         this.processes = new ProcessFaults(context);
         this.disks = new DiskDamage(context, limit, network, processes);
@@ -90,9 +92,7 @@ final class FaultSchedule implements NodeObserver {
     private void beginBackgroundFaults() {
         context.cluster.getNetwork().setConditions(context.parameters.network());
         List<SimulatedNode> founders = context.nodes.getActiveNodes();
-        if (context.random.drawBoolean(0.3)) {
-            founders.forEach(node -> processes.skewClock(node, WHOLE_RUN_DURATION));
-        }
+        clocks.beginBackgroundFaults();
         if (context.random.drawBoolean(0.4)) {
             network.delayLanes(context.random.drawElement(founders), WHOLE_RUN_DURATION);
         }
@@ -136,7 +136,9 @@ final class FaultSchedule implements NodeObserver {
             case STOP_GRACEFULLY -> processes.stopGracefully(node);
             case PAUSE_PROCESS -> processes.pauseProcess(node);
             case PAUSE_LOOP -> processes.pauseLoop(node);
-            case SKEW_CLOCK -> processes.skewClock(node, context.drawFaultDuration());
+            case SKEW_CLOCK -> clocks.skewNode(node, context.drawFaultDuration());
+            case SKEW_RACK_CLOCKS -> clocks.skewRack(node.getRack(), context.drawFaultDuration());
+            case SUSPEND_HOST -> clocks.suspendHost(node);
             case SLOW_DISK -> processes.slowDisk(node);
             case FILL_DISK -> processes.fillDisk(node);
             case FAIL_DISK_OPERATIONS -> processes.failDiskOperations(node);

@@ -8,7 +8,6 @@ import java.util.List;
 
 /** Injects the faults of hosts that lose no synced data, so any number of them may overlap. */
 final class ProcessFaults {
-    private static final int MAX_CLOCK_SKEW_MILLIS = 300_000;
 
     private final FaultContext context;
     private final RandomChoices random;
@@ -51,15 +50,6 @@ final class ProcessFaults {
             int loopIndex = random.drawInt(0, loops.size() - 1);
             pauseLoops("loop %d of %s".formatted(loopIndex, node), List.of(loops.get(loopIndex)));
         }
-    }
-
-    void skewClock(SimulatedNode node, Duration duration) {
-        Duration skew = random.drawMillis(10, MAX_CLOCK_SKEW_MILLIS).multipliedBy(random.drawBoolean(0.5) ? 1 : -1);
-        node.getHost().setClockSkew(skew);
-        context.beginFault(
-                "skew the clock of %s by %s".formatted(node, skew),
-                duration,
-                () -> node.getHost().setClockSkew(Duration.ZERO));
     }
 
     void slowDisk(SimulatedNode node) {

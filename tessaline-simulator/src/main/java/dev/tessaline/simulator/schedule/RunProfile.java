@@ -31,6 +31,8 @@ enum RunProfile {
             FaultKind.PAUSE_PROCESS,
             FaultKind.PAUSE_LOOP,
             FaultKind.SKEW_CLOCK,
+            FaultKind.SKEW_RACK_CLOCKS,
+            FaultKind.SUSPEND_HOST,
             FaultKind.SLOW_DISK,
             FaultKind.FILL_DISK,
             FaultKind.FAIL_DISK_OPERATIONS,
@@ -39,7 +41,7 @@ enum RunProfile {
             FaultKind.ROLL_BACK_DISK,
             FaultKind.CORRUPT_DISK));
 
-    private static final int FAULTY_RACK = 0;
+    static final int FAULTY_RACK = 0;
 
     @SuppressWarnings("ImmutableEnumChecker") // List.copyOf is immutable.
     private final List<FaultKind> faultKinds;

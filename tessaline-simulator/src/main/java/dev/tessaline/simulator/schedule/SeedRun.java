@@ -59,7 +59,10 @@ public final class SeedRun {
     private void runPhases() {
         context.log(context.parameters.toString());
         Consumer<FaultKind> onInjected = kind -> counts.merge("fault " + kind, 1L, Long::sum);
-        if (context.parameters.profile().isSevere() && context.random.drawBoolean(UPGRADE_PROBABILITY)) {
+
+        boolean upgrading = context.parameters.profile().isSevere() && context.random.drawBoolean(UPGRADE_PROBABILITY);
+        ClockFaults clocks = new ClockFaults(context, upgrading);
+        if (upgrading) {
             RollingUpgrade upgrade = new RollingUpgrade(context);
             onInjected = onInjected.andThen(_ -> upgrade.runStep());
             counts.put("rolling upgrades", 1L);
@@ -75,10 +78,16 @@ public final class SeedRun {
             cluster.watchToken(context.random.generator().nextLong());
         }
         Workload workload = cluster.startWorkload(context.parameters.workload());
-        FaultSchedule schedule = new FaultSchedule(context, workload);
+
         BackupClient backups = seed % SEEDS_PER_BACKUP_RUN == 0
                 ? cluster.getClient().startBackups(context.nodes, workload.getRegisterKeys())
                 : null;
+
+        if (clocks.isConfinedToOneRack()) {
+            workload.startTimeChecks();
+            counts.put("runs with checks against true time", 1L);
+        }
+        FaultSchedule schedule = new FaultSchedule(context, clocks, workload);
         schedule.injectFaults(onInjected);
         if (backups != null) {
             backups.stop();

@@ -4,6 +4,7 @@ import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,8 @@ public final class VirtualEventLoop implements EventLoop {
     private final RandomGenerator random;
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private long resumeTimeNanos;
+    private long suspendedNanos;
+    private OptionalLong suspendTimeNanos = OptionalLong.empty();
     private boolean wakeupScheduled;
     private boolean stopped;
 
@@ -61,8 +64,24 @@ public final class VirtualEventLoop implements EventLoop {
         scheduleWakeup();
     }
 
+    /** Stops the loop and its timers until {@link #endSuspension}. */
+    public void suspend() {
+        suspendTimeNanos = OptionalLong.of(suspendTimeNanos.orElse(scheduler.getTimeNanos()));
+    }
+
+    public void endSuspension() {
+        suspendedNanos = scheduler.getTimeNanos() - getMonotonicNanos();
+        suspendTimeNanos = OptionalLong.empty();
+        scheduleWakeup();
+    }
+
+    /** Returns the virtual time less the time for which the loop was suspended. */
+    public long getMonotonicNanos() {
+        return suspendTimeNanos.orElse(scheduler.getTimeNanos()) - suspendedNanos;
+    }
+
     public boolean isPaused() {
-        return scheduler.getTimeNanos() < resumeTimeNanos;
+        return suspendTimeNanos.isPresent() || scheduler.getTimeNanos() < resumeTimeNanos;
     }
 
     public boolean isStopped() {
@@ -76,7 +95,7 @@ public final class VirtualEventLoop implements EventLoop {
     }
 
     private void scheduleWakeup() {
-        if (!wakeupScheduled && !tasks.isEmpty()) {
+        if (!wakeupScheduled && !tasks.isEmpty() && suspendTimeNanos.isEmpty()) {
             wakeupScheduled = true;
             long earliestNanos = Math.max(scheduler.getTimeNanos(), resumeTimeNanos);
             scheduler.scheduleAt(earliestNanos + 1 + random.nextLong(MAX_WAKEUP_DELAY_NANOS), this::runQueuedTasks);
@@ -93,17 +112,25 @@ public final class VirtualEventLoop implements EventLoop {
 
     /** Can be cancelled even when it is due and waits in the queue. */
     private final class Timer implements Runnable, Cancellable {
-        private final Cancellable event;
+        private final long dueNanos;
+        private Cancellable event;
         private @Nullable Runnable task;
 
         Timer(Duration delay, Runnable task) {
             this.task = task;
-            this.event = scheduler.schedule(delay, () -> deliverEvent(this));
+            this.dueNanos = getMonotonicNanos() + delay.toNanos();
+            this.event = scheduleEvent();
+        }
+
+        private Cancellable scheduleEvent() {
+            return scheduler.schedule(Duration.ofNanos(dueNanos - getMonotonicNanos()), () -> deliverEvent(this));
         }
 
         @Override
         public void run() {
-            if (task != null) {
+            if (task != null && getMonotonicNanos() < dueNanos) {
+                event = scheduleEvent();
+            } else if (task != null) {
                 task.run();
             }
         }

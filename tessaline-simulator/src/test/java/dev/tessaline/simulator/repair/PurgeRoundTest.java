@@ -1,6 +1,5 @@
 package dev.tessaline.simulator.repair;
 
-import dev.tessaline.core.store.WriteKind;
 import static dev.tessaline.simulator.repair.RepairOnlyCluster.createKey;
 import static dev.tessaline.simulator.repair.RepairOnlyCluster.createState;
 import static dev.tessaline.simulator.repair.RepairOnlyCluster.setVotingOwners;
@@ -16,6 +15,7 @@ import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.store.WriteKind;
 import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.repair.RepairOnlyCluster.Replica;
 import java.time.Duration;
@@ -135,7 +135,11 @@ class PurgeRoundTest {
                 cluster.simulation.getNetwork().drop(packet -> packet.requestType() != PURGE_STEP_TYPE);
         Key key = createKey(1000);
         RepairOnlyCluster.writeRecord(
-                key, VersionedValue.createTombstone(new Version(2, WriteKind.PLAIN.createWriteId(0))), first, second, third);
+                key,
+                VersionedValue.createTombstone(new Version(2, WriteKind.PLAIN.createWriteId(0))),
+                first,
+                second,
+                third);
         cluster.waitUntil(
                 "the replicatedRound is raised",
                 () -> third.service.getPurgeFence().getReplicatedRound(0) > 0);
@@ -162,7 +166,8 @@ class PurgeRoundTest {
         List<Replica> replicas = List.of(first, second, third);
         for (int index = 0; index < replicas.size(); index++) {
             Key key = createKey(1000 + index);
-            RepairOnlyCluster.writeRecord(key, VersionedValue.createTombstone(withHistory.withPendingErasure()), replicas.get(index));
+            RepairOnlyCluster.writeRecord(
+                    key, VersionedValue.createTombstone(withHistory.withPendingErasure()), replicas.get(index));
             RepairOnlyCluster.writeRecord(
                     key, VersionedValue.createTombstone(withHistory), replicas.get((index + 1) % replicas.size()));
         }

@@ -1,6 +1,5 @@
 package dev.tessaline.simulator.replication;
 
-import dev.tessaline.core.store.WriteKind;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.ownership.descriptor.Entry;
@@ -15,12 +14,14 @@ import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.RequestException.Kind;
 import dev.tessaline.core.replication.ScanPage;
 import dev.tessaline.core.replication.WriteResult;
+import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.store.WriteKind;
 import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.environment.Packet;
 import dev.tessaline.simulator.environment.SimulatedHost;
@@ -36,7 +37,7 @@ import org.junit.jupiter.api.Test;
 
 class CoordinatorTest {
     private static final int QUERY_TYPE = 80;
-    private static final int STORE_TYPE = 81;
+    private static final int STORE_TYPE = ReplicaRequest.Store.TYPE;
     private static final Key KEY = Key.of("vehicle:1");
     private static final long START_MILLIS = SimulatedHost.START_WALL_TIME_MICROS / 1000;
 

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
+import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.Versions;
+import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.simulator.environment.NetworkRule;
@@ -12,11 +14,12 @@ import dev.tessaline.simulator.replication.StaticCluster.TestNode;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Repeated reports with a relative expiry, and restored reports. */
+/** Reports that are repeated, restored, ignored or refused. */
 class ReportTest {
     private static final Key KEY = Key.of("vehicle:1");
     private static final long TIME_TO_LIVE_MILLIS = 10_000;
@@ -48,7 +51,12 @@ class ReportTest {
         assertThat(readRecord(first)).isNull();
         second.host.setClockSkew(Duration.ofSeconds(skewSeconds));
 
-        sendExpiringReport(second);
+        var repeat = startExpiringReport(second);
+        cluster.awaitCompletion(repeat);
+
+        assertThat(repeat.isCompletedExceptionally())
+                .as("refused by replicas whose time is later")
+                .isEqualTo(skewSeconds < 0);
 
         assertThat(readRecord(second)).isNull();
     }
@@ -81,13 +89,68 @@ class ReportTest {
         assertThat(cluster.awaitResult(third.get(KEY))).isEqualTo("at1000");
     }
 
+    @Test
+    void aReportBeyondTheLeadIsRefusedAndHidesNoLaterOne() {
+        long nowMillis = cluster.simulation.getTrueTimeMillis();
+        var running = first.delete(KEY);
+        var refused = first.setNewer(KEY, nowMillis + Duration.ofHours(23).toMillis(), "x");
+        var sameBatch = first.setNewer(KEY, nowMillis + 1000, "y");
+
+        assertThat(cluster.awaitFailure(refused)).isEqualTo(RequestException.Kind.ERR);
+        cluster.awaitResult(running);
+        cluster.awaitResult(sameBatch);
+        assertThat(refused.exceptionNow())
+                .hasMessageStartingWith("event_time_ms must be in")
+                .hasMessageContaining("--max-event-time-lead-ms");
+        assertThat(cluster.awaitFailure(first.setNewer(KEY, nowMillis * 1000, "microseconds")))
+                .isEqualTo(RequestException.Kind.ERR);
+        assertThat(cluster.awaitFailure(first.setNewer(KEY, -1, "negative"))).isEqualTo(RequestException.Kind.ERR);
+        assertThat(cluster.awaitResult(second.get(KEY))).isEqualTo("y");
+        assertThat(first.host.getMetrics().getCount("reports_refused")).isEqualTo(3);
+    }
+
+    @Test
+    void countsEachIgnoredReportOnceAndNoRepeat() {
+        for (long eventTimeMillis : List.of(2000L, 2000L, 1000L, 3000L)) {
+            cluster.awaitResult(first.setNewer(KEY, eventTimeMillis, "v"));
+        }
+        cluster.awaitResult(first.delete(KEY));
+        cluster.awaitResult(first.setNewer(KEY, 4000, "v"));
+
+        assertThat(cluster.nodes)
+                .extracting(node -> node.host.getMetrics().getCount("reports_ignored"))
+                .containsExactly(2L, 0L, 0L);
+    }
+
+    @Test
+    void aKeyWithAVersionFarInTheFutureTakesReportsAgainOnceItIsRestored() {
+        long nowMillis = cluster.simulation.getTrueTimeMillis();
+        cluster.nodes.forEach(
+                node -> node.plantRecord(KEY, (nowMillis + Duration.ofDays(365).toMillis()) * 1000, "frozen"));
+        cluster.awaitResult(first.delete(KEY));
+        cluster.awaitResult(first.setNewer(KEY, nowMillis, "ignored"));
+        assertThat(readRecord(third)).isNull();
+
+        assertThat(restore(nowMillis)).isTrue();
+        for (long offsetMillis : List.of(1L, 3L, 2L, -1L)) {
+            cluster.awaitResult(first.setNewer(KEY, nowMillis + offsetMillis, "offset " + offsetMillis));
+        }
+
+        assertThat(cluster.awaitResult(third.get(KEY))).isEqualTo("offset 3");
+        assertThat(Versions.getEventTimeMillis(readRecord(third).version())).hasValue(nowMillis + 3);
+    }
+
     private long sendExpiringReport(TestNode node) {
         long expiresAtMillis = node.host.getWallTimeMicros() / 1000 + TIME_TO_LIVE_MILLIS;
-        cluster.awaitResult(node.setNewer(
+        cluster.awaitResult(startExpiringReport(node));
+        return expiresAtMillis;
+    }
+
+    private static CompletableFuture<WriteResult> startExpiringReport(TestNode node) {
+        return node.setNewer(
                 KEY,
                 new EventTimeWrite(
-                        2000, "expiring".getBytes(StandardCharsets.UTF_8), Expiry.ofTimeToLive(TIME_TO_LIVE_MILLIS))));
-        return expiresAtMillis;
+                        2000, "expiring".getBytes(StandardCharsets.UTF_8), Expiry.ofTimeToLive(TIME_TO_LIVE_MILLIS)));
     }
 
     private boolean restore(long eventTimeMillis) {

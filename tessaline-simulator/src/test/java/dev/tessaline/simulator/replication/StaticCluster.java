@@ -113,7 +113,14 @@ final class StaticCluster {
             SimulatedLoop loop = process.getDataLoops().getFirst();
             environment = loop.environment();
             Replica replica = new Replica(
-                    loop.environment(), loop.dispatcher(), loop.store(), view, ranges, this, new LoadFence());
+                    loop.environment(),
+                    loop.dispatcher(),
+                    loop.store(),
+                    view,
+                    host::getUnsynchronizedTime,
+                    ranges,
+                    this,
+                    new LoadFence());
             coordinator = new Coordinator(
                     ReplicationSettings.DEFAULT,
                     loop.environment(),

@@ -62,7 +62,8 @@ final class PurgeRound {
     /** Returns whether {@code header} is a tombstone or an expired value that is old enough at {@code clusterTimeMicros}. */
     static boolean isPurgeable(RecordHeader header, long clusterTimeMicros, RepairSettings.Purging settings) {
         if (header.version().isPendingErasure()) {
-            // Release 0.2.0 prepared the erasure of tombstones that had inherited a report history. Its rounds would always be refused.
+            // Release 0.2.0 prepared the erasure of tombstones that had inherited a report history. Its rounds would
+            // always be refused.
             return !header.isPermanentTombstone();
         }
         long cutoffMillis = clusterTimeMicros / 1000 - settings.minimumAge().toMillis();
@@ -142,7 +143,8 @@ final class PurgeRound {
     private void startPass(RecordBatch tombstones, List<Reply> latestReplies, Completion outcome) {
         round = latestReplies.stream().mapToLong(Reply::promise).max().orElseThrow() + 1;
         for (KeyedValue tombstone : tombstones.getRecords()) {
-            round = Math.max(round, tombstone.value().version().withoutPendingErasure().timestampMicros());
+            round = Math.max(
+                    round, tombstone.value().version().withoutPendingErasure().timestampMicros());
         }
         runStep(Step.PREPARE, tombstones, outcome, _ -> {
             if (erasableTombstones.isEmpty()) {

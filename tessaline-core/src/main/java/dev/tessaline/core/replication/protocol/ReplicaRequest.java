@@ -1,7 +1,9 @@
 package dev.tessaline.core.replication.protocol;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.Message;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.wire.WireReader;
@@ -49,24 +51,65 @@ public sealed interface ReplicaRequest extends Message {
     }
 
     /**
-     * Merges one record durably. Layout: {@code roundId:8 key value sourceReplicatedRound:varint}.
+     * Merges one record durably.
      *
-     * @param sourceReplicatedRound the {@code PurgeFence} replicated round under which {@code value} was read; 0 for a SET or DEL, or {@link #NEW_REPORT}
+     * <pre>
+     * level 2  roundId:8 key value sourceReplicatedRound:varint newReport:1 deadlineMillis:varint
+     * level 1  roundId:8 key value sourceReplicatedRound:varint, which is -1 for a new report
+     * </pre>
+     *
+     * @param sourceReplicatedRound the {@code PurgeFence} round under which {@code value} was read, or 0 if it was not read
+     * @param newReport whether {@code value} is a report that follows no query
+     * @param deadlineMillis the cluster time by which the request has ended, or {@link #NO_DEADLINE}
+     * @param format selects the layout, and the replies that the sender understands
      */
-    record Store(long roundId, Key key, VersionedValue value, long sourceReplicatedRound) implements ReplicaRequest {
-        public static final int TYPE = 81;
-
-        /** The {@code sourceReplicatedRound} of a report that follows no query. */
-        public static final long NEW_REPORT = -1;
+    record Store(
+            long roundId,
+            Key key,
+            VersionedValue value,
+            long sourceReplicatedRound,
+            boolean newReport,
+            long deadlineMillis,
+            FeatureLevel format)
+            implements ReplicaRequest {
+        public static final int TYPE = 34;
+        public static final int LEVEL_1_TYPE = 81;
+        public static final long NO_DEADLINE = 0;
 
         public static Store decode(WireReader reader) {
             return new Store(
-                    reader.readLong(), Key.decode(reader), VersionedValue.decode(reader), reader.readVarLong());
+                    reader.readLong(),
+                    Key.decode(reader),
+                    VersionedValue.decode(reader),
+                    reader.readVarLong(),
+                    reader.readBoolean(),
+                    reader.readVarLong(),
+                    FeatureLevel.LEVEL_2);
+        }
+
+        public static Store decodeLevel1(WireReader reader) {
+            long roundId = reader.readLong();
+            Key key = Key.decode(reader);
+            VersionedValue value = VersionedValue.decode(reader);
+            long round = reader.readVarLong();
+            return new Store(roundId, key, value, Math.max(0, round), round < 0, NO_DEADLINE, FeatureLevel.LEVEL_1);
+        }
+
+        /** Returns whether the acknowledgement says if a later record supersedes {@code value}. */
+        public boolean isOutcomeRequested() {
+            return newReport && format != FeatureLevel.LEVEL_1;
+        }
+
+        /** Returns the reply of a replica that durably holds {@code present} after the merge. */
+        public ReplyBody createAcknowledgement(@Nullable RecordHeader present) {
+            return isOutcomeRequested() && present != null && present.version().compareTo(value.version()) > 0
+                    ? new ReplyBody.Superseded(present.version())
+                    : ReplyBody.Status.STORED;
         }
 
         @Override
         public int getType() {
-            return TYPE;
+            return format == FeatureLevel.LEVEL_1 ? LEVEL_1_TYPE : TYPE;
         }
 
         @Override
@@ -74,7 +117,13 @@ public sealed interface ReplicaRequest extends Message {
             writer.writeLong(roundId);
             key.encode(writer);
             value.encode(writer);
-            writer.writeVarLong(sourceReplicatedRound);
+            if (format == FeatureLevel.LEVEL_1) {
+                writer.writeVarLong(newReport ? -1 : sourceReplicatedRound);
+            } else {
+                writer.writeVarLong(sourceReplicatedRound);
+                writer.writeBoolean(newReport);
+                writer.writeVarLong(deadlineMillis);
+            }
         }
     }
 

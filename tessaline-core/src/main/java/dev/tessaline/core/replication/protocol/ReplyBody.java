@@ -2,6 +2,7 @@ package dev.tessaline.core.replication.protocol;
 
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.store.RecordHeader;
+import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.wire.WireFormatException;
@@ -15,7 +16,11 @@ public sealed interface ReplyBody extends Encodable {
 
     /** Returns whether the replica executed the request. Only such replies count in a quorum. */
     default boolean isSuccess() {
-        return this instanceof Found || this instanceof Matched || this == Status.STORED || this instanceof Scanned;
+        return this instanceof Found
+                || this instanceof Matched
+                || this == Status.STORED
+                || this instanceof Superseded
+                || this instanceof Scanned;
     }
 
     static ReplyBody decode(WireReader reader) {
@@ -26,6 +31,7 @@ public sealed interface ReplyBody extends Encodable {
             case Matched.TAG -> new Matched(reader.readVarLong(), reader.readVarLong());
             case TooLarge.TAG -> new TooLarge(reader.readVarInt(VersionedValue.MAX_VALUE_BYTES));
             case Status.TAG -> reader.readEnum(Status.values());
+            case Superseded.TAG -> new Superseded(Version.decode(reader));
             case Scanned.TAG -> new Scanned(reader.readLong(), reader.readList(RecordHeader::decode));
             case NotOwner.TAG -> new NotOwner(reader.readList(NodeId::decode));
             default -> throw new WireFormatException("unknown reply tag %d".formatted(tag));
@@ -77,6 +83,17 @@ public sealed interface ReplyBody extends Encodable {
         }
     }
 
+    /** Like {@link Status#STORED}, for a new report that is older than the record with {@code version}. Since level 2. */
+    record Superseded(Version version) implements ReplyBody {
+        private static final int TAG = 6;
+
+        @Override
+        public void encode(WireWriter writer) {
+            writer.writeByte(TAG);
+            version.encode(writer);
+        }
+    }
+
     /** An outcome without further fields. */
     enum Status implements ReplyBody {
         /** The version, or a later one, is on disk. */
@@ -84,7 +101,9 @@ public sealed interface ReplyBody extends Encodable {
         /** The store was refused because it might revive a key whose tombstone was purged. */
         BELOW_PURGED_ROUND,
         /** The storage engine reported an error. A store may or may not take effect. */
-        STORAGE_FAILED;
+        STORAGE_FAILED,
+        /** The store was refused because it is late, or its coordinator's time is behind. Since level 2. */
+        DEADLINE_PASSED;
 
         private static final int TAG = 1;
 

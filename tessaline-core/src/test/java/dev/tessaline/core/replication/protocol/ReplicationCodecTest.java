@@ -3,6 +3,7 @@ package dev.tessaline.core.replication.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.Message;
 import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
@@ -39,7 +40,15 @@ class ReplicationCodecTest {
         StateCache states = new StateCache();
         Stream<Sample> requests = Stream.of(
                 new Sample(new ReplicaRequest.Query(-1, KEY, 100, VALUE.version()), ReplicaRequest.Query::decode),
-                new Sample(new ReplicaRequest.Store(2, KEY, VALUE, 5), ReplicaRequest.Store::decode),
+                new Sample(
+                        new ReplicaRequest.Store(2, KEY, VALUE, 0, true, 9, FeatureLevel.LEVEL_2),
+                        ReplicaRequest.Store::decode),
+                new Sample(
+                        new ReplicaRequest.Store(2, KEY, VALUE, 5, false, 0, FeatureLevel.LEVEL_1),
+                        ReplicaRequest.Store::decodeLevel1),
+                new Sample(
+                        new ReplicaRequest.Store(2, KEY, VALUE, 0, true, 0, FeatureLevel.LEVEL_1),
+                        ReplicaRequest.Store::decodeLevel1),
                 new Sample(new ReplicaRequest.Scan(3, Long.MIN_VALUE, 10), ReplicaRequest.Scan::decode));
         Stream<Sample> replies = Stream.of(
                         new ReplyBody.Found(4, 0, VALUE),

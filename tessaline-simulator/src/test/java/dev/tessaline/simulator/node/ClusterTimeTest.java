@@ -1,0 +1,181 @@
+package dev.tessaline.simulator.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.tessaline.checker.HistoryChecker;
+import dev.tessaline.checker.Outcome;
+import dev.tessaline.core.health.Problem;
+import dev.tessaline.core.health.ProblemKind;
+import dev.tessaline.core.messaging.Lane;
+import dev.tessaline.core.node.status.ProblemFinder;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.time.ClusterClock;
+import dev.tessaline.core.time.TimeBounds;
+import dev.tessaline.simulator.client.Call;
+import dev.tessaline.simulator.cluster.SimulatedCluster;
+import dev.tessaline.simulator.environment.NetworkRule;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ClusterTimeTest {
+    private static final Duration YEAR = Duration.ofDays(365);
+    private static final Duration SETTLING_TIME = Duration.ofSeconds(10);
+    private static final long TOLERANCE_MILLIS = 5;
+
+    private final SimulatedCluster cluster = SimulatedCluster.create(1, 3);
+    private final SimulatedNode a1 = cluster.getNode("a1");
+    private final SimulatedNode b1 = cluster.getNode("b1");
+    private final SimulatedNode c1 = cluster.getNode("c1");
+
+    @ParameterizedTest
+    @ValueSource(longs = {-7200, 31_536_000})
+    void aJumpChangesNoAnswerAndIsReported(long skewSeconds) {
+        int valueId = setWithExpiry(b1, Duration.ofDays(30)).getValueId();
+
+        a1.getHost().setClockSkew(Duration.ofSeconds(skewSeconds));
+
+        assertThat(cluster.get("a1", "expiring").getValueId()).isEqualTo(valueId);
+        assertTimeIsOffBy(Duration.ZERO);
+        assertThat(a1.getHost().getMetrics().getGauge("clock_offset_seconds"))
+                .isCloseTo((double) skewSeconds, within(0.01));
+        assertThat(findNodesWith(ProblemKind.CLOCK_WRONG)).containsExactly("a1");
+    }
+
+    @Test
+    void aStartOfAllNodesOutvotesAWrongClock() {
+        a1.getHost().setClockSkew(YEAR);
+
+        List.of(a1, b1, c1).forEach(SimulatedNode::restart);
+
+        assertTimeIsOffBy(Duration.ZERO);
+    }
+
+    @Test
+    void twoRacksKeepTheTimeThroughRestartsAlthoughOneClockIsWrong() {
+        c1.crash();
+        a1.getHost().setClockSkew(YEAR);
+
+        for (SimulatedNode node : List.of(a1, b1)) {
+            assertTimeIsOffBy(Duration.ZERO);
+            node.restart();
+        }
+
+        assertTimeIsOffBy(Duration.ZERO);
+    }
+
+    @Test
+    void twoRacksThatCannotAgreeServeOnlyWhatDoesNotDependOnTheTime() {
+        int valueId = setWithExpiry(b1, Duration.ofDays(30)).getValueId();
+        a1.getHost().setClockSkew(YEAR);
+        NetworkRule partition = cluster.getNetwork().partition(List.of(c1.getHost()), Set.of(Lane.DATAGRAM));
+        List.of(a1, b1).forEach(SimulatedNode::restart);
+        cluster.runFor(SETTLING_TIME.multipliedBy(2));
+
+        for (String name : List.of("a1", "b1")) {
+            int plainValueId = cluster.set(name, "plain").getValueId();
+            assertThat(cluster.get(name, "plain").getValueId()).isEqualTo(plainValueId);
+            assertThat(cluster.get(name, "expiring").getOutcome()).isEqualTo(Outcome.REFUSED);
+        }
+        assertThat(a1.getStoredValue(Key.of("plain")).version().timestampMicros() / 1000)
+                .isLessThanOrEqualTo(getTrueTimeMillis());
+        assertThat(findNodesWith(ProblemKind.CLUSTER_TIME_UNKNOWN)).containsExactly("a1", "b1");
+
+        partition.remove();
+        assertTimeIsOffBy(Duration.ZERO);
+        assertThat(cluster.get("a1", "expiring").getValueId()).isEqualTo(valueId);
+    }
+
+    @Test
+    void theTimeFollowsWhenAllClocksAreSteppedEitherWay() {
+        for (Duration skew : List.of(YEAR, Duration.ZERO)) {
+            List.of(a1, b1, c1).forEach(node -> node.getHost().setClockSkew(skew));
+            assertTimeIsOffBy(skew);
+        }
+    }
+
+    @Test
+    void theFirstReadAfterASuspendSeesAnExpiry() {
+        setWithExpiry(b1, Duration.ofSeconds(30));
+        Runnable resume = a1.getHost().suspend();
+        cluster.runFor(Duration.ofMinutes(1));
+
+        resume.run();
+        Call read = cluster.get("a1", "expiring");
+
+        assertThat(read.isSuccessful()).isTrue();
+        assertThat(read.getValueId()).isEqualTo(HistoryChecker.ABSENT);
+    }
+
+    @Test
+    void aMachineThatWasPausedWithBothClocksAcknowledgesNoExpiryAtItsOldTime() {
+        Runnable resume = a1.getHost().suspend();
+        cluster.runFor(Duration.ofMinutes(1));
+        a1.getHost().setClockSkew(Duration.ofMinutes(-1));
+
+        resume.run();
+
+        assertThat(setWithExpiry(a1, Duration.ofDays(1)).getOutcome()).isEqualTo(Outcome.UNCERTAIN);
+        assertTimeIsOffBy(Duration.ZERO);
+        assertThat(setWithExpiry(a1, Duration.ofDays(1)).isSuccessful()).isTrue();
+    }
+
+    @Test
+    void oneWrongClockInEveryRackMovesNoNode() {
+        SimulatedCluster large = SimulatedCluster.create(1, 18);
+        List.of("a1", "b1", "c1").forEach(name -> large.getNode(name).getHost().setClockSkew(YEAR));
+
+        for (int sample = 0; sample < 30; sample++) {
+            large.runFor(Duration.ofSeconds(2));
+            assertEveryTime(large, large.getSimulation().getTrueTimeMillis(), ClusterClock.TOLERANCE.toMillis());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 30})
+    void eachNodeSendsTwoRequestsPerSecondWhateverTheClusterSize(int nodeCount) {
+        int readClocksType = 33;
+        SimulatedCluster sized = SimulatedCluster.create(1, nodeCount);
+        sized.runFor(SETTLING_TIME);
+        AtomicInteger requestCount = new AtomicInteger();
+        sized.getNetwork().addSendListener(packet -> requestCount.addAndGet(packet.type() == readClocksType ? 1 : 0));
+
+        sized.runFor(Duration.ofSeconds(10));
+
+        assertThat(requestCount.get()).isBetween(18 * nodeCount, 20 * nodeCount);
+    }
+
+    private Call setWithExpiry(SimulatedNode node, Duration timeToLive) {
+        return cluster.awaitReply(
+                cluster.getClient().startSet(node, Key.of("expiring"), getTrueTimeMillis() + timeToLive.toMillis()));
+    }
+
+    private List<String> findNodesWith(ProblemKind kind) {
+        return ProblemFinder.findProblems(cluster.getStatus("b1")).stream()
+                .filter(problem -> problem.kind() == kind)
+                .map(Problem::node)
+                .toList();
+    }
+
+    private long getTrueTimeMillis() {
+        return cluster.getSimulation().getTrueTimeMillis();
+    }
+
+    private void assertTimeIsOffBy(Duration error) {
+        cluster.runFor(SETTLING_TIME);
+        assertEveryTime(cluster, getTrueTimeMillis() + error.toMillis(), TOLERANCE_MILLIS);
+    }
+
+    private static void assertEveryTime(SimulatedCluster cluster, long expectedMillis, long toleranceMillis) {
+        assertThat(cluster.getNodes().getRunningMembers()).isNotEmpty().allSatisfy(node -> {
+            TimeBounds time = node.getNode().getClusterClock().getTime();
+            assertThat(time.isExact()).as("%s is exact", time).isTrue();
+            assertThat(time.getEarliestMillis()).isCloseTo(expectedMillis, within(toleranceMillis));
+        });
+    }
+}
