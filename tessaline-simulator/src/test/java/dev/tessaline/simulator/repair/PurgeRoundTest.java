@@ -84,7 +84,7 @@ class PurgeRoundTest {
     void aCopyMadeBetweenTwoStepsInheritsTheReplicatedRound() {
         deleteKeys();
         cluster.waitUntil(
-                "the replicatedRound is raised",
+                "the replicated round is raised",
                 () -> first.service.getPurgeFence().getReplicatedRound(0) > 0);
 
         spare.mergeSnapshot(first);
@@ -107,6 +107,29 @@ class PurgeRoundTest {
         cluster.simulation.runFor(Duration.ofSeconds(20));
         assertThat(List.of(first, second, third))
                 .noneMatch(replica -> replica.getRecords().containsKey(createKey(0)));
+    }
+
+    @Test
+    void aLiveRecordWhoseRepairReplyArrivesAfterAPurgeIsFetchedAgain() {
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+        Key key = createKey(1000);
+        var value = new VersionedValue(cluster.createVersion(), new byte[1], VersionedValue.NO_EXPIRY);
+        deleteKeys();
+        NetworkRule purgeSteps =
+                cluster.simulation.getNetwork().hold(packet -> packet.requestType() == PURGE_STEP_TYPE);
+        cluster.waitUntil("a round begins", () -> purgeSteps.getMatchCount() > 0);
+        NetworkRule lateReplies =
+                cluster.simulation.getNetwork().hold(packet -> packet.isReply() && packet.requestType() == FETCH_TYPE);
+        RepairOnlyCluster.writeRecord(key, value, first);
+        cluster.waitUntil("both peers have fetched", () -> lateReplies.getMatchCount() == 2);
+        purgeSteps.release();
+        cluster.waitUntil(
+                "both have purged",
+                () -> Stream.of(second, third)
+                        .allMatch(replica -> replica.service.getPurgeFence().getPurgedRound(0) > 0));
+        lateReplies.release();
+
+        cluster.waitUntil("the record is repaired", () -> third.getRecords().containsKey(key));
     }
 
     @Test
@@ -141,7 +164,7 @@ class PurgeRoundTest {
                 second,
                 third);
         cluster.waitUntil(
-                "the replicatedRound is raised",
+                "the replicated round is raised",
                 () -> third.service.getPurgeFence().getReplicatedRound(0) > 0);
 
         RepairOnlyCluster.writeRecord(

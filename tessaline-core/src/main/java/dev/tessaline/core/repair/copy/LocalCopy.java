@@ -18,6 +18,7 @@ import dev.tessaline.core.repair.protocol.RepairException;
 import dev.tessaline.core.repair.settings.RepairSettings;
 import dev.tessaline.core.replication.LoadFence;
 import dev.tessaline.core.ring.Interval;
+import dev.tessaline.core.ring.IntervalSnapshot;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.Completions;
@@ -156,11 +157,18 @@ public final class LocalCopy {
     }
 
     /** Passes the records of {@code batch} that the purged round admits to {@code sink}. A later purge takes effect after that. */
-    public void mergeRecords(RecordBatch batch, RecordSink sink, Completion onStored) {
+    public void mergeRecords(
+            RecordBatch batch,
+            IntervalSnapshot<PurgeBounds> boundsBeforeRequest,
+            RecordSink sink,
+            Completion onStored) {
         receivedBytes.add(batch.getSizeBytes());
         receivedRecords.add(batch.getRecords().size());
         List<KeyedValue> records = batch.selectAdmissibleRecords(bounds);
-        if (records.isEmpty()) {
+        if (batch.isOvertakenByPurge(boundsBeforeRequest, bounds.getSnapshot())) {
+            // The refused record may be live, and dropping it would move the cursor past a write that never arrives.
+            onStored.onComplete(new RepairException("a purge round overtook the reply"));
+        } else if (records.isEmpty()) {
             onStored.onComplete(null);
         } else if (records.stream().anyMatch(record -> loadFence.refusesWrite(record.key(), record.value()))) {
             onStored.onComplete(new RepairException("a restore is committing records to the range"));

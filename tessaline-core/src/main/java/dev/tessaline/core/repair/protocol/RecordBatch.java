@@ -10,6 +10,7 @@ import dev.tessaline.core.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -73,13 +74,21 @@ public final class RecordBatch implements Encodable {
         List<KeyedValue> admissible = new ArrayList<>(records.size());
         for (int index = 0; index < sourceReplicatedRounds.length; index++) {
             KeyedValue record = records.get(index);
-            long purgedRound = fence.getPurgedRound(record.key().getToken());
-            if (sourceReplicatedRounds[index] >= purgedRound
-                    || record.value().version().timestampMicros() > purgedRound) {
+            if (isAdmissible(index, fence.getPurgedRound(record.key().getToken()))) {
                 admissible.add(record);
             }
         }
         return admissible;
+    }
+
+    /** Returns whether the bounds {@code after} refuse a record that the bounds {@code before} admitted. */
+    public boolean isOvertakenByPurge(IntervalSnapshot<PurgeBounds> before, IntervalSnapshot<PurgeBounds> after) {
+        return !before.equals(after)
+                && IntStream.range(0, records.size()).anyMatch(index -> {
+                    long token = records.get(index).key().getToken();
+                    return isAdmissible(index, before.get(token).purgedRound())
+                            && !isAdmissible(index, after.get(token).purgedRound());
+                });
     }
 
     @Override
@@ -93,6 +102,11 @@ public final class RecordBatch implements Encodable {
             records.get(index).encode(writer);
         }
         writer.writeInt(computeChecksum(writer.getBuffer(), startOffset, writer.size()));
+    }
+
+    private boolean isAdmissible(int index, long purgedRound) {
+        return sourceReplicatedRounds[index] >= purgedRound
+                || records.get(index).value().version().timestampMicros() > purgedRound;
     }
 
     private static int computeChecksum(byte[] buffer, int startOffset, int endOffset) {

@@ -8,10 +8,12 @@ import dev.tessaline.core.repair.pacing.Throttle;
 import dev.tessaline.core.repair.protocol.CopyProtocol;
 import dev.tessaline.core.repair.protocol.CopyProtocol.FetchRequest;
 import dev.tessaline.core.repair.protocol.Priority;
+import dev.tessaline.core.repair.protocol.PurgeBounds;
 import dev.tessaline.core.repair.protocol.RecordBatch;
 import dev.tessaline.core.repair.protocol.RepairException;
 import dev.tessaline.core.repair.protocol.ThrottledReply;
 import dev.tessaline.core.repair.protocol.ThrottledRequest;
+import dev.tessaline.core.ring.IntervalSnapshot;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
@@ -38,6 +40,7 @@ public final class PeerSession implements LocalCopy.Writer {
     private final NodeId peer;
     private final RangeSet ranges;
     private final Priority priority;
+    private final IntervalSnapshot<PurgeBounds> initialBounds;
     private final Duration timeout;
     private final boolean retry;
     private final Consumer<Exception> onFailure;
@@ -64,6 +67,7 @@ public final class PeerSession implements LocalCopy.Writer {
         this.peer = peer;
         this.ranges = ranges;
         this.priority = priority;
+        this.initialBounds = context.copy().getBounds().getSnapshot();
         this.timeout =
                 context.settings().requestTimeout().multipliedBy(1L << Math.min(failureCount, MAX_TIMEOUT_DOUBLINGS));
         this.retry = failureCount > 0;
@@ -162,7 +166,7 @@ public final class PeerSession implements LocalCopy.Writer {
             return;
         }
         long sizeBytes = batch.getSizeBytes();
-        context.copy().mergeRecords(batch, sink, failure -> {
+        context.copy().mergeRecords(batch, initialBounds, sink, failure -> {
             permit.release(sizeBytes);
             continueIfOpen(failure, () -> {
                 mergedBytes += sizeBytes;

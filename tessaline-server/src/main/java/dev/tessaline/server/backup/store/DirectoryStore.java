@@ -10,6 +10,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A directory that all nodes have mounted at the same path. */
 public final class DirectoryStore implements ObjectStore {
+    /** The files hold every value, so only the users of the nodes and the command, through their group, get access. */
+    private static final Set<PosixFilePermission> DIRECTORY_PERMISSIONS = PosixFilePermissions.fromString("rwxrwx---");
+
     private final Path root;
     private final Set<Path> durableDirectories = ConcurrentHashMap.newKeySet();
 
@@ -99,7 +104,7 @@ public final class DirectoryStore implements ObjectStore {
     /** Other nodes create the same directories concurrently, so even an existing one may not be durable yet. */
     private void createDirectories(Path directory) throws IOException {
         if (!durableDirectories.contains(directory)) {
-            Files.createDirectories(directory);
+            Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(DIRECTORY_PERMISSIONS));
             for (Path path = directory; !path.equals(root); path = getParent(path)) {
                 DurableFiles.syncParentDirectory(path);
             }

@@ -9,6 +9,7 @@ import dev.tessaline.server.backup.format.PartVerifier;
 import dev.tessaline.server.backup.store.ObjectStore;
 import dev.tessaline.server.backup.store.StoreLocation;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -91,7 +92,9 @@ final class TaskRunner implements AutoCloseable {
             TaskStatus.Result result = computeResult(task, control, store);
             return new TaskStatus(control.getProcessedBytes(), result, null);
         } catch (IOException failure) {
-            return createFailure(String.valueOf(failure.getMessage()), failure instanceof DamagedFileException);
+            return createFailure(
+                    String.valueOf(failure.getMessage()),
+                    failure instanceof DamagedFileException || failure.getCause() instanceof FileSystemException);
         } catch (RejectedExecutionException _) {
             return createFailure("the node is stopping", false);
         } catch (RuntimeException failure) {
