@@ -9,7 +9,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -26,6 +28,7 @@ public final class NodeProcess {
     private final NodeHosts.Host host;
     private final ClusterSettings settings;
     private final Supplier<List<NodeAddress>> seeds;
+    private final Map<String, String> options = new LinkedHashMap<>();
     private volatile @Nullable Process process;
     private boolean exitExpected = true;
     private String launcher;
@@ -48,7 +51,12 @@ public final class NodeProcess {
     }
 
     public String getName() {
-        return name;
+        return options.getOrDefault("--name", name);
+    }
+
+    /** Sets or overrides {@code flag} of {@code tessaline start} for the node's later processes. */
+    public void setOption(String flag, String value) {
+        options.put(flag, value);
     }
 
     public String getRack() {
@@ -198,13 +206,14 @@ public final class NodeProcess {
 
     private List<String> buildStartCommand() {
         List<String> command = new ArrayList<>(host.commandPrefix());
-        Collections.addAll(command, launcher, "start", "--name", name, "--rack", rack);
+        Collections.addAll(command, launcher, "start", "--rack", rack);
         Collections.addAll(command, "--data-dir", getDataDirectory().toString(), "--memory", settings.memory());
         Collections.addAll(command, "--port", Integer.toString(getAddress().port()));
-        Collections.addAll(
-                command,
-                "--seeds",
-                seeds.get().stream().map(NodeAddress::toString).collect(Collectors.joining(",")));
+        Map<String, String> allOptions = new LinkedHashMap<>(options);
+        allOptions.putIfAbsent("--name", name);
+        allOptions.putIfAbsent(
+                "--seeds", seeds.get().stream().map(NodeAddress::toString).collect(Collectors.joining(",")));
+        allOptions.forEach((flag, value) -> Collections.addAll(command, flag, value));
         command.addAll(host.startArguments());
         command.addAll(settings.startArguments());
         return command;

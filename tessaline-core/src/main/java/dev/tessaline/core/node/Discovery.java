@@ -40,6 +40,7 @@ final class Discovery {
     private final Listener listener;
     private final Map<NodeAddress, Contact> contacts = new LinkedHashMap<>();
     private final Set<NodeAddress> pendingFetches = new HashSet<>();
+    private final Set<NodeAddress> misnamedSeeds = new HashSet<>();
     private boolean started;
     private boolean blank;
     private boolean seed;
@@ -168,6 +169,11 @@ final class Discovery {
             return;
         }
         survey.recordAnswer(new SeedSurvey.Answer(address, stamp.processId(), stamp.clusterId(), hello.clusterName()));
+        if (!hello.clusterName().equals(clusterName) && misnamedSeeds.add(address)) {
+            context.getLog()
+                    .warn("the cluster name of seed %s is %s, but --cluster-name is %s"
+                            .formatted(address, hello.clusterName(), clusterName));
+        }
         String conflict = survey.findConflict();
         if (survey.isNameRejected()) {
             blank = false;

@@ -89,10 +89,11 @@ class ClusterCreationTest {
         reserveFoundersAndCrash("a1");
         startBlankNodes("a2");
 
-        initialize("a2", 3);
-        cluster.runFor(Duration.ofSeconds(1));
-
-        assertThatThrownBy(() -> initialize("a2", 3)).hasMessageContaining("reserved by an init through node a1");
+        for (int attempt = 0; attempt < 3; attempt++) {
+            initialize("a2", 3);
+            cluster.runFor(Duration.ofSeconds(5));
+            assertThatThrownBy(() -> initialize("a2", 3)).hasMessageContaining("reserved by an init through node a1");
+        }
         assertThat(cluster.getNodes().getRunningMembers()).isEmpty();
     }
 

@@ -15,6 +15,7 @@ import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.TokenChoices;
 import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
+import dev.tessaline.simulator.disk.DiskImage;
 import dev.tessaline.simulator.environment.NetworkRule;
 import java.time.Duration;
 import java.util.List;
@@ -27,6 +28,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Two blank nodes named x join on the two sides of a partition, of which only one has a quorum. */
 class NameConflictTest {
     private static final int KEY_COUNT = 50;
+    private static final int BUCKET_HASHES_TYPE = 17;
+    private static final int DELTAS_TYPE = 20;
 
     private final SimulatedCluster cluster = SimulatedCluster.create(1, 3);
 
@@ -92,15 +95,20 @@ class NameConflictTest {
 
     /** Release 0.3.0 gave both nodes one id. Either may survive, so each is made to in turn. */
     @ParameterizedTest
-    @CsvSource({"a2", "b2"})
-    void oneIdInTwoRacksEndsWithThreeReplicas(String stoppedName) {
+    @CsvSource({"a2, a1", "b2, b1"})
+    void oneIdInTwoRacksEndsWithThreeReplicas(String stoppedName, String rackPeerName) {
         SimulatedNode first = addNode("a2");
         SimulatedNode second = addNode("b2");
         storeMember(first, new NodeId(7), NodeState.JOINING);
         storeMember(second, new NodeId(7), NodeState.JOINING);
         NetworkRule partition = joinDuringPartition(first, second);
+        SimulatedNode rackPeer = cluster.getNode(rackPeerName);
+        rackPeer.crash();
         cluster.getNode(stoppedName).retire();
         partition.remove();
+        // The survivor receives the same ranges in its own rack before the stopped node's rack can take them over.
+        cluster.runFor(Duration.ofSeconds(40));
+        rackPeer.start();
 
         cluster.getLiveness().awaitTokenMapAgreement();
         cluster.verifyFinalState();
@@ -110,6 +118,28 @@ class NameConflictTest {
         cluster.getNode(stoppedName).start();
         cluster.runUntil("the loser stops", () -> !cluster.getNode(stoppedName).isRunning());
         assertThat(cluster.getNode(stoppedName).getStopMessage()).contains("node x is a member of rack");
+    }
+
+    /** Equal root hashes end an exchange. Dropping its later messages has the effect of a collision of member hashes. */
+    @Test
+    void reusedGenerationIsRaisedAlthoughDigestsShowNoDifference() {
+        SimulatedNode node = cluster.getNode("a1");
+        DiskImage snapshot = node.getDisk().getImage().copy();
+        node.restart();
+        cluster.awaitSettled();
+        long usedGeneration = node.getMember().generation();
+        cluster.getNetwork()
+                .drop(packet -> packet.type() == BUCKET_HASHES_TYPE
+                        || (packet.type() == DELTAS_TYPE && packet.source().equals(node.getHost())));
+        NetworkRule partition = cluster.partition("a1");
+        node.restartWithDisk(disk -> disk.rollBack(snapshot));
+        cluster.runUntil("a1 has started", node::isMember);
+        assertThat(node.getMember().generation()).isEqualTo(usedGeneration);
+
+        partition.remove();
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(node.getMember().generation()).isGreaterThan(usedGeneration);
     }
 
     private SimulatedNode addNode(String hostName) {

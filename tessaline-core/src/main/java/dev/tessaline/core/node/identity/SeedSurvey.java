@@ -22,10 +22,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SeedSurvey {
     /** A seed that has not answered for this many rounds is silent, and its last answer is void. */
-    static final int SILENCE_ROUND_COUNT = 6;
+    private static final int SILENCE_ROUND_COUNT = 6;
 
     /** The wait for silent seeds if nothing confirms the only seed that answers. */
-    static final int UNCONFIRMED_ROUND_COUNT = 60;
+    private static final int UNCONFIRMED_ROUND_COUNT = 60;
 
     private final ClusterName localName;
     private final Map<Answer, Long> answerRounds = new LinkedHashMap<>();
@@ -99,7 +99,15 @@ public final class SeedSurvey {
         return localName.isSet()
                 || streamMemberAnswers().map(Answer::processId).distinct().count() > 1
                 || roster.members().stream().anyMatch(member -> silentSeeds.contains(member.address()))
+                || silentSeeds.stream().allMatch(this::isInOtherAddressFamily)
                 || hasAwaitedSeeds(UNCONFIRMED_ROUND_COUNT);
+    }
+
+    /** A host name often has an IPv4 and an IPv6 record, of which a node listens on one. */
+    private boolean isInOtherAddressFamily(NodeAddress seed) {
+        return streamMemberAnswers()
+                .noneMatch(answer ->
+                        answer.seed().host().contains(":") == seed.host().contains(":"));
     }
 
     public List<NodeAddress> listUnansweredSeeds() {
