@@ -95,6 +95,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Tur
         return redirector;
     }
 
+    boolean isNextReply(Request request) {
+        return request.equals(requests.peek());
+    }
+
     void closeWithError(Reply error) {
         addRequest(List.of(), 0).complete(error);
         closeAfterReplies();

@@ -98,7 +98,10 @@ final class OperationRunner {
     }
 
     private boolean mustAwaitOwnOperation(OperationGroup<?> current) {
-        return current.isAfterEarlierOperations() ? !shares.isEmpty() : shares.isFull();
+        return !shares.isEmpty()
+                && (current.isAfterEarlierOperations()
+                        || shares.isFull()
+                        || !(current.isWrite() || shares.hasRoomForEarlyResult(current.estimateResultBytes())));
     }
 
     /** Returns false if the operation has to wait in its queue. */
@@ -208,7 +211,11 @@ final class OperationRunner {
         @Override
         public void reserveReadBytes(int valueBytes, Completion completion) {
             owner.request.getSession().valueSizes.expectValue(valueBytes);
-            share.growShare(valueBytes, deadlineNanos - timeoutNanos / 2, completion);
+            share.growShare(
+                    valueBytes,
+                    deadlineNanos - timeoutNanos / 2,
+                    () -> owner.request.getConnection().isNextReply(owner.request),
+                    completion);
         }
 
         @Override

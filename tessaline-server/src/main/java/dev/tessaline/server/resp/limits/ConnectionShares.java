@@ -6,6 +6,7 @@ import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.server.resp.protocol.BufferBudget;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 
 /** What the running operations of one connection hold of the {@link OperationBudget} and the client buffers. Confined to its loop. */
 public final class ConnectionShares {
@@ -39,6 +40,11 @@ public final class ConnectionShares {
         return shareCount >= maxShareCount
                 || totalResultBytes >= MAX_TOTAL_RESULT_BYTES
                 || budget.exceedsFairShare(totalShareBytes);
+    }
+
+    /** A result stays in memory until those before it are written, so a large one must not take the room that they may need. */
+    public boolean hasRoomForEarlyResult(int resultBytes) {
+        return resultBytes < OperationBudget.MIN_LARGE_SHARE_BYTES || account.leavesHalfFree(resultBytes);
     }
 
     /** Takes over {@code shareBytes} that were acquired from their queue, and {@code resultBytes} reserved in the account. */
@@ -80,15 +86,17 @@ public final class ConnectionShares {
         /**
          * Makes room for a value of {@code valueBytes}, or fails at {@code endNanos}. The present share is released first, so
          * waiters never hold one. The wait is urgent because the operation's timeout is running.
+         *
+         * @param isNextReply whether all earlier commands of the connection are answered
          */
-        public void growShare(int valueBytes, long endNanos, Completion completion) {
+        public void growShare(int valueBytes, long endNanos, BooleanSupplier isNextReply, Completion completion) {
             int newShareBytes = budget.getShareBytes(Math.max(shareBytes, valueBytes));
             releaseShareBytes();
             Duration maxWait = Duration.ofNanos(Math.max(0, endNanos - clock.getTimeNanos()));
             budget.getQueue(newShareBytes).acquire(newShareBytes, true, loop, maxWait, refusal -> {
                 if (refusal == null) {
                     setShareBytes(newShareBytes);
-                    reserveResult(valueBytes, endNanos, completion);
+                    reserveResult(valueBytes, endNanos, isNextReply, completion);
                 } else {
                     completion.onComplete(refusal);
                 }
@@ -107,14 +115,19 @@ public final class ConnectionShares {
         }
 
         /** The share may have been closed meanwhile, because a scan can fail while some of its reads still run. */
-        private void reserveResult(int valueBytes, long endNanos, Completion completion) {
-            if (!closed && tryReserveResult(valueBytes)) {
+        private void reserveResult(int valueBytes, long endNanos, BooleanSupplier isNextReply, Completion completion) {
+
+            boolean mayReserve = isNextReply.getAsBoolean() || hasRoomForEarlyResult(valueBytes);
+            if (!closed && mayReserve && tryReserveResult(valueBytes)) {
                 completion.onComplete(null);
-            } else if (closed || clock.getTimeNanos() - endNanos >= 0) {
-                releaseShareBytes();
+                return;
+            }
+            releaseShareBytes();
+            if (closed || clock.getTimeNanos() - endNanos >= 0) {
                 completion.onComplete(new RequestException(RequestException.Kind.OVERLOADED));
             } else {
-                loop.schedule(BufferBudget.POLL_INTERVAL, () -> reserveResult(valueBytes, endNanos, completion));
+                loop.schedule(
+                        BufferBudget.POLL_INTERVAL, () -> growShare(valueBytes, endNanos, isNextReply, completion));
             }
         }
 

@@ -63,10 +63,12 @@ public final class OperationBudget {
 
     /**
      * Returns whether a connection that holds {@code heldBytes} should wait for its own operations. Deep pipelines thus divide half
-     * of the capacity evenly, and other connections find room at once.
+     * of the capacity evenly, and the last quarter is left to connections that have no running operation.
      */
     public boolean exceedsFairShare(long heldBytes) {
-        return heldBytes * activeConnectionCount >= contendedBytes && smallShares.getUsedSize() >= contendedBytes;
+        long usedBytes = smallShares.getUsedSize();
+        return usedBytes
+                >= contendedBytes + (heldBytes * activeConnectionCount >= contendedBytes ? 0 : contendedBytes / 2);
     }
 
     /** Counts the connections that have running operations. */

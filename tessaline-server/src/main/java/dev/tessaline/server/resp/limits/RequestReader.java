@@ -35,6 +35,7 @@ public final class RequestReader {
 
     public void discardInput() {
         inputs.clear();
+        parser.discardPartialRequest();
     }
 
     public boolean hasInput() {

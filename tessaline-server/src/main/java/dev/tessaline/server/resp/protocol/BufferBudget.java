@@ -59,6 +59,11 @@ public final class BufferBudget {
             return usedBytes < unitBytes || usedUnitCount.get() <= maxUnitCount - maxUnitCount / 4;
         }
 
+        /** Returns whether half of the budget would still be free after reserving {@code byteCount}. */
+        public boolean leavesHalfFree(long byteCount) {
+            return usedUnitCount.get() + byteCount / unitBytes < maxUnitCount / 2;
+        }
+
         boolean canReserve(long byteCount) {
             long unitCount = (usedBytes + byteCount) / unitBytes;
             return unitCount == 0 || usedUnitCount.get() + unitCount - usedBytes / unitBytes <= maxUnitCount;

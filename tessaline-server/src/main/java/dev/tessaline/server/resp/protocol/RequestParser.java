@@ -60,6 +60,12 @@ public final class RequestParser {
         return remainingArgumentCount > 0 || lineLength > 0;
     }
 
+    /** Frees the memory of an incomplete request. A closed connection can stay reachable, but is no longer counted. */
+    public void discardPartialRequest() {
+        releaseRequest();
+        line = new byte[SHORT_LINE_BYTES];
+    }
+
     /** Returns whether parsing is paused before an argument, until {@link #resume} finds memory for it. */
     public boolean isAwaitingMemory() {
         return awaitingMemory;

@@ -21,7 +21,7 @@ class ConnectionSharesTest {
 
     @Test
     void unexpectedlyLargeValuesAreReadOneAtATimeWhileSmallOperationsPass() {
-        IntStream.range(0, 12).forEach(_ -> startLargeRead());
+        IntStream.range(0, 12).forEach(_ -> startLargeRead(true));
 
         for (int count = 1; count <= 12; count++) {
             loop.runTurn();
@@ -36,19 +36,32 @@ class ConnectionSharesTest {
     void largeReadWaitsForMemory() {
         BufferBudget.Account slowReader = buffers.openAccount();
         slowReader.reserve(BUFFER_BYTES);
-        startLargeRead();
+        startLargeRead(true);
         loop.runTurn();
         assertThat(grownShares).isEmpty();
 
         slowReader.close();
         loop.timeNanos += BufferBudget.POLL_INTERVAL.toNanos();
         loop.runTurn();
+        loop.runTurn();
 
         assertThat(grownShares).hasSize(1);
     }
 
     @Test
-    void deepPipelineLeavesRoomForOtherConnections() {
+    void laterReadLeavesTheRemainingMemoryToTheNextReply() {
+        buffers.openAccount().reserve(BUFFER_BYTES - VALUE_BYTES);
+        startLargeRead(false);
+        ConnectionShares.Share next = startLargeRead(true);
+
+        loop.runTurn();
+        loop.runTurn();
+
+        assertThat(grownShares).containsExactly(next);
+    }
+
+    @Test
+    void deepPipelinesLeaveRoomForOtherConnections() {
         IntStream.range(0, 5000).forEach(_ -> startSmallOperation(connection).close());
         while (!connection.isFull()) {
             startSmallOperation(connection);
@@ -56,8 +69,9 @@ class ConnectionSharesTest {
 
         for (int index = 0; index < 500; index++) {
             ConnectionShares other = openConnection();
-            assertThat(other.isFull()).isFalse();
-            startSmallOperation(other);
+            do {
+                startSmallOperation(other);
+            } while (!other.isFull());
         }
     }
 
@@ -71,11 +85,12 @@ class ConnectionSharesTest {
         return shares.addShare(shareBytes, 0);
     }
 
-    private void startLargeRead() {
+    private ConnectionShares.Share startLargeRead(boolean isNextReply) {
         ConnectionShares.Share share = startSmallOperation(connection);
-        share.growShare(VALUE_BYTES, Duration.ofSeconds(1).toNanos(), refusal -> {
+        share.growShare(VALUE_BYTES, Duration.ofSeconds(1).toNanos(), () -> isNextReply, refusal -> {
             assertThat(refusal).isNull();
             grownShares.add(share);
         });
+        return share;
     }
 }

@@ -20,6 +20,19 @@ class RequestParserTest {
     private final BufferBudget budget = new BufferBudget(1 << 20, 1);
 
     @Test
+    void discardedRequestReleasesItsMemory() throws ProtocolException {
+        RequestParser closingParser = new RequestParser(budget.openAccount());
+        assertThat(closingParser.readRequest(
+                        Unpooled.copiedBuffer("*1\r\n$900000\r\nx", StandardCharsets.US_ASCII), true))
+                .isNull();
+        assertThat(budget.isOverHalfFull()).isTrue();
+
+        closingParser.discardPartialRequest();
+
+        assertThat(budget.isOverQuarterFull()).isFalse();
+    }
+
+    @Test
     void decodesBinaryRequestsWhereverTheInputIsSplit() throws ProtocolException {
         for (int trial = 0; trial < 500; trial++) {
             List<List<String>> expected =
