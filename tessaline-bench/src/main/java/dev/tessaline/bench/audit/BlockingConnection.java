@@ -49,7 +49,11 @@ final class BlockingConnection implements Closeable {
         String line = readLine();
         return switch (type) {
             case '+', ':' -> line;
-            case '-' -> new ErrorReply(line.split(" ", 2)[0].intern());
+            case '-' ->
+                new ErrorReply(
+                        line.startsWith("ERR reply must be at most")
+                                ? Call.REPLY_TOO_LARGE
+                                : line.split(" ", 2)[0].intern());
             case '$' -> line.equals("-1") ? null : readBulkString(Integer.parseInt(line));
             case '*' -> readArray(Integer.parseInt(line));
             default -> throw new IllegalStateException("expected a RESP2 reply, got " + type + line);

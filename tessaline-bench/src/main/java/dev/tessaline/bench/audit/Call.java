@@ -15,6 +15,8 @@ record Call(
         Access access, String command, String node, long pipelineId, long startMicros, long endMicros, String result) {
     static final String OK = "OK";
     static final String DISCONNECTED = "DISCONNECTED";
+    /** The only ERR that the workload can cause: an MGET of large values exceeds a small node's client buffers. */
+    static final String REPLY_TOO_LARGE = "REPLY_TOO_LARGE";
 
     /** TRYAGAIN and CLUSTERDOWN come from nodes of 0.3.0 during an upgrade. */
     private static final Set<String> REFUSALS = Set.of("NOQUORUM", "OVERLOADED", "NOTREADY", "TRYAGAIN", "CLUSTERDOWN");
@@ -24,7 +26,7 @@ record Call(
     }
 
     boolean isRefused() {
-        return REFUSALS.contains(result);
+        return REFUSALS.contains(result) || (command.equals("MGET") && result.equals(REPLY_TOO_LARGE));
     }
 
     boolean isUncertain() {

@@ -1,13 +1,14 @@
 package dev.tessaline.core.runtime;
 
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** A fixed-delay timer: a paused loop causes one late run, never a burst. Confined to its loop. */
 final class RepeatingTimer implements Cancellable {
     private final EventLoop loop;
     private final Duration delay;
-    private final Runnable task;
-    private boolean cancelled;
+    /** Null once cancelled, so that the scheduled run does not keep what the task refers to. */
+    private @Nullable Runnable task;
 
     RepeatingTimer(EventLoop loop, Duration delay, Runnable task) {
         this.loop = loop;
@@ -17,7 +18,7 @@ final class RepeatingTimer implements Cancellable {
     }
 
     private void runTask() {
-        if (!cancelled) {
+        if (task != null) {
             task.run();
             loop.schedule(delay, this::runTask);
         }
@@ -25,6 +26,6 @@ final class RepeatingTimer implements Cancellable {
 
     @Override
     public void cancel() {
-        cancelled = true;
+        task = null;
     }
 }

@@ -205,12 +205,14 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Tur
                     || dispatchNextRequest(nowNanos);
             nowNanos = server.getClock().getTimeNanos();
         } while (progressed && nowNanos - endNanos < 0);
+        boolean hadBacklog = writer.hasBacklog();
         writer.flush();
         updateAutoRead();
         if (closing && !reader.hasInput() && requests.isEmpty() && !writer.hasBacklog()) {
             var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
         }
-        return progressed || writer.canWriteMore();
+        // The end of a backlog can unblock dispatch without any event of the channel.
+        return progressed || writer.canWriteMore() || (hadBacklog && !writer.hasBacklog());
     }
 
     /** Writes the next reply or a part of it. Returns false if none is ready. */

@@ -26,6 +26,7 @@ abstract class OperationGroup<T extends @Nullable Object> {
     private int startedCount;
     private int finishedCount;
     private boolean possiblyApplied;
+    private boolean timedOut;
     private @Nullable Reply failure;
 
     OperationGroup(Request request, int operationCount) {
@@ -86,6 +87,7 @@ abstract class OperationGroup<T extends @Nullable Object> {
 
     final void handleFailure(RequestException cause) {
         failure = formatFailure(cause);
+        timedOut |= cause.getKind().isTimeout();
         possiblyApplied |= cause.getKind() == RequestException.Kind.UNCERTAIN;
         finishOperation();
     }
@@ -104,6 +106,6 @@ abstract class OperationGroup<T extends @Nullable Object> {
             return possiblyApplied && results.length > 1 ? PARTIAL_WRITE : failure;
         }
         // A read that ran out of memory by itself must not get an error that invites a retry.
-        return Objects.requireNonNullElse(request.checkReplySize(estimateResultBytes()), failure);
+        return timedOut ? failure : Objects.requireNonNullElse(request.checkReplySize(estimateResultBytes()), failure);
     }
 }

@@ -60,7 +60,7 @@ public final class RequestParser {
         return remainingArgumentCount > 0 || lineLength > 0;
     }
 
-    /** Frees the memory of an incomplete request. A closed connection can stay reachable, but is no longer counted. */
+    /** Frees the memory of an incomplete request. No input may follow. */
     public void discardPartialRequest() {
         releaseRequest();
         line = new byte[SHORT_LINE_BYTES];
