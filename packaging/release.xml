@@ -26,6 +26,13 @@
         <include>tessaline.*</include>
       </includes>
     </fileSet>
+    <fileSet>
+      <directory>target/lib</directory>
+      <outputDirectory>lib</outputDirectory>
+      <includes>
+        <include>*.so</include>
+      </includes>
+    </fileSet>
   </fileSets>
   <files>
     <file>

@@ -134,7 +134,10 @@ final class StatusCollector {
     }
 
     private static boolean isSettled(@Nullable HealthReply reply, TokenMap tokenMap) {
-        return reply != null && reply.summary().settled() && reply.summary().tokenMapDigest() == tokenMap.getDigest();
+        return reply != null
+                && reply.summary().settled()
+                && reply.summary().diskWritable()
+                && reply.summary().tokenMapDigest() == tokenMap.getDigest();
     }
 
     private void completeCallers(ClusterStatus status) {
@@ -175,8 +178,10 @@ final class StatusCollector {
                 OwnershipStatus detail = replies.details.get(member.id());
                 targetRanges.addAll(
                         replies.tokenMap.getTargetRanges(member.id()).getRanges());
-                votingRanges.addAll(
-                        detail == null ? List.of() : detail.votingRanges().getRanges());
+                HealthReply reply = replies.summaries.get(member.id());
+                if (detail != null && reply != null && reply.summary().diskWritable()) {
+                    votingRanges.addAll(detail.votingRanges().getRanges());
+                }
             }
         }
         return replies.tokenMap.getNodeCount(rack) == 0

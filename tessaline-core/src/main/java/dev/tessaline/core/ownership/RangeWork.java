@@ -20,6 +20,7 @@ final class RangeWork {
         HANDOFF_DELAY,
         PENDING_NODE,
         UNKNOWN_OWNER,
+        NON_VOTING_OWNER,
         RECOVERY_DELAY
     }
 

@@ -8,12 +8,16 @@ import dev.tessaline.core.ownership.message.RangeRequest;
 import dev.tessaline.core.ownership.status.MoveKind;
 import dev.tessaline.core.ownership.status.OwnershipEvent;
 import dev.tessaline.core.ownership.status.WaitCause;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets the target of a range watch its rack's owner, and starts a takeover if the rack has none. Silence is never a
  * reason. A wrong decision costs a transfer but no safety, because a takeover fences the old owner.
  */
 final class TakeoverTrigger implements RangeProcedure {
+    private static final Duration NON_VOTING_OWNER_TIMEOUT = Duration.ofSeconds(15);
+
     private final OwnershipContext context;
     private final RangeClient client;
     private final OwnerLocator locator;
@@ -58,12 +62,23 @@ final class TakeoverTrigger implements RangeProcedure {
         }
         // A reply with a higher entry is not seen here: merging it has replaced the entry and dropped the probe.
         RangeReport report = client.askPeer(range, entry.owner(), new RangeRequest.Poll());
-        if (report != null && report.getRole() == Role.NONE) {
+        if ((report != null && report.getRole() == Role.NONE) || awaitNonVotingOwner(range, report)) {
             return true;
         }
         WaitCause cause = ownerReport != null && ownerReport.voting() ? WaitCause.HANDOFF_QUEUE : WaitCause.OWNER;
         range.getWork().waitFor(MoveKind.HANDOFF_IN, cause, entry.owner());
         return false;
+    }
+
+    /** Only a voting owner can hand a range off, and one that has restarted on a full disk never catches up. */
+    private boolean awaitNonVotingOwner(LocalRange range, @Nullable RangeReport report) {
+        if (report == null
+                || report.voting()
+                || client.isSilent(range, range.getEntry().owner())) {
+            range.getWork().resetTimeout(RangeWork.Timeout.NON_VOTING_OWNER);
+            return false;
+        }
+        return range.getWork().awaitTimeout(RangeWork.Timeout.NON_VOTING_OWNER, NON_VOTING_OWNER_TIMEOUT);
     }
 
     /**

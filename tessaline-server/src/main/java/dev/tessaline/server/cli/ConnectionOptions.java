@@ -4,7 +4,7 @@ import dev.tessaline.server.client.ClientSettings;
 import dev.tessaline.server.config.ConfigurationException;
 import dev.tessaline.server.config.CredentialOptions;
 import dev.tessaline.server.config.NodeOptions;
-import dev.tessaline.server.config.TlsOptions;
+import dev.tessaline.server.config.PemFiles;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -42,7 +42,7 @@ final class ConnectionOptions {
         try {
             var context = (JdkSslContext) SslContextBuilder.forClient()
                     .sslProvider(SslProvider.JDK)
-                    .trustManager(TlsOptions.openPem("--tls-ca-file", authorityFile))
+                    .trustManager(PemFiles.readCertificates("--tls-ca-file", authorityFile))
                     .build();
             return context.context().getSocketFactory();
         } catch (SSLException | IllegalArgumentException failure) {

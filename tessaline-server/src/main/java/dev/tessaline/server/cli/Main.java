@@ -2,7 +2,9 @@ package dev.tessaline.server.cli;
 
 import dev.tessaline.server.client.ClientException;
 import dev.tessaline.server.config.ConfigurationException;
+import dev.tessaline.server.config.TextFiles;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -123,7 +125,10 @@ public final class Main {
             case CommandException _, ClientException _, IOException _ -> ExitCode.SOFTWARE;
             default -> throw failure;
         };
-        command.getErr().println("error: " + failure.getMessage());
+        String cause = failure instanceof FileSystemException fileFailure && fileFailure.getReason() == null
+                ? ": " + TextFiles.describeFailure(fileFailure)
+                : "";
+        command.getErr().println("error: " + failure.getMessage() + cause);
         return exitCode;
     }
 }

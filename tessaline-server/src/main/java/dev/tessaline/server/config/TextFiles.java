@@ -2,9 +2,13 @@ package dev.tessaline.server.config;
 
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -19,8 +23,12 @@ public final class TextFiles {
 
     /** Reads the file that the flag {@code settingName} names. */
     static String readText(String settingName, Path file) {
+        return readText(settingName, file, StandardCharsets.UTF_8);
+    }
+
+    static String readText(String settingName, Path file, Charset charset) {
         try {
-            return removeByteOrderMark(Files.readString(file));
+            return removeByteOrderMark(Files.readString(file, charset));
         } catch (IOException failure) {
             throw new ConfigurationException(
                     "cannot read %s %s: %s".formatted(settingName, file, describeFailure(failure)), failure);
@@ -41,6 +49,8 @@ public final class TextFiles {
         return switch (failure) {
             case NoSuchFileException _ -> "no such file or directory";
             case AccessDeniedException _ -> "permission denied";
+            case FileAlreadyExistsException _ -> "a file of that name exists";
+            case NotDirectoryException _ -> "not a directory";
             case CharacterCodingException _ -> "the text is not UTF-8; save the file as UTF-8";
             default -> String.valueOf(failure.getMessage());
         };

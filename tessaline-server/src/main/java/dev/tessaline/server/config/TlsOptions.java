@@ -1,16 +1,13 @@
 package dev.tessaline.server.config;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.tessaline.server.transport.PeerNetworkSettings.Tls;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import java.io.ByteArrayInputStream;
-import java.io.InputStream;
 import java.nio.file.Path;
+import java.security.PrivateKey;
+import java.security.cert.X509Certificate;
 import java.util.List;
-import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -54,14 +51,14 @@ public final class TlsOptions {
         if (certificateFile == null && keyFile == null) {
             return null;
         }
+        List<X509Certificate> chain = PemFiles.readCertificates("--tls-cert-file", certificateFile);
+        PrivateKey key = PemFiles.readPrivateKey("--tls-key-file", keyFile, chain.getFirst());
         try {
-            SslContext context = SslContextBuilder.forServer(
-                            openPem("--tls-cert-file", certificateFile), openPem("--tls-key-file", keyFile))
-                    .build();
+            SslContext context = SslContextBuilder.forServer(key, chain).build();
             TlsSelfTest.verifyHandshake(
                     context,
                     SslContextBuilder.forClient()
-                            .trustManager(openPem("--tls-cert-file", certificateFile))
+                            .trustManager(chain)
                             .endpointIdentificationAlgorithm(null)
                             .build(),
                     "--tls-key-file %s must be the key of --tls-cert-file %s".formatted(keyFile, certificateFile));
@@ -77,19 +74,19 @@ public final class TlsOptions {
         if (peerCertificateFile == null && peerKeyFile == null && peerAuthorityFile == null) {
             return null;
         }
-        Supplier<InputStream> certificate = () -> openPem("--peer-tls-cert-file", peerCertificateFile);
-        Supplier<InputStream> key = () -> openPem("--peer-tls-key-file", peerKeyFile);
-        Supplier<InputStream> authority = () -> openPem("--peer-tls-ca-file", peerAuthorityFile);
+        List<X509Certificate> chain = PemFiles.readCertificates("--peer-tls-cert-file", peerCertificateFile);
+        PrivateKey key = PemFiles.readPrivateKey("--peer-tls-key-file", peerKeyFile, chain.getFirst());
+        List<X509Certificate> authorities = PemFiles.readCertificates("--peer-tls-ca-file", peerAuthorityFile);
         try {
             Tls contexts = new Tls(
-                    SslContextBuilder.forServer(certificate.get(), key.get())
-                            .trustManager(authority.get())
+                    SslContextBuilder.forServer(key, chain)
+                            .trustManager(authorities)
                             .clientAuth(ClientAuth.REQUIRE)
                             .build(),
                     // Peers are equals, so any certificate of the cluster's authority is valid at any address.
                     SslContextBuilder.forClient()
-                            .keyManager(certificate.get(), key.get())
-                            .trustManager(authority.get())
+                            .keyManager(key, chain)
+                            .trustManager(authorities)
                             .endpointIdentificationAlgorithm(null)
                             .build());
             TlsSelfTest.verifyHandshake(
@@ -106,18 +103,7 @@ public final class TlsOptions {
         }
     }
 
-    /** Opens the PEM file that {@code flag} names. */
-    public static InputStream openPem(String flag, @Nullable Path file) {
-        if (file == null) {
-            throw new ConfigurationException(flag + " is required with the other TLS settings");
-        }
-        return new ByteArrayInputStream(TextFiles.readText(flag, file).getBytes(UTF_8));
-    }
-
     private static ConfigurationException createLoadFailure(String settings, Exception cause) {
-        return new ConfigurationException(
-                "cannot load %s: %s Expected PEM certificates and an unencrypted PKCS #8 key (BEGIN PRIVATE KEY)."
-                        .formatted(settings, cause.getMessage()),
-                cause);
+        return new ConfigurationException("cannot load %s: %s".formatted(settings, cause.getMessage()), cause);
     }
 }

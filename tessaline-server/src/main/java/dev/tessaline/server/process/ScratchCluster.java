@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 
 /**
  * A throwaway cluster within this process, for the {@link WarmUp}. Its nodes listen on loopback under random secrets, so
@@ -30,6 +31,7 @@ final class ScratchCluster implements Closeable {
     private static final Duration PAUSE_DURATION = Duration.ofMillis(40);
 
     private final Path directory;
+    private final Consumer<Throwable> failureHandler;
     private final String clusterSecret = UUID.randomUUID().toString();
     private final String password = UUID.randomUUID().toString();
     private final List<NodeAddress> addresses = new ArrayList<>();
@@ -37,7 +39,9 @@ final class ScratchCluster implements Closeable {
     private final ResourceScope resources = new ResourceScope();
     private final ResourceScope joinerResources = resources.add(new ResourceScope());
 
-    ScratchCluster(Path directory) {
+    /** @param failureHandler receives what a task of an event loop throws */
+    ScratchCluster(Path directory, Consumer<Throwable> failureHandler) {
+        this.failureHandler = failureHandler;
         this.directory = directory;
     }
 
@@ -111,8 +115,8 @@ final class ScratchCluster implements Closeable {
                 "--cluster-secret=" + clusterSecret,
                 "--password=" + password);
 
-        NodeRuntime runtime =
-                new NodeRuntime(options, _ -> DiskProof.createUnsaved(), EventLog.SILENT, scope, _ -> {}, _ -> {});
+        NodeRuntime runtime = new NodeRuntime(
+                options, _ -> DiskProof.createUnsaved(), EventLog.SILENT, scope, _ -> {}, failureHandler);
         runtime.start();
         return runtime;
     }

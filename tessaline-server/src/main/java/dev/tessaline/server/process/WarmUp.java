@@ -86,12 +86,22 @@ final class WarmUp implements Closeable {
 
     private CompletableFuture<?> startThread(Duration delay, BooleanSupplier condition) {
         CompletableFuture<Boolean> finished = new CompletableFuture<>();
-        Thread.ofPlatform().daemon().name("warm-up").start(() -> {
-            LockSupport.parkNanos(Math.min(delay.toNanos(), maxDuration.toNanos()));
-            if (!cancelled && condition.getAsBoolean()) {
-                runScratchCluster();
+        // Every thread of the scratch cluster inherits this group, so none reaches the handler that halts the process.
+        ThreadGroup threads = new ThreadGroup("warm-up") {
+            @Override
+            public void uncaughtException(Thread thread, Throwable failure) {
+                cancelAfterFailure(failure);
             }
-            finished.complete(true);
+        };
+        Thread.ofPlatform().daemon().group(threads).name("warm-up").start(() -> {
+            try {
+                LockSupport.parkNanos(Math.min(delay.toNanos(), maxDuration.toNanos()));
+                if (!cancelled && condition.getAsBoolean()) {
+                    runScratchCluster();
+                }
+            } finally {
+                finished.complete(true);
+            }
         });
         return finished;
     }
@@ -102,15 +112,20 @@ final class WarmUp implements Closeable {
         try (ResourceScope resources = new ResourceScope()) {
             resources.add(() -> Directories.deleteRecursively(directory));
             checkFreeSpace();
-            ScratchCluster cluster = resources.add(new ScratchCluster(directory));
+            ScratchCluster cluster = resources.add(new ScratchCluster(directory, this::cancelAfterFailure));
             cluster.start();
             WarmUpClient client = resources.add(new WarmUpClient(cluster.getAddresses(), cluster.getPassword()));
             runSteps(cluster, client, startNanos + maxDuration.toNanos());
             log.info("warm-up ended after %d ms"
                     .formatted(Duration.ofNanos(System.nanoTime() - startNanos).toMillis()));
         } catch (IOException | RuntimeException | InterruptedException failure) {
-            log.warn("warm-up failed, so the first requests will be slow: " + failure.getMessage());
+            cancelAfterFailure(failure);
         }
+    }
+
+    private void cancelAfterFailure(Throwable failure) {
+        log.warn("warm-up failed, so the first requests will be slow: " + failure);
+        cancelled = true;
     }
 
     private void checkFreeSpace() throws IOException {

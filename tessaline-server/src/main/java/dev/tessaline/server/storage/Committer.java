@@ -7,6 +7,7 @@ import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.core.store.StorageException;
 import dev.tessaline.server.storage.directory.DataDirectory;
+import dev.tessaline.server.storage.directory.DiskFullException;
 import dev.tessaline.server.storage.memory.StorageSettings;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The commit thread, which makes queued mutations durable in groups of one sync each. After an I/O error it fails
- * mutations for a short delay and then tries the disk again, so the node recovers from a full disk unaided.
+ * mutations for a short delay and then tries the disk again. On a full disk it refuses only records.
  *
  * <p>A metadata sync grows a file, so it waits for the file system's journal and for whatever else that commits. It runs on a
  * second thread, where it delays only the mutations of its own loop.
@@ -73,13 +74,20 @@ final class Committer implements AutoCloseable {
         metrics.registerGauge("storage_queued_bytes", "Writes that wait for the disk.", queue::getQueuedBytes);
         metrics.registerGauge(
                 "storage_writable",
-                "0 if the last write to the disk failed, otherwise 1.",
+                "0 if the disk is full or the last write to it failed, otherwise 1.",
                 () -> isDiskWritable() ? 1 : 0);
         thread.start();
     }
 
     boolean isDiskWritable() {
-        return lastFailure == null;
+        return lastFailure == null && !health.getSpace().isFull();
+    }
+
+    /** Writes an empty frame if the last write failed, so that an idle node also notices that its disk works again. */
+    void retryFailedDisk() {
+        if (lastFailure != null) {
+            submit(new CommitQueue.Request(new Mutation.DeleteRanges(RangeSet.EMPTY), 0, Runnable::run, _ -> {}));
+        }
     }
 
     /** Returns whether callers must refuse further values. */
@@ -173,10 +181,13 @@ final class Committer implements AutoCloseable {
         try {
             commit(group);
         } catch (IOException e) {
+            StorageException failure = health.reportFailure(e);
+            if (failure.getCause() instanceof DiskFullException) {
+                return failure;
+            }
             if (earlierFailure == null && !closed) {
                 LOGGER.error("Storage refuses writes until the disk accepts them: {}", e.getMessage());
             }
-            StorageException failure = health.reportFailure(e);
             retryTimeNanos = System.nanoTime() + RETRY_DELAY_NANOS;
             lastFailure = failure;
             return failure;
@@ -194,13 +205,15 @@ final class Committer implements AutoCloseable {
                 recordWriter.commit(
                         getMutations(group, Mutation.OfRecords.class).toList());
             case Mutation.DeleteRanges _ ->
-                recordWriter.deleteRanges(getMutations(group, Mutation.DeleteRanges.class)
-                        .map(Mutation.DeleteRanges::ranges)
-                        .reduce(RangeSet.EMPTY, RangeSet::union));
+                health.getSpace()
+                        .runWithReserve(() -> recordWriter.deleteRanges(getMutations(group, Mutation.DeleteRanges.class)
+                                .map(Mutation.DeleteRanges::ranges)
+                                .reduce(RangeSet.EMPTY, RangeSet::union)));
             case Mutation.WriteMetadata _ ->
-                writeMetadata(getMutations(group, Mutation.WriteMetadata.class)
-                        .map(Mutation.WriteMetadata::batch)
-                        .toList());
+                health.getSpace()
+                        .runWithReserve(() -> writeMetadata(getMutations(group, Mutation.WriteMetadata.class)
+                                .map(Mutation.WriteMetadata::batch)
+                                .toList()));
         }
     }
 

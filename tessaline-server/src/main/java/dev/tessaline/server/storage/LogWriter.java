@@ -1,9 +1,12 @@
 package dev.tessaline.server.storage;
 
+import dev.tessaline.server.storage.directory.DiskFullException;
+import dev.tessaline.server.storage.directory.DiskSpace;
 import dev.tessaline.server.storage.format.LogChange;
 import dev.tessaline.server.storage.format.LogEntry;
 import dev.tessaline.server.storage.log.FrameHeader;
 import dev.tessaline.server.storage.log.RingLog;
+import dev.tessaline.server.storage.memory.StorageSettings;
 import dev.tessaline.server.storage.records.Checkpoint;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
@@ -23,30 +26,34 @@ final class LogWriter {
     /** A checkpoint is due when less than this fraction of the log is free. */
     private static final int RESERVE_DIVISOR = 16;
 
-    /** A checkpoint frees this fraction of the log, or more of a small log, since each costs several syncs. */
-    private static final int STEP_DIVISOR = 32;
+    /** Records leave this fraction of the log to range erasures, which must succeed while a full disk stops the checkpoints. */
+    private static final int ERASURE_HEADROOM_DIVISOR = 256;
 
-    private static final long PREFERRED_MIN_STEP_BYTES = 16L << 20;
+    private static final int MAX_ERASURE_HEADROOM_BYTES = 256 << 10;
 
     private final RecordDatabase records;
     private final RingLog log;
+    private final DiskSpace space;
     private final Executor checkpointThread;
     private final MemoryPopulator populator;
     private final long stepBytes;
     private final long maxUsedBytes;
+    private final int erasureHeadroomBytes;
     private final ReentrantLock appendLock = new ReentrantLock();
     private volatile CompletableFuture<Optional<IOException>> checkpoint =
             CompletableFuture.completedFuture(Optional.empty());
     private volatile boolean reserveHalfUsed;
     private boolean frameRequired;
 
-    LogWriter(RecordDatabase records, Executor checkpointThread) {
+    LogWriter(RecordDatabase records, DiskSpace space, Executor checkpointThread) {
+        this.space = space;
         this.records = records;
         this.checkpointThread = checkpointThread;
         log = records.hot().getLog();
         populator = new MemoryPopulator(records, checkpointThread);
         long usableBytes = log.getUsableBytes();
-        stepBytes = Math.clamp(PREFERRED_MIN_STEP_BYTES, usableBytes / STEP_DIVISOR, usableBytes / 8);
+        stepBytes = StorageSettings.computeCheckpointBytes(usableBytes);
+        erasureHeadroomBytes = (int) Math.min(usableBytes / ERASURE_HEADROOM_DIVISOR, MAX_ERASURE_HEADROOM_BYTES);
         maxUsedBytes = usableBytes - Math.max(stepBytes, usableBytes / RESERVE_DIVISOR);
     }
 
@@ -101,15 +108,21 @@ final class LogWriter {
     }
 
     private void appendFrame(List<LogChange> changes, int payloadBytes) throws IOException {
-        while (!log.hasSpace(payloadBytes)) {
+        boolean hasRecords = !changes.isEmpty() && changes.getFirst() instanceof LogChange.OfKey;
+        if (hasRecords) {
+            space.checkNotFull();
+        }
+        while (!log.hasSpace(payloadBytes, hasRecords ? erasureHeadroomBytes : 0)) {
             startCheckpoint();
             records.cold().getPacer().setUnlimited(true);
-            var _ = checkpoint.join();
+            if (checkpoint.join().orElse(null) instanceof DiskFullException failure) {
+                throw failure;
+            }
         }
         long usedBytes = log.getUsedBytes(log.getTail());
         reserveHalfUsed = usedBytes > (maxUsedBytes + log.getUsableBytes()) / 2;
         records.cold().getPacer().setUnlimited(reserveHalfUsed);
-        if (usedBytes > maxUsedBytes) {
+        if (usedBytes > maxUsedBytes && !space.isFull()) {
             startCheckpoint();
         }
         long offset = log.getOffset(log.getTail()) + FrameHeader.BYTES;
@@ -125,13 +138,13 @@ final class LogWriter {
         records.hot().sweepIndex();
     }
 
-    /** Starts a checkpoint unless one is running. If the last one failed, it throws that failure instead, once. */
+    /** Starts a checkpoint unless one is running. If the last one failed, but not for space, it throws that failure instead, once. */
     private void startCheckpoint() throws IOException {
         if (!checkpoint.isDone()) {
             return;
         }
         Optional<IOException> failure = checkpoint.join();
-        if (failure.isPresent()) {
+        if (failure.isPresent() && !(failure.get() instanceof DiskFullException)) {
             checkpoint = CompletableFuture.completedFuture(Optional.empty());
             throw failure.get();
         }
@@ -143,7 +156,7 @@ final class LogWriter {
             advanceHead();
             return Optional.empty();
         } catch (IOException e) {
-            return Optional.of(e);
+            return Optional.of(space.classifyFailure(e));
         }
     }
 

@@ -5,6 +5,7 @@ import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +21,7 @@ final class SpaceReclaimer implements Runnable {
     private final LogWriter logWriter;
     private final StorageHealth health;
     private final Executor compactionThread;
+    private final AtomicReference<RangeSet> rangesToRetry = new AtomicReference<>(RangeSet.EMPTY);
     private RangeSet uncompactedRanges = RangeSet.EMPTY;
     private long lastPosition;
     private long reclaimedRecordCount;
@@ -47,12 +49,24 @@ final class SpaceReclaimer implements Runnable {
 
     /** The ranges of a move are spread over all files, so compacting before it has ended would rewrite those many times. */
     private void reclaimErasedRanges() throws IOException {
-        records.applyErasures();
+        health.getSpace().runWithReserve(records::applyErasures);
         RangeSet newRanges = records.hot().getErasedRanges().takeUnreclaimed();
-        uncompactedRanges = uncompactedRanges.union(newRanges);
+        uncompactedRanges = uncompactedRanges.union(newRanges).union(rangesToRetry.getAndSet(RangeSet.EMPTY));
         if (newRanges.isEmpty()) {
+            compactWhileDiskIsFull();
             compactInBackground(uncompactedRanges);
             uncompactedRanges = RangeSet.EMPTY;
+        }
+    }
+
+    /** Only this thread may reopen the tables after a failed attempt, and no checkpoint waits for it while the disk is full. */
+    private void compactWhileDiskIsFull() throws IOException {
+        while (health.getSpace().isFull() && !uncompactedRanges.isEmpty()) {
+            TokenRange range = uncompactedRanges.getRanges().getFirst();
+            health.getSpace()
+                    .runWithReserve(() -> records.cold()
+                            .compactAfterFailure(range, records.hot().getLog().getHead()));
+            uncompactedRanges = uncompactedRanges.subtract(RangeSet.of(range));
         }
     }
 
@@ -77,6 +91,9 @@ final class SpaceReclaimer implements Runnable {
                     records.cold().compact(range);
                 } catch (IOException e) {
                     reportFailure(e);
+                    if (health.getSpace().isFull()) {
+                        rangesToRetry.accumulateAndGet(RangeSet.of(range), RangeSet::union);
+                    }
                 }
             });
         }

@@ -13,7 +13,6 @@ import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.directory.DirectoryMarker;
 import dev.tessaline.server.storage.directory.DiskProof;
 import dev.tessaline.server.storage.directory.ResourceScope;
-import dev.tessaline.server.storage.directory.SpaceReserve;
 import dev.tessaline.server.storage.memory.StorageSettings;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.Closeable;
@@ -35,6 +34,7 @@ public final class StorageEngine implements Closeable {
     private static final int POINT_READ_THREAD_COUNT = 8;
     private static final int SCAN_THREAD_COUNT = 4;
     private static final long MAINTENANCE_INTERVAL_SECONDS = 10;
+    private static final long DISK_CHECK_INTERVAL_SECONDS = 1;
 
     private final DataDirectory directory;
     private final DiskProof proof;
@@ -58,7 +58,7 @@ public final class StorageEngine implements Closeable {
         this.databases = databases;
         unacknowledgedCondition = databases.condition();
         var health = new StorageHealth(directory, onCorruption);
-        Path loadDirectory = directory.resetLoadDirectory();
+        Path loadDirectory = directory.getSpace().callWithReserve(directory::resetLoadDirectory);
         var committer = new Committer(directory, databases, health, settings, metrics);
         backend = new StorageSession.Backend(
                 databases,
@@ -71,7 +71,7 @@ public final class StorageEngine implements Closeable {
         var _ = maintenanceThread.scheduleWithFixedDelay(
                 this::refreshMarker, 0, MAINTENANCE_INTERVAL_SECONDS, TimeUnit.SECONDS);
         var _ = maintenanceThread.scheduleWithFixedDelay(
-                this::reserveSpace, 0, MAINTENANCE_INTERVAL_SECONDS, TimeUnit.SECONDS);
+                () -> checkDisk(settings), 0, DISK_CHECK_INTERVAL_SECONDS, TimeUnit.SECONDS);
         var _ = maintenanceThread.scheduleWithFixedDelay(
                 new Scrubber(databases.records(), health),
                 Scrubber.START_DELAY.toSeconds(),
@@ -96,10 +96,10 @@ public final class StorageEngine implements Closeable {
             throws IOException {
         try (var resources = new ResourceScope()) {
             DataDirectory directory = resources.add(DataDirectory.open(path));
-            new SpaceReserve(directory.getRoot()).release();
-            directory.upgradeFormat(FeatureLevel.LEVEL_1);
+            directory.getSpace().runWithReserve(() -> directory.upgradeFormat(FeatureLevel.LEVEL_1));
             DiskProof proof = resources.add(proofOpener.apply(directory.getRoot()));
-            Databases databases = resources.add(Databases.open(directory, settings, proof));
+            Databases databases = resources.add(
+                    directory.getSpace().callWithReserve(() -> Databases.open(directory, settings, proof)));
             var engine = new StorageEngine(directory, proof, databases, settings, metrics, onCorruption);
             resources.release();
             return engine;
@@ -151,14 +151,11 @@ public final class StorageEngine implements Closeable {
                 "Size of the records in the log, overwritten ones included.",
                 () -> records.hot().getLog().getUsedBytes(records.getPosition()));
         metrics.registerGauge(
-                "storage_data_bytes",
-                "Size of the files of the records that have left the log.",
-                () -> cold.getProperty("rocksdb.live-sst-files-size")
-                        + cold.getProperty("rocksdb.live-blob-file-size"));
+                "storage_data_bytes", "Size of the files of the records that have left the log.", cold::getFileBytes);
         metrics.registerGauge(
                 "storage_pending_compaction_bytes",
                 "Estimated bytes that compactions have yet to rewrite.",
-                () -> cold.getProperty("rocksdb.estimate-pending-compaction-bytes"));
+                cold::getPendingCompactionBytes);
     }
 
     private void acknowledgeCondition() {
@@ -171,12 +168,14 @@ public final class StorageEngine implements Closeable {
         }
     }
 
-    private void reserveSpace() {
-        try {
-            new SpaceReserve(directory.getRoot()).createIfSpaceIsLow();
-        } catch (IOException e) {
-            LOGGER.warn("Cannot reserve disk space in {}: {}", directory.getRoot(), e.getMessage());
-        }
+    private void checkDisk(StorageSettings settings) {
+        ColdStore cold = databases.records().cold();
+        long compactionBytes = cold.estimateCompactionBytes();
+        // RocksDB retries a compaction that does not fit, which would fill the disk again every few seconds.
+        long pendingBytes = StorageSettings.computeCheckpointBytes(settings.getLogBytes())
+                + Math.min(compactionBytes, cold.getPendingCompactionBytes());
+        directory.getSpace().refreshState(pendingBytes, compactionBytes);
+        backend.committer().retryFailedDisk();
     }
 
     private void refreshMarker() {
@@ -188,7 +187,7 @@ public final class StorageEngine implements Closeable {
             return;
         }
         try {
-            marker.write(directory.getMarkerFile());
+            directory.getSpace().runWithReserve(() -> marker.write(directory.getMarkerFile()));
             lastMarker = marker;
         } catch (IOException e) {
             LOGGER.warn("Cannot write {}: {}", directory.getMarkerFile(), e.getMessage());

@@ -3,6 +3,7 @@ package dev.tessaline.server.storage;
 import dev.tessaline.core.store.StorageException;
 import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.DataDirectory;
+import dev.tessaline.server.storage.directory.DiskSpace;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -23,6 +24,10 @@ final class StorageHealth {
         this.onCorruption = onCorruption;
     }
 
+    DiskSpace getSpace() {
+        return directory.getSpace();
+    }
+
     /** Returns why no operation may run, or null if storage is usable. */
     @Nullable
     StorageException getPermanentFailure() {
@@ -31,7 +36,8 @@ final class StorageHealth {
 
     /** Notes that an operation failed, and returns the exception for its caller. May block. */
     StorageException reportFailure(IOException cause) {
-        var failure = new StorageException(String.valueOf(cause.getMessage()), cause);
+        IOException classified = getSpace().classifyFailure(cause);
+        var failure = new StorageException(String.valueOf(classified.getMessage()), classified);
         if (cause instanceof CorruptionException corruption && permanentFailure.compareAndSet(null, failure)) {
             try {
                 directory.writeDamageReport(corruption);

@@ -89,8 +89,7 @@ final class TableLoaders implements Closeable {
 
         @Override
         public void append(List<KeyedValue> batch, Completion completion) {
-            long nowMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
-            runStep(loadThreads, () -> load.addRecords(batch, recentRecords.createFilter(nowMicros)), completion);
+            runStep(loadThreads, () -> addRecords(batch), completion);
         }
 
         @Override
@@ -107,6 +106,12 @@ final class TableLoaders implements Closeable {
         public void close() {
             closed = true;
             submitTask(loadThreads, () -> closeLoad(load), _ -> {});
+        }
+
+        private List<KeyedValue> addRecords(List<KeyedValue> batch) throws IOException {
+            health.getSpace().checkNotFull();
+            long nowMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
+            return load.addRecords(batch, recentRecords.createFilter(nowMicros));
         }
 
         private List<KeyedValue> finishFiles() throws IOException {

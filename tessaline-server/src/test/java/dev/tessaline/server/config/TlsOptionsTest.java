@@ -10,11 +10,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import picocli.CommandLine;
 
 class TlsOptionsTest {
     private final X509Bundle authority;
-    private final X509Bundle identity;
+    private X509Bundle identity;
     private final X509Bundle unrelated;
 
     @TempDir
@@ -27,12 +30,49 @@ class TlsOptionsTest {
         identity = new CertificateBuilder().subject("CN=node").buildIssuedBy(authority);
     }
 
-    @Test
-    void acceptsMatchingFiles() throws IOException {
+    @ParameterizedTest
+    @EnumSource(names = {"ed25519", "ed448", "ecp256", "rsa2048"})
+    void acceptsMatchingFiles(CertificateBuilder.Algorithm algorithm) throws Exception {
+        identity =
+                new CertificateBuilder().algorithm(algorithm).subject("CN=node").buildIssuedBy(authority);
         TlsOptions options = createOptions(identity, authority);
 
         assertThat(options.createClientPortContext()).isNotNull();
         assertThat(options.createPeerContexts()).isNotNull();
+    }
+
+    @Test
+    void acceptsByteOrderMarkCrlfAndOtherBlocks() throws IOException {
+        TlsOptions options = createOptions(identity, authority);
+        String text = "\uFEFF"
+                + (identity.getPrivateKeyPEM() + "\n" + identity.getCertificatePEM()).replaceAll("\\R", "\r\n");
+        Files.writeString(directory.resolve("node.key"), text);
+        Files.writeString(directory.resolve("node.pem"), text);
+
+        assertThat(options.createPeerContexts()).isNotNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "ENCRYPTED PRIVATE KEY, is encrypted",
+        "EC PRIVATE KEY, convert it with `openssl pkey",
+        "PUBLIC KEY, has no PEM key"
+    })
+    void namesUnsupportedKeyFormat(String label, String expectedMessage) throws IOException {
+        TlsOptions options = createOptions(identity, authority);
+        Files.writeString(
+                directory.resolve("node.key"), identity.getPrivateKeyPEM().replace("PRIVATE KEY", label));
+
+        assertThatThrownBy(options::createClientPortContext).hasMessageContainingAll("--tls-key-file", expectedMessage);
+    }
+
+    @Test
+    void namesCertificateThatIsNotPem() throws Exception {
+        TlsOptions options = createOptions(identity, authority);
+        Files.write(directory.resolve("node.pem"), identity.getCertificate().getEncoded());
+
+        assertThatThrownBy(options::createClientPortContext)
+                .hasMessageContainingAll("--tls-cert-file", "has no PEM certificate");
     }
 
     @Test

@@ -7,11 +7,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The conditions under which no scratch cluster starts. {@code WarmUpIT} covers a complete warm-up. */
+/** The conditions under which a warm-up is skipped or fails. {@code WarmUpIT} covers a complete warm-up. */
 class WarmUpTest {
     private static final long GIBIBYTE = 1L << 30;
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -38,6 +41,33 @@ class WarmUpTest {
             assertThat(events.getLast())
                     .startsWith("WARN warm-up failed")
                     .endsWith("%s must have %d bytes free, got %d".formatted(directory, GIBIBYTE, GIBIBYTE - 1));
+            assertThat(dataDirectory).isEmptyDirectory();
+        }
+    }
+
+    /** In a node, the JVM's default handler halts the process. */
+    @Test
+    @Tag("slow")
+    void endsAfterAnUncaughtExceptionInAnyOfItsThreads(@TempDir Path dataDirectory) throws Exception {
+        Set<Thread> earlierThreads = Thread.getAllStackTraces().keySet();
+        try (WarmUp warmUp = new WarmUp(dataDirectory.resolve("warm-up"), TIMEOUT, _ -> GIBIBYTE, log)) {
+            CompletionStage<?> completion = warmUp.start();
+            List<Thread> threads = List.of();
+            while (warmUp.isRunning()
+                    && threads.stream().noneMatch(thread -> thread.getName().startsWith("storage-scan"))) {
+                Thread.sleep(50);
+                threads = Thread.getAllStackTraces().keySet().stream()
+                        .filter(thread -> !earlierThreads.contains(thread)
+                                && thread.getName().matches("(storage|control|data)-.*"))
+                        .toList();
+            }
+            Thread.UncaughtExceptionHandler handler = threads.getFirst().getUncaughtExceptionHandler();
+            assertThat(threads).extracting(Thread::getUncaughtExceptionHandler).containsOnly(handler);
+
+            handler.uncaughtException(threads.getFirst(), new AssertionError("violated invariant"));
+
+            assertThat(completion).succeedsWithin(TIMEOUT);
+            assertThat(events).anyMatch(event -> event.matches("WARN warm-up failed.*violated invariant"));
             assertThat(dataDirectory).isEmptyDirectory();
         }
     }

@@ -70,7 +70,7 @@ class ConcurrentReadTest {
         try (DataDirectory files = DataDirectory.open(directory)) {
             RocksDatabase.loadNativeLibrary(files.getRoot());
             try (RecordDatabase records = RecordDatabase.open(files, TestStore.SMALL)) {
-                var writer = new LogWriter(records, Runnable::run);
+                var writer = new LogWriter(records, files.getSpace(), Runnable::run);
                 appendValue(writer, key, 0);
                 var wrapped = new AtomicBoolean();
 

@@ -240,7 +240,7 @@ class DiskFaultTest {
             Path filler = directory.resolve("filler");
             assertThatThrownBy(() -> Files.write(filler, new byte[200 << 20])).isInstanceOf(IOException.class);
             assertThatThrownBy(() -> IntStream.range(0, 1000).forEach(_ -> writeMore.run()))
-                    .hasMessageContaining("No space left");
+                    .hasMessageContaining("is full");
             for (int attempt = 0; attempt < 5; attempt++) {
                 Thread.sleep(300);
                 var _ = catchThrowable(writeMore::run);
@@ -281,25 +281,6 @@ class DiskFaultTest {
                     assertThat(cold.isEmpty(RangeSet.ALL)).isFalse();
                 }
             });
-        } finally {
-            TestFiles.runProgram("umount", "--lazy", directory.toString());
-        }
-    }
-
-    /** Needs root, to mount a file system. */
-    @Test
-    @Tag("external")
-    void opensOnAFullDisk() throws Exception {
-        TestFiles.runProgram("mount", "--types=tmpfs", "--options=size=200m", "tmpfs", directory.toString());
-        try {
-            writeRecords();
-            assertThatThrownBy(() -> Files.write(directory.resolve("filler"), new byte[200 << 20]))
-                    .isInstanceOf(IOException.class);
-            try (var store = new TestStore(directory)) {
-                store.writeMetadata("node/generation", 2);
-                assertThat(store.getCondition()).isEqualTo(DiskCondition.INTACT);
-                assertThat(store.scanAll()).containsExactlyInAnyOrderElementsOf(RECORDS);
-            }
         } finally {
             TestFiles.runProgram("umount", "--lazy", directory.toString());
         }

@@ -83,7 +83,7 @@ class SpaceReclaimerTest {
         }
         try (DataDirectory files = DataDirectory.open(directory);
                 RecordDatabase records = RecordDatabase.open(files, TestStore.SMALL)) {
-            var writer = new LogWriter(records, Runnable::run);
+            var writer = new LogWriter(records, files.getSpace(), Runnable::run);
             writer.truncate();
             writer.append(List.of(
                     new LogChange.OfKey(values.getLast().key(), values.getLast().value(), false)));
@@ -95,7 +95,10 @@ class SpaceReclaimerTest {
 
     private static SpaceReclaimer createReclaimer(DataDirectory files, RecordDatabase records) {
         return new SpaceReclaimer(
-                records, new LogWriter(records, Runnable::run), new StorageHealth(files, _ -> {}), Runnable::run);
+                records,
+                new LogWriter(records, files.getSpace(), Runnable::run),
+                new StorageHealth(files, _ -> {}),
+                Runnable::run);
     }
 
     private void reclaimSpaceAndAwaitSize(long limitBytes) throws IOException, InterruptedException {
@@ -106,10 +109,12 @@ class SpaceReclaimerTest {
             reclaimer.run();
             reclaimer.run();
             // Table files are deleted in the background.
-            for (int attempt = 0; attempt < 600 && TestFiles.getSizeBytes(directory) >= limitBytes; attempt++) {
+            for (int attempt = 0;
+                    attempt < 600 && TestFiles.getSizeBytes(files.getRecordsDirectory()) >= limitBytes;
+                    attempt++) {
                 Thread.sleep(50);
             }
-            assertThat(TestFiles.getSizeBytes(directory)).isLessThan(limitBytes);
+            assertThat(TestFiles.getSizeBytes(files.getRecordsDirectory())).isLessThan(limitBytes);
         }
     }
 }

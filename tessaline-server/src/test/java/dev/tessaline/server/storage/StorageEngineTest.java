@@ -138,6 +138,22 @@ class StorageEngineTest {
     }
 
     @Test
+    void namesAnEmptyOrDamagedFormatFile() throws IOException {
+        Files.writeString(directory.resolve("FORMAT"), "");
+        assertThatThrownBy(() -> new TestStore(directory)).hasMessageContaining("FORMAT is empty; copy it");
+        Files.write(directory.resolve("FORMAT"), new byte[] {0, -1, 0});
+        assertThatThrownBy(() -> new TestStore(directory)).hasMessageContaining("FORMAT is damaged; copy it");
+    }
+
+    @Test
+    void acceptsAFormatFileWithByteOrderMarkAndCrlf() throws IOException {
+        Files.writeString(directory.resolve("FORMAT"), "\uFEFFtessaline-data 2\r\n\r\n");
+        try (var store = new TestStore(directory)) {
+            assertThat(store.getCondition()).isEqualTo(DiskCondition.INTACT);
+        }
+    }
+
+    @Test
     void refusesAnUnknownFormat() throws IOException {
         Files.writeString(directory.resolve("FORMAT"), "tessaline-data 99\n");
         assertThatThrownBy(() -> new TestStore(directory)).hasMessageContaining("'tessaline-data 99'");

@@ -129,7 +129,7 @@ class StorageModelTest {
         VersionedValue value = TestStore.createValue(random.nextLong(1L << 40, 1L << 50), random.nextInt(16, 20_000));
         try (DataDirectory files = DataDirectory.open(directory);
                 RecordDatabase records = RecordDatabase.open(files, settings)) {
-            new LogWriter(records, Runnable::run)
+            new LogWriter(records, files.getSpace(), Runnable::run)
                     .append(List.of(new LogChange.OfKey(model.chooseKey(random), value, true)));
         }
         byte[] after = Files.readAllBytes(logFile);

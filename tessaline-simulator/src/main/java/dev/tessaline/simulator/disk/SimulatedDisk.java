@@ -37,6 +37,7 @@ public final class SimulatedDisk {
     private Consumer<MetadataBatch> metadataListener = _ -> {};
     private long meanLatencyNanos = DEFAULT_LATENCY.toNanos();
     private int changeLogCapacity = DEFAULT_CHANGE_LOG_CAPACITY;
+    private RangeSet salvagedRanges = RangeSet.EMPTY;
     private boolean full;
     private double errorProbability;
     private long readRecordCount;
@@ -63,9 +64,10 @@ public final class SimulatedDisk {
     }
 
     public DiskInspection inspect() {
-        return new DiskInspection(condition, freshness, RangeSet.EMPTY, () -> {
+        return new DiskInspection(condition, freshness, salvagedRanges, () -> {
             condition = DiskCondition.INTACT;
             freshness = DiskFreshness.PROVED;
+            salvagedRanges = RangeSet.EMPTY;
         });
     }
 
@@ -116,6 +118,15 @@ public final class SimulatedDisk {
     public void corrupt() {
         replaceImage(image, DiskCondition.CORRUPT);
         image.discardRecords(_ -> random.nextBoolean());
+    }
+
+    /** Discards all metadata but no record, and reports corruption at the next opening. */
+    public void corruptMetadata() {
+        replaceImage(image, DiskCondition.CORRUPT);
+        salvagedRanges = RangeSet.ALL;
+        MetadataBatch batch = new MetadataBatch();
+        image.getMetadata("").keySet().forEach(batch::delete);
+        image.writeMetadata(batch);
     }
 
     /** Sets the mean latency of a sync, and of a read that is not served from memory. */
@@ -217,6 +228,7 @@ public final class SimulatedDisk {
         }
         image = newImage;
         condition = newCondition;
+        salvagedRanges = RangeSet.EMPTY;
         discardProof();
     }
 }

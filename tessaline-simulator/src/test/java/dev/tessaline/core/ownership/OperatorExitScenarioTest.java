@@ -18,6 +18,7 @@ import dev.tessaline.simulator.client.WorkloadSettings;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.disk.DiskImage;
 import dev.tessaline.simulator.disk.SimulatedDisk;
+import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -75,6 +76,40 @@ class OperatorExitScenarioTest {
         assertKeyIsOnAllTargets(expected);
     }
 
+    /** Without their metadata, the two copies must not pass for ones that are older than the purge. */
+    @Test
+    void recoverLosesNothingIfTwoRacksLostOnlyMetadata() {
+        scenario.writeKeys(scenario.ownerA).keySet().forEach(key -> cluster.delete(scenario.ownerA.getName(), key));
+        cluster.getLiveness().awaitTombstonesPurged();
+        NetworkRule withheldWrites = scenario.withholdWrites(scenario.ownerC);
+        Map<String, Integer> valueIds = scenario.writeKeys(scenario.ownerA);
+        scenario.ownerA.restartWithDisk(SimulatedDisk::corruptMetadata);
+        scenario.ownerB.restartWithDisk(SimulatedDisk::corruptMetadata);
+        cluster.runFor(LONG_WAIT);
+        withheldWrites.remove();
+        scenario.assertKeyIsRefused(scenario.ownerC);
+        assertThat(scenario.ownerC.getStoredValue(Key.of(KEY))).isNull();
+
+        recoverAndSettle();
+
+        scenario.assertReadable(scenario.ownerC, valueIds);
+    }
+
+    @Test
+    void ownerThatCannotCatchUpCanLeave() {
+        scenario.withholdWrites(scenario.ownerA);
+        Map<String, Integer> valueIds = scenario.writeKeys(scenario.ownerB);
+        scenario.ownerA.restart();
+        cluster.runFor(LONG_WAIT);
+        assertThat(OwnershipScenario.isVoting(scenario.ownerA)).isFalse();
+
+        cluster.leave(scenario.ownerA.getName());
+
+        cluster.awaitSettled();
+        scenario.assertReadable(scenario.ownerB, valueIds);
+        scenario.healAndVerify();
+    }
+
     @Test
     void recoverCreatesARangeThatLostAllReplicasEmpty() {
         scenario.writeKey(scenario.ownerA);
@@ -120,12 +155,16 @@ class OperatorExitScenarioTest {
         scenario.healAndVerify();
     }
 
-    private void recoverRanges() {
+    private void recoverAndSettle() {
         NodeAdmin admin = cluster.getNodes().getRunningMembers().getFirst().getAdmin();
         RangeSet ranges =
                 cluster.runCommand("recover", callback -> admin.recoverUnavailableRanges(callback::onSuccess));
         assertThat(ranges.isEmpty()).isFalse();
         cluster.awaitSettled();
+    }
+
+    private void recoverRanges() {
+        recoverAndSettle();
         cluster.acceptDataLoss();
         cluster.startWorkload(WorkloadSettings.DEFAULT);
         cluster.runFor(Duration.ofSeconds(1));

@@ -11,8 +11,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One node's report on the cluster. Ranges count as maximal runs of tokens, and a node that does not answer counts as
- * not voting.
+ * One node's report on the cluster. Ranges count as maximal runs of tokens, and a node that does not answer, or whose
+ * disk refuses writes, counts as not voting.
  *
  * @param joinWaitCause why a blank node does not join although a seed belongs to a cluster
  * @param cluster null while the node has not started as a member

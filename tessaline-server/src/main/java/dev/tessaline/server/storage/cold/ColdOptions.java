@@ -62,6 +62,11 @@ final class ColdOptions implements Closeable {
         return pacer;
     }
 
+    /** Returns the usual size limit of level 0 and the level below it. */
+    long getUpperLevelsBytes() {
+        return (LEVEL_0_COMPACTION_FILE_COUNT + BASE_LEVEL_MEMTABLE_COUNT) * settings.getMemtableBytes();
+    }
+
     /**
      * Gives {@code options} a new file manager, which each opening needs. The thread with which a manager waits for disk space
      * outlives its database, and the next database would wait for that thread forever if it also found the disk full.

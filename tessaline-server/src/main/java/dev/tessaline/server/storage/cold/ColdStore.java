@@ -247,14 +247,28 @@ public final class ColdStore implements Closeable {
         database.recordManifestSize();
     }
 
-    /** Rewrites the files that overlap {@code range}, which returns the space of erased records. */
+    /** Rewrites the files that overlap {@code range}, which returns the space of erased records. For any thread. */
     public void compact(TokenRange range) throws IOException {
-        for (ColdFamily family : ColdFamily.values()) {
-            database.run((rocks, families) -> rocks.compactRange(
-                    family.getHandle(families),
-                    RowCodec.encodeLowerBound(range, null),
-                    RowCodec.encodeUpperBound(range)));
-        }
+        database.run((rocks, families) -> compactFamilies(rocks, families, range));
+    }
+
+    /** Like {@link #compact}, but also works after a failure. For the checkpoint thread. */
+    public void compactAfterFailure(TokenRange range, long checkpoint) throws IOException {
+        write(List.of(), checkpoint);
+        database.write((rocks, families) -> compactFamilies(rocks, families, range));
+    }
+
+    public long getFileBytes() {
+        return getProperty("rocksdb.live-sst-files-size") + getProperty("rocksdb.live-blob-file-size");
+    }
+
+    public long getPendingCompactionBytes() {
+        return getProperty("rocksdb.estimate-pending-compaction-bytes");
+    }
+
+    /** Returns the free space that {@link #compact} may need. Every level-0 file overlaps every range. */
+    public long estimateCompactionBytes() {
+        return Math.min(getFileBytes(), coldOptions.getUpperLevelsBytes());
     }
 
     /**
@@ -292,6 +306,13 @@ public final class ColdStore implements Closeable {
         database.close();
         cache.close();
         coldOptions.close();
+    }
+
+    private static void compactFamilies(RocksDB rocks, List<ColumnFamilyHandle> families, TokenRange range)
+            throws RocksDBException {
+        for (ColumnFamilyHandle family : families) {
+            rocks.compactRange(family, RowCodec.encodeLowerBound(range, null), RowCodec.encodeUpperBound(range));
+        }
     }
 
     private void adjustWriteRate(RocksDB rocks, List<ColumnFamilyHandle> families) throws RocksDBException {

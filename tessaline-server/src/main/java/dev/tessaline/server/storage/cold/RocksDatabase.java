@@ -1,6 +1,7 @@
 package dev.tessaline.server.storage.cold;
 
 import dev.tessaline.server.storage.directory.CorruptionException;
+import dev.tessaline.server.storage.directory.DiskFullException;
 import dev.tessaline.server.storage.directory.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
@@ -48,6 +50,9 @@ public final class RocksDatabase implements Closeable {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(RocksDatabase.class);
 
+    /** RocksDB reports a table file that it cannot open as corruption, whatever the cause. */
+    private static final Pattern ACCESS_FAILURE_PATTERN = Pattern.compile("Permission denied|Too many open files");
+
     private final Path directory;
     private final DBOptions options;
     private final List<ColumnFamilyDescriptor> descriptors;
@@ -76,13 +81,21 @@ public final class RocksDatabase implements Closeable {
     }
 
     /**
-     * Loads the native library. By default RocksDB extracts it to a temporary file of a random name, which a killed
-     * process leaves behind; a fixed name in the locked {@code dataDirectory} cannot accumulate.
+     * Loads the native library from {@code java.library.path}, where the launcher provides it for x86-64 and AArch64. If it is not
+     * there, RocksDB extracts it to the locked {@code dataDirectory}, where killed processes cannot accumulate copies.
      */
     public static void loadNativeLibrary(Path dataDirectory) throws IOException {
-        NativeLibraryLoader.getInstance().loadLibrary(dataDirectory.toString());
-        RocksDB.loadLibrary();
-        Files.deleteIfExists(dataDirectory.resolve(Environment.getJniLibraryFileName("rocksdb")));
+        try {
+            NativeLibraryLoader.getInstance().loadLibrary(dataDirectory.toString());
+            RocksDB.loadLibrary();
+        } catch (UnsatisfiedLinkError e) {
+            throw new IOException(
+                    "cannot load RocksDB's native library, as on a file system that is mounted noexec: "
+                            + e.getMessage(),
+                    e);
+        } finally {
+            Files.deleteIfExists(dataDirectory.resolve(Environment.getJniLibraryFileName("rocksdb")));
+        }
     }
 
     /** Returns options with no preallocation, no periodic work and a small information log. */
@@ -214,8 +227,15 @@ public final class RocksDatabase implements Closeable {
     private IOException translateError(RocksDBException error) {
         String message = String.valueOf(error.getMessage());
         Status status = error.getStatus();
+        // The binding has no constant for CompactionTooLarge, with which RocksDB refuses one that exceeds the free
+        // space.
+        if (status != null && status.getCode() == Status.Code.Undefined) {
+            return new DiskFullException(directory, error);
+        }
         boolean corrupt = (status != null && status.getCode() == Status.Code.Corruption)
                 || message.contains("No such file or directory");
-        return corrupt ? new CorruptionException(directory, message) : new IOException(message, error);
+        return corrupt && !ACCESS_FAILURE_PATTERN.matcher(message).find()
+                ? new CorruptionException(directory, message)
+                : new IOException(message, error);
     }
 }

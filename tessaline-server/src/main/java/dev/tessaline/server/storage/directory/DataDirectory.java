@@ -25,10 +25,12 @@ public final class DataDirectory implements Closeable {
 
     private final Path root;
     private final FileChannel lockChannel;
+    private final DiskSpace space;
 
     private DataDirectory(Path root, FileChannel lockChannel) {
         this.root = root;
         this.lockChannel = lockChannel;
+        space = new DiskSpace(root);
     }
 
     /** Locks {@code path}, creating it if necessary, and checks its format version. */
@@ -58,6 +60,10 @@ public final class DataDirectory implements Closeable {
 
     public static boolean isDataDirectory(Path path) {
         return Files.isRegularFile(getFormatFile(path));
+    }
+
+    public DiskSpace getSpace() {
+        return space;
     }
 
     public Path getRoot() {
@@ -147,14 +153,19 @@ public final class DataDirectory implements Closeable {
             DurableFiles.syncParentDirectory(root);
         }
         String format = readFormat();
+        if (!format.matches("tessaline-data \\d+")) {
+            throw new IOException("%s is %s; copy it from the data directory of another node of this cluster"
+                    .formatted(file, format.isEmpty() ? "empty" : "damaged"));
+        }
         if (!FORMATS.contains(format)) {
             throw new IOException("%s names the format '%s', but this version reads '%s'; run the version that wrote it"
-                    .formatted(file, format.replaceAll("\\P{Print}", "?"), FORMATS.getLast()));
+                    .formatted(file, format, FORMATS.getLast()));
         }
     }
 
     private String readFormat() throws IOException {
-        return Files.readString(getFormatFile(root), StandardCharsets.ISO_8859_1)
+        return new String(Files.readAllBytes(getFormatFile(root)), StandardCharsets.UTF_8)
+                .replace("\uFEFF", "")
                 .strip();
     }
 

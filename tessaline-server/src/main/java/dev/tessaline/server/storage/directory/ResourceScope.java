@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Closes the resources that were added to it, in reverse order, also if their construction failed part-way. */
+/** Closes the resources that were added to it, in reverse order, also if their construction or one closing failed. */
 public final class ResourceScope implements Closeable {
     private final List<Closeable> resources = new ArrayList<>();
 
@@ -21,8 +21,10 @@ public final class ResourceScope implements Closeable {
 
     @Override
     public void close() throws IOException {
-        while (!resources.isEmpty()) {
-            resources.removeLast().close();
+        if (!resources.isEmpty()) {
+            try (var _ = resources.removeFirst()) {
+                close();
+            }
         }
     }
 }

@@ -1,44 +1,47 @@
 package dev.tessaline.server.storage.directory;
 
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
 
-/**
- * A file that holds the disk space that a start needs: for RocksDB's library and manifests, and for the node's new
- * generation. It is created once the disk has little space left.
- */
-public record SpaceReserve(Path dataDirectory) {
-    private static final long RESERVE_BYTES = 32L << 20;
+/** A file that occupies disk space, so that neither records nor other programs can take it. */
+record SpaceReserve(Path file) {
     private static final int CHUNK_BYTES = 64 << 10;
-    private static final long MIN_FREE_BYTES = 4 * RESERVE_BYTES;
-    private static final long MAX_FREE_BYTES = 4L << 30;
 
-    public void createIfSpaceIsLow() throws IOException {
-        long freeBytes = dataDirectory.toFile().getUsableSpace();
-        if (freeBytes < MIN_FREE_BYTES
-                || freeBytes > MAX_FREE_BYTES
-                || getFile().toFile().length() == RESERVE_BYTES) {
+    long getSizeBytes() {
+        return file.toFile().length();
+    }
+
+    void growTo(long sizeBytes) throws IOException {
+        if (getSizeBytes() + CHUNK_BYTES > sizeBytes) {
             return;
         }
         // A file system that compresses would allocate nothing for zeros.
         var random = new SplittableRandom();
         byte[] chunk = new byte[CHUNK_BYTES];
-        try (OutputStream output = Files.newOutputStream(getFile())) {
-            for (long offset = 0; offset < RESERVE_BYTES; offset += CHUNK_BYTES) {
+        try (OutputStream output = Files.newOutputStream(file, CREATE, APPEND)) {
+            for (long end = getSizeBytes() + CHUNK_BYTES; end <= sizeBytes; end += CHUNK_BYTES) {
                 random.nextBytes(chunk);
                 output.write(chunk);
             }
         }
     }
 
-    public void release() throws IOException {
-        Files.deleteIfExists(getFile());
-    }
-
-    private Path getFile() {
-        return dataDirectory.resolve("RESERVE");
+    /** Frees up to {@code maxBytes}, and returns how many bytes it freed. */
+    long release(long maxBytes) throws IOException {
+        long releasedBytes = Math.min(maxBytes, getSizeBytes());
+        if (releasedBytes > 0) {
+            try (FileChannel channel = FileChannel.open(file, WRITE)) {
+                channel.truncate(channel.size() - releasedBytes);
+            }
+        }
+        return releasedBytes;
     }
 }

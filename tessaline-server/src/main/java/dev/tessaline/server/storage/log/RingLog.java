@@ -121,12 +121,16 @@ public final class RingLog implements Closeable {
     }
 
     public long getNextPosition(FrameHeader frame) {
-        long offset = getOffset(frame.getPayloadEnd());
-        return frame.getPayloadEnd() + (offset > getUsableBytes() ? capacityBytes - offset : 0);
+        return skipOverhang(frame.getPayloadEnd());
     }
 
-    public boolean hasSpace(int payloadBytes) {
-        return tail + FrameHeader.BYTES + payloadBytes + LogFile.BLOCK_BYTES - head <= capacityBytes;
+    /** Returns whether a frame fits, and unless the log is empty, whether further frames of {@code headroomBytes} would. */
+    public boolean hasSpace(int payloadBytes, int headroomBytes) {
+        long end = tail + FrameHeader.BYTES + payloadBytes;
+        long requiredEnd = headroomBytes == 0 || head == tail
+                ? end
+                : Math.max(skipOverhang(end), skipOverhang(end + headroomBytes)) + headroomBytes;
+        return requiredEnd + LogFile.BLOCK_BYTES - head <= capacityBytes;
     }
 
     /** Makes the frame at the tail durable. The caller has checked {@link #hasSpace} and put the payload in memory. */
@@ -187,6 +191,12 @@ public final class RingLog implements Closeable {
 
     private static long computeCapacity(long usableBytes) {
         return LogFile.alignUp(usableBytes, LogFile.BLOCK_BYTES) + OVERHANG_BYTES;
+    }
+
+    /** Returns the first position from {@code position} on at which a frame may start. */
+    private long skipOverhang(long position) {
+        long offset = getOffset(position);
+        return position + (offset > getUsableBytes() ? capacityBytes - offset : 0);
     }
 
     private long findTail() {

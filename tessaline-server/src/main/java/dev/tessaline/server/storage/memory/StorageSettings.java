@@ -25,6 +25,11 @@ public record StorageSettings(long memoryBytes) {
         return Math.min(memoryBytes / 10 * 7, MAX_LOG_BYTES);
     }
 
+    /** Returns how much of the log a checkpoint frees: 1/32, or more of a small log, since each costs several syncs. */
+    public static long computeCheckpointBytes(long logBytes) {
+        return Math.clamp(16L << 20, logBytes / 32, logBytes / 8);
+    }
+
     /** Returns the size of one memtable, which a checkpoint does not fill unless the log is very small or very large. */
     public long getMemtableBytes() {
         return Math.clamp(memoryBytes / 36, 1L << 20, MAX_MEMTABLE_BYTES);

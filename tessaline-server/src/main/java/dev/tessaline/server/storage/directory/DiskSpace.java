@@ -1,0 +1,166 @@
+package dev.tessaline.server.storage.directory;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Whether the disk of a data directory is full. While it is, no new record may be written, and the {@link SpaceReserve} pays
+ * for the writes that end that state: a start, the metadata of moves, and the erasure and compaction of ranges. It is
+ * released in steps, since another program may take whatever is free. Thread-safe.
+ */
+public final class DiskSpace {
+    /** A write that may be repeated after a failure. */
+    @FunctionalInterface
+    public interface Operation<T> {
+        T run() throws IOException;
+    }
+
+    /** An {@link Operation} with no result. */
+    @FunctionalInterface
+    public interface Action {
+        void run() throws IOException;
+    }
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(DiskSpace.class);
+
+    /** Neither the JDK nor RocksDB's binding reports the error number. */
+    private static final Pattern NO_SPACE_PATTERN = Pattern.compile("No space left on device|[Qq]uota exceeded");
+
+    private static final long MIN_FREE_BYTES = 1L << 20;
+    private static final long RESUMPTION_MARGIN_BYTES = 8L << 20;
+    private static final long FIRST_RELEASE_BYTES = 256L << 10;
+    private static final long MAX_GROWTH_STEP_BYTES = 32L << 20;
+
+    /** With more free space than this beyond what a compaction needs, the reserve covers only metadata. */
+    private static final long AMPLE_FREE_BYTES = 4L << 30;
+
+    private static final long SMALL_RESERVE_BYTES = 4L << 20;
+    private static final long MIN_LARGE_RESERVE_BYTES = 32L << 20;
+
+    private final Path dataDirectory;
+    private final SpaceReserve reserve;
+    private volatile boolean full;
+
+    /** What the reserve has given up since the disk became full, which does not count as free. */
+    private long releasedBytes;
+
+    DiskSpace(Path dataDirectory) {
+        this.dataDirectory = dataDirectory;
+        reserve = new SpaceReserve(dataDirectory.resolve("RESERVE"));
+    }
+
+    public boolean isFull() {
+        return full;
+    }
+
+    public void checkNotFull() throws DiskFullException {
+        if (full) {
+            throw new DiskFullException(dataDirectory, null);
+        }
+    }
+
+    /** Returns {@code failure}, unless it shows that the disk is full: it then notes that and returns a {@link DiskFullException}. */
+    public IOException classifyFailure(IOException failure) {
+        if (!isOutOfSpace(failure)) {
+            return failure;
+        }
+        markFull();
+        return new DiskFullException(dataDirectory, failure);
+    }
+
+    public void runWithReserve(Action action) throws IOException {
+        var _ = callWithReserve(() -> {
+            action.run();
+            return true;
+        });
+    }
+
+    /** Repeats {@code operation} with more of the reserve while it fails for lack of space. */
+    public <T> T callWithReserve(Operation<T> operation) throws IOException {
+        for (long stepBytes = FIRST_RELEASE_BYTES; ; stepBytes *= 2) {
+            try {
+                return operation.run();
+            } catch (IOException e) {
+                if (!isOutOfSpace(e) || !releaseReserve(stepBytes)) {
+                    throw classifyFailure(e);
+                }
+            }
+        }
+    }
+
+    /**
+     * Measures the free space and adjusts the reserve, which never takes more than it leaves.
+     *
+     * @param pendingBytes the space that the next checkpoint and the pending compactions may need
+     * @param compactionBytes the space that the compaction of an erased range may need
+     */
+    public synchronized void refreshState(long pendingBytes, long compactionBytes) {
+        long freeBytes = readFreeBytes();
+        if (freeBytes < MIN_FREE_BYTES) {
+            markFull();
+        }
+        if (full && freeBytes - releasedBytes < pendingBytes + RESUMPTION_MARGIN_BYTES) {
+            return;
+        }
+        try {
+            resizeReserve(freeBytes, compactionBytes);
+        } catch (IOException e) {
+            LOGGER.debug("Cannot resize the reserve of {}", dataDirectory, e);
+            // The free space of the file system does not show an exhausted quota.
+            if (classifyFailure(e) instanceof DiskFullException) {
+                return;
+            }
+        }
+        if (full) {
+            LOGGER.info("The disk of {} has space again, so storage accepts records", dataDirectory);
+            full = false;
+            releasedBytes = 0;
+        }
+    }
+
+    private void resizeReserve(long freeBytes, long compactionBytes) throws IOException {
+        long sizeBytes = reserve.getSizeBytes();
+        long targetBytes = freeBytes > AMPLE_FREE_BYTES + 2 * compactionBytes
+                ? SMALL_RESERVE_BYTES
+                : Math.max(MIN_LARGE_RESERVE_BYTES, compactionBytes);
+        if (sizeBytes > 2 * targetBytes) {
+            reserve.release(sizeBytes - targetBytes);
+        } else {
+            reserve.growTo(
+                    Math.min(targetBytes, sizeBytes + Math.min(MAX_GROWTH_STEP_BYTES, (freeBytes - sizeBytes) / 2)));
+        }
+    }
+
+    private synchronized boolean releaseReserve(long maxBytes) throws IOException {
+        markFull();
+        long byteCount = reserve.release(maxBytes);
+        releasedBytes += byteCount;
+        return byteCount > 0;
+    }
+
+    private synchronized void markFull() {
+        if (!full) {
+            full = true;
+            LOGGER.error(
+                    "The disk of {} is full, so storage refuses records; free disk space, add a node to this rack, or let this node leave",
+                    dataDirectory);
+        }
+    }
+
+    /** A file system with no limit, such as ramfs, reports a size of 0. */
+    private long readFreeBytes() {
+        File directory = dataDirectory.toFile();
+        return directory.getTotalSpace() == 0 ? Long.MAX_VALUE : directory.getUsableSpace();
+    }
+
+    private static boolean isOutOfSpace(IOException failure) {
+        return failure instanceof DiskFullException
+                || NO_SPACE_PATTERN
+                        .matcher(String.valueOf(failure.getMessage()))
+                        .find();
+    }
+}
