@@ -55,6 +55,10 @@ The first version required that the earlier initiator had *granted* the higher a
 never finished: two initiators can each be reserved for an ended attempt of the other. An answer is enough, because seeing a higher
 attempt ends the initiator's own.
 
+That version passed 30,000 random creations, but a directed test made two clusters. A process answers one attempt and crashes, and its
+successor starts a lower attempt, which the old answer seems to have ended. An answer from another process with the initiator's name now
+counts only if the asking attempt began after the other was known.
+
 The genesis record was only in memory, so after a restart of the initiator the other founders started as replacements, and no
 range had two witnesses. Founders now store it. If founders of two racks restart between their reservation and their copy of the
 record, the new and empty cluster still has to be wiped, as `init` says.

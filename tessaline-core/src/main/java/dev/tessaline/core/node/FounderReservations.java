@@ -33,6 +33,7 @@ final class FounderReservations {
 
     private final ControlContext context;
     private final Discovery discovery;
+    private final Set<CreationAttempt> attemptsOfOtherProcesses = new HashSet<>();
     private @Nullable CreationAttempt holder;
     private @Nullable LocalAttempt localAttempt;
     private @Nullable String failureMessage;
@@ -177,6 +178,11 @@ final class FounderReservations {
                         ("node %1$s is reserved by an init through node %2$s, which may have created a cluster;"
                                         + " make %2$s reachable, or if it is gone for good, restart the blank nodes")
                                 .formatted(founder.name(), other.initiatorName());
+            } else if (founders.stream().noneMatch(candidate -> candidate.processId() == other.processId())
+                    && attemptsOfOtherProcesses.add(other)) {
+                // The founder with the initiator's name may be its predecessor, whose answer proves nothing. Only
+                // its successor can answer an attempt that starts from now on.
+                localAttempt = null;
             }
         }
     }

@@ -21,6 +21,7 @@ final class ContestedCreation {
     private final RandomChoices random;
     private final NetworkFaults network;
     private final ProcessFaults processes;
+    private boolean created;
 
     ContestedCreation(FaultContext context) {
         this.context = context;
@@ -53,11 +54,12 @@ final class ContestedCreation {
         if (!context.scheduler.runUntil(() -> founders.stream().allMatch(SimulatedNode::isMember), CREATION_TIMEOUT)) {
             throw new CheckFailure(Check.SINGLE_CLUSTER, "init has not finished after " + CREATION_TIMEOUT);
         }
+        created = true;
         context.cluster.awaitSettled();
     }
 
     private void repeatInit(SimulatedNode initiator) {
-        if (initiator.isMember()) {
+        if (created || initiator.isMember()) {
             return;
         }
         if (initiator.isRunning()) {

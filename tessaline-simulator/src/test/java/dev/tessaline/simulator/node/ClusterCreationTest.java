@@ -8,6 +8,7 @@ import dev.tessaline.core.node.status.InitProgress.Phase;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.simulator.check.SingleClusterChecker;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
+import dev.tessaline.simulator.environment.NetworkRule;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -15,6 +16,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class ClusterCreationTest {
+    private static final int RESERVE_TYPE = 12;
+
     private final SimulatedCluster cluster = new SimulatedCluster(1, ClusterSettings.DEFAULT);
 
     @BeforeEach
@@ -77,6 +80,9 @@ class ClusterCreationTest {
         cluster.getNode("a1").start();
         cluster.runFor(Duration.ofSeconds(2));
 
+        // The command polls. Its first attempt only learns of the earlier one.
+        initialize("b1", 3);
+        cluster.runFor(Duration.ofSeconds(5));
         initialize("b1", 3);
         cluster.awaitSettled();
 
@@ -106,6 +112,36 @@ class ClusterCreationTest {
         cluster.awaitSettled();
 
         assertThat(cluster.set("b1", "vehicle").isSuccessful()).isTrue();
+    }
+
+    @Test
+    void answerOfAnEarlierProcessDoesNotEndItsSuccessorsAttempt() {
+        startBlankNodes("a1", "b1", "c1");
+        SimulatedNode first = cluster.getNode("a1");
+        SimulatedNode second = cluster.getNode("b1");
+        NetworkRule loss = cluster.getNetwork()
+                .drop(packet -> packet.type() == RESERVE_TYPE
+                        && packet.source().equals(first.getHost())
+                        && !packet.destination().equals(second.getHost()));
+        // The first attempt times out, so that the next outranks that of a restarted process.
+        NetworkRule totalLoss = cluster.getNetwork().drop(packet -> packet.type() == RESERVE_TYPE);
+        initialize("a1", 3);
+        cluster.runFor(Duration.ofSeconds(11));
+        totalLoss.remove();
+        initialize("a1", 3);
+        cluster.runFor(Duration.ofSeconds(1));
+        second.restart();
+        second.getDisk().setFull(true);
+        cluster.runFor(Duration.ofSeconds(1));
+        initialize("b1", 3);
+        cluster.runFor(Duration.ofSeconds(1));
+
+        loss.remove();
+        cluster.runFor(Duration.ofSeconds(1));
+        second.getDisk().setFull(false);
+        cluster.awaitSettled();
+
+        assertThat(initialize("a1", 3).phase()).isEqualTo(Phase.ALREADY_INITIALIZED);
     }
 
     private void reserveFoundersAndCrash(String initiatorName) {
