@@ -80,3 +80,24 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} rejects peer traffic. A node may have the wrong cluster secret or certificate."
+
+      - alert: TessalineClockWrong
+        expr: abs(tessaline_clock_offset_seconds) > 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The wall clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from cluster time. Check its time synchronization."
+
+      - alert: TessalineClusterTimeUnknown
+        expr: tessaline_cluster_time_established == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} reaches no two racks that agree on the time, and refuses the commands that depend on it."
+
+      - alert: TessalineReportsRefused
+        expr: rate(tessaline_reports_refused_total[5m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses reports for their event time. A sender has a wrong clock or time unit."

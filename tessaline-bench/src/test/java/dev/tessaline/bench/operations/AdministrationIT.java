@@ -110,7 +110,7 @@ class AdministrationIT {
         inputLines.addFirst("{\"key\":\"vehicle:0\",\"value\":\"overwritten\"}");
         Collections.addAll(
                 inputLines,
-                "{\"key\":\"expired\",\"value\":\"v\",\"expires_at_ms\":1}",
+                "{\"key\":\"expired\",\"value\":\"v\",\"expires_at_ms\":1700000000000}",
                 "truncated",
                 "{\"key\":\"after\",\"value\":\"v\"}");
         Path exportFile = directory.resolve("export.jsonl");

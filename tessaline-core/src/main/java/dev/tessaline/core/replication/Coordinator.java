@@ -11,6 +11,7 @@ import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.time.ClusterClock;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +59,11 @@ public final class Coordinator implements KeyValueService {
         Router router = new Router(transport, localProcess, cluster, ranges, localReplica, latencies);
         this.rounds = new RoundTable(environment, dispatcher, router, latencies, localReplica.getStateCache());
         this.queue = new KeyQueue(clock, this::startOperation);
+    }
+
+    @Override
+    public Duration getMaxEventTimeLead() {
+        return timeAdmission.getMaxEventTimeLead();
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.tessaline.core.replication;
 
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * RequestException}.
  */
 public interface KeyValueService {
+    /** Returns how far an event time may be ahead of cluster time. Any thread may call this method. */
+    Duration getMaxEventTimeLead();
 
     /** Reads a key. The result is null if the key is absent, deleted or expired, so it is never a tombstone. */
     void get(Key key, ClientCall<@Nullable VersionedValue> call);

@@ -6,6 +6,7 @@ import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.time.TimeBounds;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,10 @@ final class TimeAdmission {
 
     TimeBounds getTime() {
         return clock.getTime();
+    }
+
+    Duration getMaxEventTimeLead() {
+        return Duration.ofMillis(maxLeadMillis);
     }
 
     long getMaxEventTimeMillis(TimeBounds now) {

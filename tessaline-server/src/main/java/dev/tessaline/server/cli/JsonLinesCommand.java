@@ -65,6 +65,8 @@ abstract class JsonLinesCommand implements Callable<Integer> {
             var _ = reporter.scheduleWithFixedDelay(
                     report, REPORT_INTERVAL_SECONDS, REPORT_INTERVAL_SECONDS, TimeUnit.SECONDS);
             transferRecords(settings, progress);
+        } finally {
+            progress.formatWarnings().forEach(System.err::println);
         }
         report.run();
         return CommandLine.ExitCode.OK;

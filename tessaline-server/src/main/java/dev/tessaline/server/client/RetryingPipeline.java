@@ -4,7 +4,9 @@ import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.server.client.ClientException.Kind;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +62,15 @@ public final class RetryingPipeline implements AutoCloseable {
                 Thread.sleep(RETRY_DELAY);
             }
         }
+    }
+
+    /** Runs one command whose reply is an array. */
+    public List<?> executeListCommand(Object... arguments) throws IOException, InterruptedException {
+        List<Object> elements = new ArrayList<>();
+        executeCommands(
+                List.of(NodeClient.createCommand(arguments)),
+                (_, reply) -> elements.addAll((List<?>) Objects.requireNonNull(reply)));
+        return elements;
     }
 
     /** Sends commands from {@code startIndex} on, and returns the index of the first one that it did not send. */

@@ -1,5 +1,6 @@
 package dev.tessaline.server.jsonlines;
 
+import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.server.client.NodeClient;
 import java.util.List;
 
@@ -12,6 +13,17 @@ import java.util.List;
 @SuppressWarnings("ArrayRecordComponent") // The arrays are payloads that are never compared or modified.
 record ExportedRecord(byte[] key, byte[] value, long expiresAtMillis, long eventTimeMillis) {
     static final long ABSENT = -1;
+
+    /** The year 1973 in milliseconds, and the year 5138 in seconds. */
+    private static final long MIN_PLAUSIBLE_TIME_MILLIS = 100_000_000_000L;
+
+    static boolean looksLikeSeconds(long timeMillis) {
+        return timeMillis != ABSENT && timeMillis < MIN_PLAUSIBLE_TIME_MILLIS;
+    }
+
+    static boolean looksLikeMicroseconds(long timeMillis) {
+        return timeMillis > EventTimeWrite.MAX_EVENT_TIME_MILLIS;
+    }
 
     /** Decodes the non-null {@code reply} to {@code GETRECORD key}. */
     static ExportedRecord fromReply(byte[] key, Object reply) {
@@ -28,6 +40,10 @@ record ExportedRecord(byte[] key, byte[] value, long expiresAtMillis, long event
             command.addAll(NodeClient.createCommand("PXAT", expiresAtMillis));
         }
         return command;
+    }
+
+    ExportedRecord withEventTime(long timeMillis) {
+        return new ExportedRecord(key, value, expiresAtMillis, timeMillis);
     }
 
     boolean isExpired(long nowMillis) {

@@ -7,9 +7,8 @@ import dev.tessaline.server.client.RetryingPipeline;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.OptionalLong;
 
 /**
  * Writes every key of a cluster as JSON Lines, in no particular order. Each record is one linearizable read; the
@@ -37,23 +36,14 @@ public final class Exporter {
                 ParallelPipelines readers = new ParallelPipelines(settings, recordWriter)) {
             String cursor = INITIAL_CURSOR;
             do {
-                List<?> page = scanPage(scanner, cursor);
+                List<?> page = scanner.executeListCommand("SCAN", cursor, "COUNT", SCAN_KEY_COUNT);
                 cursor = new String((byte[]) page.get(0), UTF_8);
                 for (Object key : (List<?>) page.get(1)) {
-                    readers.submitCommand(NodeClient.createCommand("GETRECORD", key));
+                    readers.submitCommand(NodeClient.createCommand("GETRECORD", key), OptionalLong.empty());
                 }
             } while (!cursor.equals(INITIAL_CURSOR));
             readers.awaitCompletion();
         }
         bufferedOutput.flush();
-    }
-
-    /** Returns the next cursor and a list of keys. */
-    private static List<?> scanPage(RetryingPipeline scanner, String cursor) throws IOException, InterruptedException {
-        List<Object> page = new ArrayList<>();
-        scanner.executeCommands(
-                List.of(NodeClient.createCommand("SCAN", cursor, "COUNT", SCAN_KEY_COUNT)),
-                (_, reply) -> page.addAll((List<?>) Objects.requireNonNull(reply)));
-        return page;
     }
 }

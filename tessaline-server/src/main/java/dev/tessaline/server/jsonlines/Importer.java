@@ -4,6 +4,7 @@ import dev.tessaline.server.client.RetryingPipeline;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Stores the records of a JSON Lines file, in file order for each key. Running it again is harmless. */
@@ -14,15 +15,15 @@ public final class Importer {
     public static void importRecords(TransferSettings settings, InputStream input, TransferProgress progress)
             throws IOException, InterruptedException {
         JsonLinesReader reader = new JsonLinesReader(input);
+        ImportTimeFilter timeFilter = ImportTimeFilter.fetchFromCluster(settings, progress);
         try (ParallelPipelines writers =
                 new ParallelPipelines(settings, (command, reply) -> countReply(command, reply, progress))) {
             for (ExportedRecord record = readRecord(reader, writers);
                     record != null;
                     record = readRecord(reader, writers)) {
-                if (record.isExpired(System.currentTimeMillis())) {
-                    progress.countExpiredRecord();
-                } else {
-                    writers.submitCommand(record.toCommand());
+                ExportedRecord filtered = timeFilter.filterRecord(record, reader.getLineNumber());
+                if (filtered != null) {
+                    writers.submitCommand(filtered.toCommand(), OptionalLong.of(reader.getLineNumber()));
                 }
             }
             writers.awaitCompletion();

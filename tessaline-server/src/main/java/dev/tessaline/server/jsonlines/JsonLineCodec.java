@@ -14,6 +14,7 @@ import java.io.StringWriter;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.Locale;
@@ -72,11 +73,30 @@ final class JsonLineCodec {
             throw new IllegalArgumentException(
                     "expected one valid JSON object per line, such as {\"key\":\"k\",\"value\":\"v\"}", failure);
         }
-        return new ExportedRecord(
+        ExportedRecord record = new ExportedRecord(
                 decodeBytes(fields, KEY, Key.MAX_BYTES),
                 decodeBytes(fields, VALUE, VersionedValue.MAX_VALUE_BYTES),
                 decodeTime(fields, EXPIRES_AT),
                 decodeTime(fields, EVENT_TIME));
+        checkTimeUnits(record);
+        return record;
+    }
+
+    /** Rejects only times that no export can contain. */
+    private static void checkTimeUnits(ExportedRecord record) {
+        if (ExportedRecord.looksLikeSeconds(record.expiresAtMillis())) {
+            throw new IllegalArgumentException(
+                    "field '%s' must be a Unix time in milliseconds, got %d (%s), which looks like seconds or a time to live; omit the field for no expiry"
+                            .formatted(
+                                    EXPIRES_AT,
+                                    record.expiresAtMillis(),
+                                    Instant.ofEpochMilli(record.expiresAtMillis())));
+        }
+        if (ExportedRecord.looksLikeMicroseconds(record.eventTimeMillis())) {
+            throw new IllegalArgumentException(
+                    "field '%s' must be a Unix time in milliseconds, got %d, which looks like microseconds or nanoseconds"
+                            .formatted(EVENT_TIME, record.eventTimeMillis()));
+        }
     }
 
     private static Map<String, String> readFields(String line) throws IOException {
@@ -153,8 +173,9 @@ final class JsonLineCodec {
             timeMillis = ExportedRecord.ABSENT;
         }
         if (timeMillis < 0) {
-            throw new IllegalArgumentException("field '%s' must be a non-negative integer of Unix milliseconds, got %s"
-                    .formatted(fieldName, text));
+            throw new IllegalArgumentException(
+                    "field '%s' must be a non-negative integer of Unix milliseconds, got %.100s"
+                            .formatted(fieldName, text));
         }
         return timeMillis;
     }

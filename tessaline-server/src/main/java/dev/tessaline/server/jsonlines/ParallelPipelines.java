@@ -1,14 +1,18 @@
 package dev.tessaline.server.jsonlines;
 
+import dev.tessaline.server.client.ClientException;
 import dev.tessaline.server.client.RetryingPipeline;
 import dev.tessaline.server.client.RetryingPipeline.ReplyHandler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -29,6 +33,9 @@ final class ParallelPipelines implements AutoCloseable {
     private final List<Worker> workers = new ArrayList<>();
     private final ReplyHandler handler;
 
+    /** A command, and the input line that its failure names. */
+    private record Submission(List<byte[]> command, OptionalLong lineNumber) {}
+
     /** Creates the pipelines. {@code handler} is called from several threads. */
     ParallelPipelines(TransferSettings settings, ReplyHandler handler) {
         this.handler = handler;
@@ -38,9 +45,9 @@ final class ParallelPipelines implements AutoCloseable {
     }
 
     /** Queues {@code command}, whose first argument is its key. Throws the failure of an earlier command, if any. */
-    void submitCommand(List<byte[]> command) throws IOException, InterruptedException {
+    void submitCommand(List<byte[]> command, OptionalLong lineNumber) throws IOException, InterruptedException {
         workers.get(Math.floorMod(Arrays.hashCode(command.get(1)), workers.size()))
-                .addCommand(command);
+                .addCommand(new Submission(command, lineNumber));
     }
 
     /** Returns once every submitted command has succeeded. */
@@ -63,7 +70,7 @@ final class ParallelPipelines implements AutoCloseable {
         private final RetryingPipeline pipeline;
         // A batch has at most one command per key. Otherwise an earlier one that is still running on an abandoned
         // connection could overwrite the retry of the later one.
-        private final Map<ByteBuffer, List<byte[]>> commandsByKey = new LinkedHashMap<>();
+        private final Map<ByteBuffer, Submission> commandsByKey = new LinkedHashMap<>();
         private long batchBytes;
         private Future<?> runningBatch = CompletableFuture.completedFuture(0);
 
@@ -71,12 +78,13 @@ final class ParallelPipelines implements AutoCloseable {
             this.pipeline = pipeline;
         }
 
-        void addCommand(List<byte[]> command) throws IOException, InterruptedException {
+        void addCommand(Submission submission) throws IOException, InterruptedException {
+            List<byte[]> command = submission.command;
             ByteBuffer key = ByteBuffer.wrap(command.get(1));
             if (commandsByKey.containsKey(key)) {
                 startBatch();
             }
-            commandsByKey.put(key, command);
+            commandsByKey.put(key, submission);
             batchBytes += RetryingPipeline.estimateSizeBytes(command);
             if (batchBytes >= BATCH_BYTES || commandsByKey.size() >= BATCH_COMMAND_COUNT) {
                 startBatch();
@@ -85,13 +93,31 @@ final class ParallelPipelines implements AutoCloseable {
 
         void startBatch() throws IOException, InterruptedException {
             awaitBatch();
-            List<List<byte[]>> commands = List.copyOf(commandsByKey.values());
+            Deque<Submission> unanswered = new ArrayDeque<>(commandsByKey.values());
             commandsByKey.clear();
             batchBytes = 0;
-            runningBatch = executor.submit(() -> {
-                pipeline.executeCommands(commands, handler);
-                return commands.size();
-            });
+            runningBatch = executor.submit(() -> runBatch(unanswered));
+        }
+
+        private int runBatch(Deque<Submission> unanswered) throws IOException, InterruptedException {
+            List<List<byte[]>> commands =
+                    unanswered.stream().map(Submission::command).toList();
+            try {
+                pipeline.executeCommands(commands, (command, reply) -> {
+                    unanswered.removeFirst();
+                    handler.handleReply(command, reply);
+                });
+            } catch (ClientException failure) {
+                OptionalLong lineNumber = unanswered.getFirst().lineNumber;
+                if (lineNumber.isEmpty()) {
+                    throw failure;
+                }
+                throw new IOException(
+                        "line %d: %s; the lines near it may or may not be stored"
+                                .formatted(lineNumber.getAsLong(), failure.getMessage()),
+                        failure);
+            }
+            return commands.size();
         }
 
         void awaitBatch() throws IOException, InterruptedException {

@@ -1,6 +1,10 @@
 package dev.tessaline.server.jsonlines;
 
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Counts the records of an export or import. Thread-safe. */
@@ -10,6 +14,25 @@ public final class TransferProgress {
     private final LongAdder byteCount = new LongAdder();
     private final LongAdder expiredCount = new LongAdder();
     private final LongAdder supersededCount = new LongAdder();
+
+    private final Map<String, LongSummaryStatistics> lineNumbersByWarning = new LinkedHashMap<>();
+
+    synchronized void addWarning(long lineNumber, String warning) {
+        lineNumbersByWarning
+                .computeIfAbsent(warning, _ -> new LongSummaryStatistics())
+                .accept(lineNumber);
+    }
+
+    /** Returns one message per kind of warning, with its first line and its count. */
+    public synchronized List<String> formatWarnings() {
+        return lineNumbersByWarning.entrySet().stream()
+                .map(entry -> {
+                    LongSummaryStatistics lines = entry.getValue();
+                    String others = lines.getCount() == 1 ? "" : " and %d more".formatted(lines.getCount() - 1);
+                    return "warning: line %d%s: %s".formatted(lines.getMin(), others, entry.getKey());
+                })
+                .toList();
+    }
 
     void countRecord(long sizeBytes) {
         recordCount.increment();

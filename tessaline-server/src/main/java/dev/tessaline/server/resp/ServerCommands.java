@@ -1,5 +1,6 @@
 package dev.tessaline.server.resp;
 
+import java.util.stream.Stream;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.store.VersionedValue;
@@ -58,7 +59,7 @@ final class ServerCommands {
                 new Command("info", -1, this::runInfo),
                 new Command("time", 1, this::runTime),
                 new Command("tessaline", -2, Command.Category.ADMIN, this::runAdminCommand),
-                Command.createContainer("config", List.of(new Command("get", -3, ServerCommands::runConfigGet))));
+                Command.createContainer("config", List.of(new Command("get", -3, this::runConfigGet))));
     }
 
     private void runInfo(Request request) {
@@ -110,11 +111,21 @@ final class ServerCommands {
                 Reply.ofText(Long.toString(micros % MICROS_PER_SECOND))));
     }
 
-    private static void runConfigGet(Request request) {
+    private Stream<Map.Entry<String, String>> listSettings() {
+        if (!server.isServing()) {
+            return CONFIGURATION.stream();
+        }
+        long leadMillis =
+                server.getBackend().services().getFirst().getMaxEventTimeLead().toMillis();
+        return Stream.concat(
+                CONFIGURATION.stream(), Stream.of(Map.entry("max-event-time-lead-ms", Long.toString(leadMillis))));
+    }
+
+    private void runConfigGet(Request request) {
         List<GlobPattern> patterns = IntStream.range(2, request.getArgumentCount())
                 .mapToObj(index -> new GlobPattern(request.getKeyword(index).getBytes(StandardCharsets.UTF_8)))
                 .toList();
-        request.complete(Reply.ofMap(CONFIGURATION.stream()
+        request.complete(Reply.ofMap(listSettings()
                 .filter(setting -> patterns.stream()
                         .anyMatch(pattern -> pattern.matches(setting.getKey().getBytes(StandardCharsets.UTF_8))))
                 .map(setting -> Map.entry(setting.getKey(), Reply.ofText(setting.getValue())))

@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tessaline.core.replication.EventTimeWrite;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.zip.GZIPOutputStream;
 import net.jqwik.api.EdgeCasesMode;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -21,12 +24,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class JsonLinesTest {
     private static final String VALID_LINE =
-            "{\"key\":\"k\",\"value_base64\":\"/wA=\",\"expires_at_ms\":5,\"event_time_ms\":7}\n";
+            "{\"key\":\"k\",\"value_base64\":\"/wA=\",\"expires_at_ms\":1900000000000,\"event_time_ms\":7}\n";
 
     @Property(seed = "1", tries = 300, edgeCases = EdgeCasesMode.NONE)
-    void binaryRecordsRoundTrip(@ForAll byte[] key, @ForAll byte[] value, @ForAll @LongRange(min = -1) long timeMillis)
+    void binaryRecordsRoundTrip(
+            @ForAll byte[] key,
+            @ForAll byte[] value,
+            @ForAll @LongRange(min = 1_700_000_000_000L) long expiresAtMillis,
+            @ForAll @LongRange(min = -1, max = EventTimeWrite.MAX_EVENT_TIME_MILLIS) long eventTimeMillis)
             throws IOException {
-        checkRoundTrip(new ExportedRecord(key, value, timeMillis, timeMillis / 2));
+        checkRoundTrip(new ExportedRecord(key, value, expiresAtMillis, eventTimeMillis));
     }
 
     @Property(seed = "2", tries = 300)
@@ -37,7 +44,8 @@ class JsonLinesTest {
 
     @Test
     void writesTextAsTextAndBinaryAsBase64() throws IOException {
-        byte[] line = JsonLineCodec.encodeLine(new ExportedRecord(new byte[] {'k'}, new byte[] {-1, 0}, 5, 7));
+        byte[] line = JsonLineCodec.encodeLine(
+                new ExportedRecord(new byte[] {'k'}, new byte[] {-1, 0}, 1_900_000_000_000L, 7));
 
         assertThat(line).asString(UTF_8).isEqualTo(VALID_LINE);
     }
@@ -65,6 +73,9 @@ class JsonLinesTest {
             {"key":"k","value_base64":"!"}                 | field 'value_base64' is not Base64
             {"key":"k","value":"\\ud800"}                  | expected one valid JSON object
             {"key":"k","value":"v","expires_at_ms":1.5}    | field 'expires_at_ms' must be a non-negative integer
+            {"key":"k","value":"v","expires_at_ms":1.9e9}  | got 1900000000 (1970-01-22T23:46:40Z), which looks like seconds
+            {"key":"k","value":"v","expires_at_ms":0}      | omit the field for no expiry
+            {"key":"k","value":"v","event_time_ms":1.8e15} | got 1800000000000000, which looks like microseconds
             """)
     void namesLineAndCauseOfInvalidRecord(String line, String expectedMessage) {
         assertThatThrownBy(() -> readRecords((VALID_LINE + "\n" + line).getBytes(UTF_8)))
@@ -76,7 +87,7 @@ class JsonLinesTest {
     @ParameterizedTest
     @ValueSource(strings = {"1800000000000.0", "1.8e12", "\"1800000000000\""})
     void acceptsIntegerTimeInAnyNotation(String time) throws IOException {
-        assertThat(readRecords(VALID_LINE.replace(":5", ":" + time).getBytes(UTF_8)))
+        assertThat(readRecords(VALID_LINE.replace(":1900000000000", ":" + time).getBytes(UTF_8)))
                 .extracting(ExportedRecord::expiresAtMillis)
                 .containsExactly(1_800_000_000_000L);
     }
@@ -86,6 +97,50 @@ class JsonLinesTest {
         byte[] latin1Text = (VALID_LINE + "{\"key\":\"k\",\"value\":\"é\"}").getBytes(StandardCharsets.ISO_8859_1);
 
         assertThatThrownBy(() -> readRecords(latin1Text)).hasMessageStartingWith("line 2: the text is not UTF-8");
+    }
+
+    @Test
+    void namesCompressedAndBinaryFiles() throws IOException {
+        var compressed = new ByteArrayOutputStream();
+        try (var output = new GZIPOutputStream(compressed)) {
+            output.write(VALID_LINE.getBytes(UTF_8));
+        }
+
+        assertThatThrownBy(() -> readRecords(compressed.toByteArray()))
+                .hasMessage("line 1: the file is compressed with gzip; use 'gunzip -c FILE | tessaline import'");
+        assertThatThrownBy(() -> readRecords(VALID_LINE.getBytes(StandardCharsets.UTF_16)))
+                .hasMessageStartingWith("line 1: the text is UTF-16");
+        assertThatThrownBy(() -> readRecords(new byte[100])).hasMessageStartingWith("line 1: the file has NUL bytes");
+        assertThatThrownBy(() -> readRecords(new byte[60 << 20])).hasMessageContaining("the line exceeds");
+    }
+
+    @Test
+    void warnsOfUnusualTimesThatAnExportCanContain() {
+        long nowMillis = 1_000_000_000_000L;
+        long hourMillis = 3_600_000;
+        var progress = new TransferProgress();
+        var filter = new ImportTimeFilter(nowMillis, hourMillis, progress);
+        var record = new ExportedRecord(new byte[1], new byte[1], nowMillis + hourMillis, nowMillis + hourMillis);
+
+        assertThat(filter.filterRecord(record, 1))
+                .as("expired only by the local clock")
+                .isSameAs(record);
+        assertThat(filter.filterRecord(record.withEventTime(nowMillis + 23 * hourMillis), 2)
+                        .eventTimeMillis())
+                .isBetween(nowMillis, nowMillis + 60_000);
+        assertThat(filter.filterRecord(record.withEventTime(7), 3).eventTimeMillis())
+                .isEqualTo(7);
+        assertThat(filter.filterRecord(new ExportedRecord(new byte[1], new byte[1], Long.MAX_VALUE, 7), 4))
+                .isNotNull();
+        assertThat(filter.filterRecord(new ExportedRecord(new byte[1], new byte[1], nowMillis, 7), 5))
+                .isNull();
+        assertThat(progress.formatWarnings())
+                .satisfiesExactly(
+                        warning -> assertThat(warning).startsWith("warning: line 2: event_time_ms is further ahead"),
+                        warning -> assertThat(warning)
+                                .startsWith("warning: line 3 and 1 more: event_time_ms looks like seconds"),
+                        warning -> assertThat(warning)
+                                .startsWith("warning: line 4: expires_at_ms looks like microseconds"));
     }
 
     @Test

@@ -11,6 +11,7 @@ import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,11 @@ final class MemoryService implements KeyValueService {
 
     void releaseBlocked() {
         loop.execute(() -> runInReverse(blockedResults));
+    }
+
+    @Override
+    public Duration getMaxEventTimeLead() {
+        return Duration.ofSeconds(7);
     }
 
     @Override

@@ -107,6 +107,7 @@ class RespServerTest {
         assertThat(client.runInline("PTTL a")).isEqualTo(":10000");
         assertThat(client.runInline("SET a w")).isEqualTo("+OK");
         assertThat(client.runInline("GETRECORD a")).isEqualTo("*[w, :-1, :-1]");
+        assertThat(client.runInline("CONFIG GET max-event-*")).isEqualTo("*[max-event-time-lead-ms, 7000]");
         assertThat(client.runInline("TIME")).startsWith("*[%d, ".formatted(TestServer.NOW_MILLIS / 1000));
     }
 
