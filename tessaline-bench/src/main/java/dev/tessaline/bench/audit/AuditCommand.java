@@ -109,7 +109,12 @@ public final class AuditCommand implements Callable<Integer> {
     }
 
     private ClusterSettings createClusterSettings() {
-        return new ClusterSettings(directory.toAbsolutePath(), memory, List.of(), List.of("--max-event-time-lead-ms=" + CommandMix.REQUIRED_LEAD.toMillis()), "-XX:TieredStopAtLevel=1");
+        return new ClusterSettings(
+                directory.toAbsolutePath(),
+                memory,
+                List.of(),
+                List.of("--max-event-time-lead-ms=" + CommandMix.REQUIRED_LEAD.toMillis()),
+                "-XX:TieredStopAtLevel=1");
     }
 
     private void recordRunningCluster(Recording recording) throws IOException, InterruptedException {

@@ -11,8 +11,8 @@ import java.util.stream.Stream;
 
 /** Creates random pipelines. Each key prefix exercises one group of promises. Thread-safe. */
 final class CommandMix {
-/** The limit on event times that the nodes need, also while their clocks are hours behind. */
-static final Duration REQUIRED_LEAD = Duration.ofDays(1);
+    /** The limit on event times that the nodes need, also while their clocks are hours behind. */
+    static final Duration REQUIRED_LEAD = Duration.ofDays(1);
 
     /** Keys that get a value before the first fault. Scans and exports are checked on these. */
     static final List<String> PRELOADED_KEYS =

@@ -1,6 +1,5 @@
 package dev.tessaline.server.resp;
 
-import java.util.stream.Stream;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.store.VersionedValue;
@@ -20,6 +19,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The commands that describe or administer this node. */
 final class ServerCommands {

@@ -102,7 +102,9 @@ final class DisasterRecovery {
                 && value.expiresAtMillis() <= node.getHost().getWallTimeMicros() / 1000;
         VersionedValue stored = node.getStoredValue(key);
         return value.equals(stored)
-                || ((expired || value.isTombstone()) && stored == null && !value.version().hasReportHistory())
+                || ((expired || value.isTombstone())
+                        && stored == null
+                        && !value.version().hasReportHistory())
                 || (expired && VersionedValue.createTombstone(value.version()).equals(stored));
     }
 

@@ -1,0 +1,60 @@
+# Cluster time
+
+## Problem
+
+In 0.3.0 the coordinator's wall clock set versions and decided expiry. One node that was a year ahead deleted every 30-day key that
+it read, and each key that it wrote ignored its reports for a year. At two hours behind, `SET EX 3600` was born expired. A sender
+could do the same for 24 hours. The simulator missed all of it: it skewed clocks, but treated an expiry as a delete at any time.
+
+## The rule
+
+These options were decided by counterexample. Only the last was built.
+
+| Option | Outcome |
+|---|---|
+| Stop a node whose clock is off | The damage precedes the detection, and a wrong clock plus a dead rack is an outage. |
+| Each replica judges expiry | With two replies that differ, nobody can say which is right. It does nothing for versions. |
+| Wall clocks in heartbeats, then the median | A one-way message has no upper bound on its age, so two late heartbeats look like two slow racks. A node's subjects need not cover all racks, and 0.3.0 rejects a longer heartbeat. |
+| Round trips, and the median of intervals (chosen) | A delay widens an interval, and a silent rack is an unbounded one. The estimate is clamped into the median, so it never moves away from the true time. It costs two requests per node and second, at 3 nodes as at 30. |
+
+One node per rack is too few for a large step. With one wrong clock in each of two racks of 333, some node of 1,000 would draw both
+within minutes. So a step over 100 ms needs five nodes per rack.
+
+## Two racks that disagree
+
+The nodes' earlier cluster times break the tie. "The later time wins" looked right, because monotonic clocks only stop. But one
+racing clock would then expire every key. So a time that its own wall clock confirms wins, and otherwise the time is an interval.
+
+Refusing everything then would lose two-of-three availability after a power loss, which is when clocks are most often wrong. So
+requests run if both ends of the interval give one answer. A plain `SET` does not quite: its timestamp orders it against a later
+first report. It takes the earlier end, which cannot freeze the key. A persisted lower bound would settle the case of a clock that
+resets to 1970. We left it out: it needs a periodic sync, and is wrong after clocks have been corrected backwards.
+
+Relative expiries and the event-time limit moved from the RESP layer into the coordinator. There a request can wait for the time
+without losing its position among those of its key, and the simulator runs the same code.
+
+## Paused machines
+
+A suspend shows as a jump of the wall clock against the monotonic one, which each reading of the time checks. The first version
+reacted only to forward jumps and still offered its old time to peers. A wall clock that was corrected during the suspend would
+have hidden it, and a restarting peer could have adopted the old time.
+
+If both clocks stop, the node cannot know until its next round. Putting the time in every frame would close that, but lets one node
+push all others forward. Instead a store that depends on the time carries its deadline, and the other replicas refuse a passed one.
+That protects acknowledged writes. Reads can still see a late expiry for a second.
+
+## Reports
+
+A replica now answers a new report with the version that superseded it, at the cost of one header lookup. Counting in the storage
+engine would be free, but counts three times and cannot tell a client from repair. That answer also made a reset of frozen keys
+possible. Versions only rise, so later reports share the timestamp of a restored one and are ordered by their write ids. Doing that
+automatically would let a duplicate revive a deleted vehicle, because the true time of its `DEL` is lost.
+
+An export can hold event times that the new limit refuses. Exempting `RESTOREREPORT` would copy frozen keys into the new cluster,
+so `import` lowers them and says so.
+
+## Checks
+
+`TimeChecker` compares expiry, report order and the limit with true time in about half of all seeds. Its first 10,000 seeds had no
+wrong answer. Three failed because the recovery check did not expect a key to expire and be purged during a recovery. In two, its
+hundreds of keys made each background comparison cost about 6 s of a 5 KB/s throttle, which slowed a move past its deadline.
