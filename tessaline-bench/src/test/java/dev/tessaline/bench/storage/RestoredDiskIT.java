@@ -51,11 +51,11 @@ class RestoredDiskIT {
                 restored.resume();
                 writeKeys(restored, order.toString());
                 NodeProcess.killAll(cluster.getNodes());
-                restored.deleteData();
-                Commands.run("cp", "-a", backup, data);
                 if (rebooted) {
                     restored.deleteDiskProof();
+                    restored.deleteData();
                 }
+                Commands.run("cp", "-a", backup + "/.", data);
 
                 for (NodeProcess node : order) {
                     node.start();

@@ -7,6 +7,7 @@ import dev.tessaline.core.node.NodeListener.StopReason;
 import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.simulator.disk.DiskImage;
 import dev.tessaline.simulator.node.SimulatedNode;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +30,10 @@ class CloneScenarioTest {
         Map<String, Integer> valueIds = scenario.writeKeys(original);
         scenario.assertKeyIsRefused(clone);
 
+        // The clone reaches its second witness before gossip reveals it to the original.
+        scenario.network.heal();
+        scenario.network.drop(OwnershipScenario.matchGossip(original));
+        scenario.cluster.runFor(Duration.ofSeconds(2));
         scenario.network.heal();
         scenario.cluster.awaitSettled();
 
