@@ -75,6 +75,8 @@ reservation of its two sources, since the reserved epoch may be in use already.
 
 ## Requiring both witnesses
 
+This was the decision up to 0.3.0; [restart-proof.md](restart-proof.md) reverses it.
+
 By default a restarted node with an intact directory votes after hearing from one witness, because two live replicas of
 three must serve. An undetectable block-level rollback then can lose a write. `--require-both-witnesses` refuses requests
 instead (`requireBothWitnessesRefusesRequestsInsteadOfLosingAWrite`). It is off by default: a restart while one replica is

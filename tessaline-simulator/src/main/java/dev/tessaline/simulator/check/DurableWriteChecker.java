@@ -50,9 +50,16 @@ final class DurableWriteChecker {
                         || holders.stream().anyMatch(holder -> holder.getId().equals(pending.node())));
     }
 
+    /** The other process of a cloned node may answer that it is not receiving, and the node is then not counted. */
+    private static boolean hasOtherHost(NodeRegistry nodes, Vote vote) {
+        return nodes.getAllNodes().stream()
+                .anyMatch(node -> !node.equals(vote.node()) && node.getId().equals(vote.nodeId()));
+    }
+
     private static boolean isUndisputedPending(NodeRegistry nodes, List<Vote> votes, Vote candidate) {
         int rack = candidate.node().getRack();
         return candidate.state().role() == Role.PENDING
+                && !hasOtherHost(nodes, candidate)
                 && votes.stream()
                         .allMatch(
                                 vote -> vote.state().descriptor().getEntry(rack).equals(candidate.getEntry()))

@@ -1,0 +1,70 @@
+# A restart proves its disk, or asks both witnesses
+
+## Problem
+
+Up to 0.3.0, a node voted after hearing from one witness unless something showed that its directory was old: a marker with
+another inode or creation time, or a peer that remembered a later position. Neither sees a volume snapshot while the peer
+that knows better is down. Against 0.3.0, `RestoredDiskIT` gets answers from a restored node and a lagging one, both with a
+snapshot (the marker kept by a hard link) and with `cp -a` over the existing files. In the `clone` audit, the minority answered 502 of
+1,303 calls, the history was not linearizable, and the clone stayed after the heal.
+
+## Options
+
+Only the first two and the last were built; the others failed by argument.
+
+| Evidence | Verdict |
+|---|---|
+| Anything inside the directory | A snapshot restores it too. |
+| Always ask both witnesses | Safe, but a killed process would not serve with two of three replicas up. It remains as `--require-both-witnesses`. |
+| Poll the peers for longer | The peer that knows may be the one that is down. |
+| The boot id, stored in the directory | Misses a restore without a reboot. |
+| A record of a clean stop, on another disk | Misses every crash, and machine snapshots include that disk. |
+| A mapped file on tmpfs with the durable positions | Chosen. An update takes 8 to 9 ns (four loops of 50 M on a busy host), once per sync. |
+
+The price is that a machine that reboots while another replica is down waits for it. If that replica lost its disk, its
+takeover and the restart wait for each other. Nothing can end that wait safely, because it looks exactly like damage in two
+racks, so the operator has `confirm-disk`, and `--trust-disk` says it in advance.
+
+## Details that matter
+
+- **No restart may turn unproved into proved.** The file stores the verdict, and says PROVED only once the marks on the ranges
+  are durable. The marks then carry the doubt across later restarts.
+- **Positions alone are not enough.** A directory that ran elsewhere and was rolled back there can be ahead of this machine's
+  file. So the file names one opening, by the random epoch id of the change log. While the next id becomes durable, both are
+  accepted, so a kill at that moment loses nothing. A file lock takes the place of a process id, which containers reuse.
+- **The position is stored before a frame is visible,** not just before its acknowledgement: a read can count a replica as
+  holding a value.
+- **A reboot must keep its repair cursors.** 0.3.0 dropped them for a copy, whose files need not be of one instant, and then
+  compared every key: 32 to 44 s per 20 M keys. That is too slow for every reboot. The parts now check each other instead. The
+  metadata counts the table loads, which bypass the log, at the cost of one more flush per load. The tables record the log
+  position that their checkpoint relied on.
+- **A confirmation names a process.** A delayed datagram could otherwise confirm a disk that was restored afterwards.
+
+## Clones
+
+Requiring both witnesses gives one majority, but not a quiet heal. Each of the first three rules has a mutation that fails
+`CloneScenarioTest`.
+
+| Without the rule | Rule |
+|---|---|
+| The original hears of the clone's higher generation, and exits. | The processes compare ranks, and one that votes outranks one that does not. |
+| The clone leaves a restart entry at its one witness, which deposes the original after the heal. | An unproved node writes no entry until both witnesses answer, like Raft's pre-vote. |
+| The clone can reach its second witness before gossip reveals it. | After a silent witness, a node at a new address waits 5 s. |
+| A restart of the original counts as stale, because a peer saw the clone's generation. | A proved directory ignores later generations. If the clone voted, either witness deposes the original. |
+
+A clone that restarts during the partition may no longer know its original's address. It can then win the race; it has
+caught up from both witnesses by then, so that costs no write. Two processes with the same address never meet.
+
+## Simulation
+
+Schedules now reboot a third of the crashed nodes, roll disks back with default settings, start clones, and confirm disks that
+were not restored. Trusting an unproved directory, as 0.3.0 did, fails `LOST_STORE` at seed 50. Clearing the marks at a second
+restart survived 2,000 seeds, so a directed test covers it.
+
+Seven of the first 4,400 seeds with name conflicts deadlocked. `confirm-disk` refused a name that two members had, and the
+loser of the conflict could not leave until the range that waited for the confirmation was served. The node that receives
+the command now takes an ambiguous name to mean itself.
+
+One of the next 10,000 seeds failed `P1_DURABLE_WRITE` with 2 of 4 copies. A clone was receiving a range, and its original, as
+the coordinator, answered for their node that it was not. P1 does not count such a node, and two racks had the write, so the
+checker now leaves a cloned receiver out of that count. The checks of two racks and of lost stores still include it.
