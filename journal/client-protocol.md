@@ -60,6 +60,8 @@ reads what it scans sends long runs of one node's slots. Evidence is counted in 
 
 ## Overload: slow down or refuse
 
+The error codes, limits and redirects of this page were later replaced; see [client-limits.md](client-limits.md).
+
 A bulk loader on one connection and an overloaded open-loop client look the same to the server. Refusing would break
 `redis-cli --pipe`, so a single connection is slowed down at 1,024 unanswered keys, and `TRYAGAIN` starts when the
 connections of a data loop together exceed 8,192. Refused commands keep their position in the connection's window, which
