@@ -11,6 +11,7 @@ public record DescriptorLimits(long descriptorCount) {
     /** What the JVM, its event loops and an empty store hold. */
     private static final int BASE_DESCRIPTOR_COUNT = 256;
 
+    private static final int CLIENT_PERCENT = 55;
     private static final int MAX_HTTP_CONNECTIONS = 128;
     private static final int MAX_PEER_HANDSHAKES = 4096;
 
@@ -21,11 +22,11 @@ public record DescriptorLimits(long descriptorCount) {
 
     /** Returns the lowest descriptor limit that allows {@code clientCount} clients. */
     public static long getRequiredDescriptorCount(int clientCount) {
-        return 2L * clientCount + BASE_DESCRIPTOR_COUNT;
+        return Math.ceilDiv(100L * clientCount, CLIENT_PERCENT) + BASE_DESCRIPTOR_COUNT;
     }
 
     public int getMaxClientCount() {
-        return Math.clamp((descriptorCount - BASE_DESCRIPTOR_COUNT) / 2, 1, Integer.MAX_VALUE);
+        return Math.clamp((descriptorCount - BASE_DESCRIPTOR_COUNT) * CLIENT_PERCENT / 100, 1, Integer.MAX_VALUE);
     }
 
     public int getMaxHttpConnectionCount() {
