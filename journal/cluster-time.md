@@ -57,4 +57,5 @@ so `import` lowers them and says so.
 
 `TimeChecker` compares expiry, report order and the limit with true time in about half of all seeds. Its first 10,000 seeds had no
 wrong answer. Three failed because the recovery check did not expect a key to expire and be purged during a recovery. In two, its
-hundreds of keys made each background comparison cost about 6 s of a 5 KB/s throttle, which slowed a move past its deadline.
+hundreds of keys made a comparison cost 9 s of a 5 KB/s throttle, and repeated comparisons between two healthy nodes slowed a move
+past its deadline. Sharing the throttle by bytes between its priorities did not help, because those comparisons had the higher one.
