@@ -161,8 +161,10 @@ class SecurityIT {
         }
     }
 
+    /** Netty reads this algorithm only with Bouncy Castle, which tests have on their class path and nodes do not. */
     private static X509Bundle createIdentity(X509Bundle authority) throws Exception {
         return new CertificateBuilder()
+                .algorithm(CertificateBuilder.Algorithm.ed25519)
                 .subject("CN=node")
                 .addSanIpAddress("127.0.0.1")
                 .buildIssuedBy(authority);
