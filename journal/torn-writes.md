@@ -36,8 +36,9 @@ the ranges that a scan finds occupied. A takeover discards a copy only once both
 
 Keeping the files was not enough. The purge bounds are metadata too, and a copy with initial bounds counts as older than every
 purge: recovery erased it before merging the survivor. `recoverLosesNothingIfTwoRacksLostOnlyMetadata` fails with `STALE_QUORUM`
-that way. The copy's highest timestamp cannot stand in for the bound, since the purged deletion may have been the last write.
-The copy gets the time of the start instead. A clock that is then behind the last purge round brings the loss back.
+that way. The copy now gets its highest timestamp plus 1 s as its bound. The wall clock was tried first, but a wrong one would have
+spread into later versions. One case remains: if the purged deletion was the node's last write and the log was truncated since,
+recovery still prefers the survivor. It then loses only writes that repair had not delivered although all three replicas ran the purge.
 
 Two such nodes still need `recover`. Letting them vote after asking both witnesses was rejected: if both had forgotten a handoff
 that the third never saw, the three would form a second quorum.

@@ -70,7 +70,7 @@ public final class RepairService {
         this.barrier = storage.barrier;
         this.peers = new PeerRpc(rpc, cluster);
         this.copy = new LocalCopy(settings, environment, storage.records, storage.metadata, publishedRanges);
-        copy.forgetUnreliableState(storage.disk, environment.clock().getWallTimeMicros());
+        copy.forgetUnreliableState(storage.disk);
         RepairSettings.Streaming streaming = settings.streaming();
         this.rate = new StreamingRate(environment, barrier, clientActivity, streaming.bytesPerSecond());
         this.sendThrottle = new Throttle(environment, streaming.maxConcurrentChunks(), rate, () -> false);

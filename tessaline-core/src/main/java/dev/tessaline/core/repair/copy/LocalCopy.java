@@ -133,12 +133,13 @@ public final class LocalCopy {
      * Forgets what may claim more than the records hold after corruption.
      * The writes precede those of the ownership protocol, and a failed one is repeated by the next save.
      */
-    public void forgetUnreliableState(DiskInspection disk, long wallTimeMicros) {
+    public void forgetUnreliableState(DiskInspection disk) {
         if (disk.condition() == DiskCondition.CORRUPT) {
             cursors.removeCursorsOfAllPeers((_, covered) -> covered);
             cursors.save(_ -> {});
             bounds.update(RangeSet.ALL, _ -> PurgeBounds.INITIAL);
-            bounds.update(disk.salvagedRanges(), _ -> PurgeBounds.createForSalvagedCopy(wallTimeMicros));
+            bounds.update(
+                    disk.salvagedRanges(), _ -> PurgeBounds.createForSalvagedCopy(disk.maxSalvagedTimestampMicros()));
             bounds.save(_ -> {});
             gaps.removeGaps(RangeSet.ALL);
             gaps.save(_ -> {});

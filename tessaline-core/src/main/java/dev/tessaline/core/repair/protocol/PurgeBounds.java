@@ -22,6 +22,9 @@ import dev.tessaline.core.wire.WireWriter;
 public record PurgeBounds(long promise, long replicatedRound, long purgedRound, boolean partial) implements Encodable {
     public static final PurgeBounds INITIAL = new PurgeBounds(0, 0, 0, false);
 
+    /** Each round exceeds the previous one by at least 1, so repeated rounds get ahead of the timestamps of their tombstones. */
+    private static final long MAX_ROUND_LEAD = 1_000_000;
+
     public PurgeBounds {
         if (purgedRound < 0 || purgedRound > replicatedRound || replicatedRound > promise) {
             throw new IllegalArgumentException(
@@ -39,8 +42,9 @@ public record PurgeBounds(long promise, long replicatedRound, long purgedRound, 
      * Returns the bounds of a copy that has lost its bounds but no record. Only a recovery reads such a copy, and with a
      * horizon below any earlier round it would erase the copy as outdated.
      */
-    public static PurgeBounds createForSalvagedCopy(long wallTimeMicros) {
-        return new PurgeBounds(wallTimeMicros, wallTimeMicros, 0, false);
+    public static PurgeBounds createForSalvagedCopy(long maxTimestampMicros) {
+        long round = maxTimestampMicros + MAX_ROUND_LEAD;
+        return new PurgeBounds(round, round, 0, false);
     }
 
     public static PurgeBounds decode(WireReader reader) {
