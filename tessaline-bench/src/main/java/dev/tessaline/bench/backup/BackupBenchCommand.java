@@ -148,7 +148,12 @@ public final class BackupBenchCommand implements Callable<Integer> {
     private LoadReport measureRestore(List<NodeAddress> nodes) throws IOException, InterruptedException {
         try (RespDriver driver = RespDriver.connect(nodes, DRIVER_SETTINGS)) {
             return new RunOptions(2).runScript(driver, workload.toWorkload().moveToNextKeys(), generator -> {
-                new BackupCommands(location).restoreBackup(nodes, () -> generator.startLoad(new Pacing.OpenLoop(rate)));
+                new BackupCommands(location).restoreBackup(nodes, () -> {
+                    // New nodes are slow under their first load, with or without a restore.
+                    generator.runPhase(
+                            "restore, new nodes", new Pacing.OpenLoop(rate), Duration.ofSeconds(baselineSeconds));
+                    generator.startLoad(new Pacing.OpenLoop(rate));
+                });
                 generator.endPhase("restore");
                 Thread.sleep(Duration.ofSeconds(baselineSeconds));
                 generator.endPhase("after the restore");

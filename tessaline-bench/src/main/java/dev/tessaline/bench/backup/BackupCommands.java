@@ -7,11 +7,17 @@ import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Runs {@code tessaline backup} commands for one location, and prints their rates. */
 record BackupCommands(String location) {
+    /** An action that may wait. */
+    interface Listener {
+        void run() throws InterruptedException;
+    }
+
     /** Runs {@code onEnded} as soon as the command has ended. */
     void createBackup(List<NodeAddress> nodes, boolean full, Runnable onEnded)
             throws IOException, InterruptedException {
@@ -30,12 +36,13 @@ record BackupCommands(String location) {
     }
 
     /** Runs {@code onLoading} once the command has verified the backup and begun to load it. */
-    void restoreBackup(List<NodeAddress> nodes, Runnable onLoading) throws IOException, InterruptedException {
+    void restoreBackup(List<NodeAddress> nodes, Listener onLoading) throws IOException, InterruptedException {
         double megabytesPerNode = fetchMegabytes("record_bytes") * Member.RACK_COUNT / nodes.size();
         long startNanos = System.nanoTime();
         Process process = Commands.createBuilder(
                         createCommand("restore", "--from=" + location, "--host=" + nodes.getFirst()))
                 .start();
+        CompletableFuture<Double> duration = process.onExit().thenApply(_ -> getSecondsSince(startNanos));
         String firstLines = process.inputReader()
                 .lines()
                 .takeWhile(line -> !line.contains("] restoring"))
@@ -46,7 +53,7 @@ record BackupCommands(String location) {
         if (process.waitFor() != 0) {
             throw new IOException("the restore failed: %s%n%s".formatted(firstLines, lastLines));
         }
-        double seconds = getSecondsSince(startNanos);
+        double seconds = duration.join();
         System.out.printf(
                 "Restore of %,.0f MB per node in %.1f s, of which about %.0f s to verify: %.0f MB/s per node%n",
                 megabytesPerNode, seconds, verifySeconds, megabytesPerNode / seconds);
@@ -71,8 +78,9 @@ record BackupCommands(String location) {
         return (double) (System.nanoTime() - startNanos) / 1e9;
     }
 
+    /** The command shares the generator's cores, where the start of a JVM would count as server latency. */
     private static List<String> createCommand(String... arguments) {
-        return Stream.concat(Stream.of(Commands.getLauncher(), "backup"), Stream.of(arguments))
+        return Stream.concat(Stream.of("chrt", "--idle", "0", Commands.getLauncher(), "backup"), Stream.of(arguments))
                 .toList();
     }
 }

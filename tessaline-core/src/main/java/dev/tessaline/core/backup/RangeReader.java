@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * read that completes after it began. So the range may move away or lose its other replicas during the reads.
  */
 public final class RangeReader implements LocalCopy.Writer {
+    /** Pages are smaller than those of a transfer, so that each keeps a core from clients for about a millisecond. */
+    private static final int PAGE_DIVISOR = 4;
+
     private final PullContext context;
     private final NodeId localId;
     private final SharedRanges sharedRanges;
@@ -57,16 +60,20 @@ public final class RangeReader implements LocalCopy.Writer {
 
     /** Reads the next chunk of records. */
     public void scanRecords(@Nullable Key afterKey, Callback<Page<KeyedValue>> callback) {
-        store.scan(range, afterKey, context.settings().chunkBytes(), checkAfterRead(callback));
+        store.scan(range, afterKey, getChunkBytes(), checkAfterRead(callback));
     }
 
     public void scanHeaders(@Nullable Key afterKey, Callback<Page<RecordHeader>> callback) {
-        store.scanHeaders(range, afterKey, context.settings().pageHeaderCount(), checkAfterRead(callback));
+        store.scanHeaders(
+                range,
+                afterKey,
+                Math.ceilDiv(context.settings().pageHeaderCount(), PAGE_DIVISOR),
+                checkAfterRead(callback));
     }
 
     /** Reads the records of as many of {@code keys} as fill a chunk. */
     public void readRecords(List<Key> keys, Callback<KeyLookup.Result> callback) {
-        KeyLookup.readRecords(store, keys, context.settings().chunkBytes(), checkAfterRead(callback));
+        KeyLookup.readRecords(store, keys, getChunkBytes(), checkAfterRead(callback));
     }
 
     public void close() {
@@ -85,6 +92,10 @@ public final class RangeReader implements LocalCopy.Writer {
     @Override
     public void abort(Exception cause) {
         open = false;
+    }
+
+    private int getChunkBytes() {
+        return Math.ceilDiv(context.settings().chunkBytes(), PAGE_DIVISOR);
     }
 
     private void catchUpWithNextPeer(Iterator<NodeId> peers, RangeSet remaining, String problem, Completion outcome) {

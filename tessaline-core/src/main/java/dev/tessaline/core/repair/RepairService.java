@@ -113,7 +113,7 @@ public final class RepairService {
         metrics.registerGauge(
                 "streaming_limit_bytes_per_second",
                 "The streaming rate that client latency allows",
-                rate::getBytesPerSecond);
+                () -> rate.getBytesPerSecond(StreamingRate.Policy.URGENT));
     }
 
     public RangeTransfer getRangeTransfer() {

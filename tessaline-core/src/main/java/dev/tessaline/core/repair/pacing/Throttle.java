@@ -30,6 +30,7 @@ public final class Throttle {
     private final Environment environment;
     private final int maxRunningCount;
     private final StreamingRate rate;
+    private final StreamingRate.Policy policy;
     private final BooleanSupplier pauseCondition;
     private final Queue<Consumer<Permit>> transferTasks = new ArrayDeque<>();
     private final Queue<Consumer<Permit>> backgroundTasks = new ArrayDeque<>();
@@ -41,9 +42,19 @@ public final class Throttle {
     private boolean dispatchScheduled;
 
     public Throttle(Environment environment, int maxRunningCount, StreamingRate rate, BooleanSupplier pauseCondition) {
+        this(environment, maxRunningCount, rate, StreamingRate.Policy.URGENT, pauseCondition);
+    }
+
+    public Throttle(
+            Environment environment,
+            int maxRunningCount,
+            StreamingRate rate,
+            StreamingRate.Policy policy,
+            BooleanSupplier pauseCondition) {
         this.environment = environment;
         this.maxRunningCount = maxRunningCount;
         this.rate = rate;
+        this.policy = policy;
         this.pauseCondition = pauseCondition;
         this.nextStartNanos = environment.clock().getTimeNanos();
         this.transferEndNanos = nextStartNanos;
@@ -65,7 +76,7 @@ public final class Throttle {
             released = true;
             runningCount--;
             long nowNanos = environment.clock().getTimeNanos();
-            long costNanos = rate.chargeBytes(byteCount);
+            long costNanos = rate.chargeBytes(byteCount, policy);
             nextStartNanos = nowNanos + Math.max(nextStartNanos - nowNanos, -BURST_NANOS) + costNanos;
             scheduleDispatch();
         }

@@ -1,6 +1,7 @@
 package dev.tessaline.server.backup.task;
 
 import dev.tessaline.core.backup.BackupService;
+import dev.tessaline.core.repair.pacing.StreamingRate;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.wire.Empty;
@@ -24,12 +25,14 @@ final class TaskControl {
 
     private final BackupService service;
     private final Executor controlLoop;
+    private final StreamingRate.Policy policy;
     private final AtomicLong processedBytes = new AtomicLong();
     private volatile long lastPollNanos = System.nanoTime();
 
-    TaskControl(BackupService service, Executor controlLoop) {
+    TaskControl(BackupService service, Executor controlLoop, StreamingRate.Policy policy) {
         this.service = service;
         this.controlLoop = controlLoop;
+        this.policy = policy;
     }
 
     /** Adapts {@code callback} to an operation without a result. */
@@ -63,7 +66,7 @@ final class TaskControl {
     /** Counts {@code byteCount} as progress, and waits until the streaming rate allows more. */
     void pace(long byteCount) throws IOException {
         processedBytes.addAndGet(byteCount);
-        awaitCompletion(completion -> service.pace(byteCount, () -> completion.onComplete(null)));
+        awaitCompletion(completion -> service.pace(policy, byteCount, () -> completion.onComplete(null)));
     }
 
     void runOnControlLoop(Runnable action) {

@@ -2,6 +2,7 @@ package dev.tessaline.server.backup.task;
 
 import dev.tessaline.core.backup.BackupService;
 import dev.tessaline.core.backup.KeyReplacer;
+import dev.tessaline.core.repair.pacing.StreamingRate;
 import dev.tessaline.server.backup.format.DamagedFileException;
 import dev.tessaline.server.backup.format.FileNames.Stage;
 import dev.tessaline.server.backup.format.PartSummary;
@@ -64,7 +65,10 @@ final class TaskRunner implements AutoCloseable {
                     createFailure("%d tasks are waiting already".formatted(MAX_TASK_COUNT), false));
         }
         Run run = runs.computeIfAbsent(task.id(), _ -> {
-            var control = new TaskControl(service, controlLoop);
+            var control = new TaskControl(
+                    service,
+                    controlLoop,
+                    task.kind() == Task.Kind.LOAD ? StreamingRate.Policy.URGENT : StreamingRate.Policy.DEFERRABLE);
             return new Run(control, CompletableFuture.supplyAsync(() -> runTask(task, control), threads));
         });
         run.control.recordPoll();
