@@ -32,15 +32,23 @@ final class QuorumCatchUp implements RangePull.Listener {
     private final PullContext context;
     private final NodeId localId;
     private final PeerSession session;
+    private final Runnable onProgress;
     private final Completion outcome;
     private List<Interval<CopyState>> firstStates = List.of();
     private @Nullable ChangeCursor head;
     private RangeSet unpulledRanges;
 
-    QuorumCatchUp(PullContext context, NodeId localId, NodeId peer, RangeSet ranges, Completion outcome) {
+    QuorumCatchUp(
+            PullContext context,
+            NodeId localId,
+            NodeId peer,
+            RangeSet ranges,
+            Runnable onProgress,
+            Completion outcome) {
         this.context = context;
         this.localId = localId;
-        this.session = new PeerSession(context, peer, ranges, Priority.TRANSFER, 0, outcome::onComplete);
+        this.session = new PeerSession(context, peer, ranges, Priority.BACKGROUND, 0, outcome::onComplete);
+        this.onProgress = onProgress;
         this.outcome = outcome;
         this.unpulledRanges = ranges;
     }
@@ -83,6 +91,7 @@ final class QuorumCatchUp implements RangePull.Listener {
     }
 
     private void finishRanges(RangeSet ranges) {
+        onProgress.run();
         unpulledRanges = unpulledRanges.subtract(ranges);
         if (unpulledRanges.isEmpty()) {
             session.requestDescription(session.getRanges(), description -> {

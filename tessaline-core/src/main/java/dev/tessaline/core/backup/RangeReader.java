@@ -39,6 +39,7 @@ public final class RangeReader implements LocalCopy.Writer {
     private final TokenRange range;
     private final RecordStore store;
     private @Nullable QuorumCatchUp catchUp;
+    private Runnable onProgress = () -> {};
     private boolean open = true;
     private boolean caughtUp;
 
@@ -50,8 +51,9 @@ public final class RangeReader implements LocalCopy.Writer {
         this.store = context.copy().getStore();
     }
 
-    /** Merges each part of the range from one other voting owner. The first operation. */
-    public void catchUp(Completion outcome) {
+    /** Merges each part of the range from one other voting owner. The first operation, which is long if it has to compare. */
+    public void catchUp(Runnable progressListener, Completion outcome) {
+        onProgress = progressListener;
         open = open && context.copy().addWriter(this);
         List<NodeId> peers = new ArrayList<>(sharedRanges.getRangesByPeer().keySet());
         Collections.shuffle(peers, context.environment().random());
@@ -108,6 +110,7 @@ public final class RangeReader implements LocalCopy.Writer {
                         localId,
                         peer,
                         shared,
+                        onProgress,
                         failure -> catchUpWithNextPeer(
                                 peers,
                                 failure == null ? remaining.subtract(shared) : remaining,

@@ -79,8 +79,10 @@ public final class BackupClient {
         // A real scan takes seconds, in which the range may move away.
         Duration scanDelay =
                 random.nextBoolean() ? Duration.ZERO : drawInterval().multipliedBy(3);
-        reader.catchUp(Completions.continueWith(
-                _ -> reader.close(), () -> loop.schedule(scanDelay, () -> checkPages(reader, null, requests))));
+        reader.catchUp(
+                () -> {},
+                Completions.continueWith(
+                        _ -> reader.close(), () -> loop.schedule(scanDelay, () -> checkPages(reader, null, requests))));
     }
 
     private void checkPages(RangeReader reader, @Nullable Key afterKey, Map<Key, ReplicaMonitor.Request> requests) {

@@ -48,7 +48,7 @@ final class CreateTask {
                 store, task.backupId(), settings.nodeName(), task.tokens(), task.parts(), settings.targetFileBytes());
         RangeReader reader = control.openResource(() -> control.getService().openReader(task.tokens()));
         try {
-            control.awaitCompletion(reader::catchUp);
+            control.awaitCompletion(completion -> reader.catchUp(control::recordProgress, completion));
             return writer.finish(new CreateTask(task, control, reader, writer).copyRecords());
         } finally {
             control.runOnControlLoop(reader::close);

@@ -54,6 +54,11 @@ final class TaskControl {
         return System.nanoTime() - lastPollNanos > POLL_TIMEOUT.toNanos();
     }
 
+    /** Shows that the task is not stuck, although it has no records yet. Any thread may call this method. */
+    void recordProgress() {
+        processedBytes.incrementAndGet();
+    }
+
     long getProcessedBytes() {
         return processedBytes.get();
     }
