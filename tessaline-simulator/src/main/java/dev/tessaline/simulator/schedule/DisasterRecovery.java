@@ -96,14 +96,14 @@ final class DisasterRecovery {
         context.scheduler.schedule(RECOVER_INTERVAL, this::repeatRecover);
     }
 
-    /** A value that expires during the recovery becomes a tombstone of its own version, which may then be purged. */
+    /** A value that expires during the recovery becomes a tombstone of its own version, whose purge may have begun. */
     private static boolean holdsRecord(SimulatedNode node, Key key, VersionedValue value) {
         boolean expired = value.expiresAtMillis() != VersionedValue.NO_EXPIRY
                 && value.expiresAtMillis() <= node.getHost().getWallTimeMicros() / 1000;
         VersionedValue stored = node.getStoredValue(key);
         return value.equals(stored)
                 || ((expired || value.isTombstone())
-                        && stored == null
+                        && (stored == null || stored.isTombstone())
                         && !value.version().hasReportHistory())
                 || (expired && VersionedValue.createTombstone(value.version()).equals(stored));
     }
