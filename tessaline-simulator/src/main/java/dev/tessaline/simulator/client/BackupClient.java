@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class BackupClient {
     private static final int MAX_INTERVAL_MILLIS = 1000;
 
+    /** The command line gives up on a stuck task after this time. */
+    private static final Duration TASK_TIMEOUT = Duration.ofSeconds(60);
+
     private final NodeRegistry nodes;
     private final ReplicaMonitor monitor;
     private final List<Key> keys;
@@ -76,6 +79,7 @@ public final class BackupClient {
                 .filter(key -> range.contains(key.getToken()))
                 .forEach(key -> requests.put(key, monitor.beginRequest(key)));
         RangeReader reader = service.openReader(range);
+        loop.schedule(TASK_TIMEOUT, reader::close);
         // A real scan takes seconds, in which the range may move away.
         Duration scanDelay =
                 random.nextBoolean() ? Duration.ZERO : drawInterval().multipliedBy(3);
