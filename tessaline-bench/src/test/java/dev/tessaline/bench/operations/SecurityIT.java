@@ -46,6 +46,10 @@ class SecurityIT {
             runTessaline("init", "--expect=3", host, tls, "--password=client").assertFailure(1, "NOPERM");
             runTessaline("init", "--expect=3", host, tls, "--admin-password=admin")
                     .assertSuccess();
+            String to = "--to=" + directory.resolve("backups");
+            runTessaline("backup", "create", to, host, tls, "--password=client").assertFailure(1, "NOPERM");
+            runTessaline("backup", "create", to, host, tls, "--admin-password=admin")
+                    .assertSuccess();
             runTessaline("set", "key", "value", host, tls).assertFailure(1, "NOAUTH");
             runTessaline("set", "key", "value", host, tls, "--password=client").assertSuccess();
             assertThat(runTessaline(

@@ -13,7 +13,8 @@ final class ProgressWaiter {
     @Option(
             names = "--timeout",
             paramLabel = "SECONDS",
-            description = "Stop waiting and fail after this time; a started operation continues. Default: no limit.")
+            description =
+                    "Stop waiting and fail after this time; a move continues, and a backup or restore stops. Default: no limit.")
     private long timeoutSeconds = Long.MAX_VALUE;
 
     private final long startTimeNanos = System.nanoTime();

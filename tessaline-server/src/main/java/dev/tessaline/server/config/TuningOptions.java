@@ -52,7 +52,7 @@ public final class TuningOptions {
             names = "--stream-rate",
             paramLabel = "SIZE",
             converter = ByteSizeConverter.class,
-            description = "Bytes per second that moves may send, and receive. Default: ${DEFAULT-VALUE}.")
+            description = "Bytes per second that moves and backups may send, and receive. Default: ${DEFAULT-VALUE}.")
     private long streamBytesPerSecond = RepairSettings.DEFAULT.streaming().bytesPerSecond();
 
     @Mixin

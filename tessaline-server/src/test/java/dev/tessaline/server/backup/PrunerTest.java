@@ -24,11 +24,13 @@ import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class PrunerTest {
     private final MemoryStore store = new MemoryStore();
 
+    @Tag("slow")
     @Test
     void everyCompleteBackupIsReadableAtEachStepOfRacingBackupsAndPrunings() throws Exception {
         Set<String> outcomes = new TreeSet<>();
