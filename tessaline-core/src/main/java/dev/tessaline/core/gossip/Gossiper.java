@@ -26,6 +26,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Runs gossip rounds and is the only writer of the {@link GossipTable}. Confined to the control loop.
@@ -51,7 +52,7 @@ public final class Gossiper {
     private final Metrics.Counter sentBytes;
     private final Metrics.Counter roundCount;
     private final List<Runnable> confirmationCallbacks = new ArrayList<>();
-    private List<NodeAddress> seeds = List.of();
+    private Supplier<List<NodeAddress>> seedSource = List::of;
     private Cancellable roundTimer = () -> {};
     private int remainingActiveRounds;
     private long successiveActiveRounds;
@@ -75,9 +76,9 @@ public final class Gossiper {
         this.roundCount = environment.metrics().registerCounter("gossip_rounds", "Gossip rounds started");
     }
 
-    /** Publishes {@code local} and starts sending and answering. {@code seeds} need not be members' addresses. */
-    public void start(Member local, List<NodeAddress> seeds, MessageDispatcher dispatcher) {
-        this.seeds = seeds;
+    /** Publishes {@code local} and starts sending and answering. Seeds need not be members' addresses. */
+    public void start(Member local, Supplier<List<NodeAddress>> seedSource, MessageDispatcher dispatcher) {
+        this.seedSource = seedSource;
         Reconciler reconciler = new Reconciler(table, environment.random());
         dispatcher.register(RootHash.TYPE, RootHash::decode, createHandler(reconciler::answerRootHash));
         dispatcher.register(BucketHashes.TYPE, BucketHashes::decode, createHandler(reconciler::answerBucketHashes));
@@ -255,7 +256,9 @@ public final class Gossiper {
         scheduleRound(chooseRoundInterval());
         roundCount.increment();
         // Each seed gets about one extra exchange per round of the whole cluster, unless nodes have lost all contact.
-        if (!contactPeers() || environment.random().nextInt(view.getMembers().size()) < seeds.size()) {
+        if (!contactPeers()
+                || environment.random().nextInt(view.getMembers().size())
+                        < seedSource.get().size()) {
             contactSeed();
         }
     }
@@ -279,6 +282,7 @@ public final class Gossiper {
 
     /** Seeds are the only way for members to meet again after all their addresses have changed. */
     private void contactSeed() {
+        List<NodeAddress> seeds = seedSource.get();
         if (!seeds.isEmpty()) {
             openExchange(seeds.get(environment.random().nextInt(seeds.size())));
         }

@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,7 +90,7 @@ public final class MembershipService implements ClusterView, MembershipControl {
      * Starts gossip and heartbeats as {@code local}. Its generation must be durable, and above that of any other
      * process of this node in the stored table. If the table shows the node as departed, it stays so.
      */
-    public void start(Member local, List<NodeAddress> seeds) {
+    public void start(Member local, Supplier<List<NodeAddress>> seedSource) {
         loadStoredMembers();
         FailureDetector detector = new FailureDetector(settings.liveness(), environment, transport, table);
         Gossiper gossiper =
@@ -101,7 +102,7 @@ public final class MembershipService implements ClusterView, MembershipControl {
                 new LivenessTracker(settings.liveness(), environment, table, detector, local.id()));
         dispatcher.register(Heartbeat.TYPE, Heartbeat::decode, detector::handleHeartbeat);
         reporter.reportTokenMap(view.tokenMap());
-        gossiper.start(local, seeds, dispatcher);
+        gossiper.start(local, seedSource, dispatcher);
         publishView();
         // A random phase keeps nodes that start together from sending their heartbeats together.
         long phaseNanos =

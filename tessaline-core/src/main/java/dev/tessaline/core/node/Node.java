@@ -6,6 +6,7 @@ import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.Rpc;
 import dev.tessaline.core.node.identity.PeerProgressTable;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
+import dev.tessaline.core.readiness.Readiness;
 import dev.tessaline.core.replication.Coordinator;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.store.DiskInspection;
@@ -80,6 +81,10 @@ public final class Node {
 
     public BackupService getBackupService() {
         return services.getBackup();
+    }
+
+    public Readiness getReadiness() {
+        return services.getReadiness();
     }
 
     public ClusterView getClusterView() {

@@ -8,6 +8,7 @@ import dev.tessaline.core.liveness.MembershipService;
 import dev.tessaline.core.ownership.OwnershipService;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.ownership.persistence.StartMode;
+import dev.tessaline.core.readiness.Readiness;
 import dev.tessaline.core.repair.RepairService;
 import dev.tessaline.core.replication.Coordinator;
 import dev.tessaline.core.replication.Replica;
@@ -18,20 +19,23 @@ import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.store.DataPlaneBarrier;
 import dev.tessaline.core.store.DiskInspection;
 import dev.tessaline.core.time.ClusterTimeService;
+import dev.tessaline.core.time.TimeBounds;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Constructs and connects the protocol components of a node. They stay passive until {@link #start}. */
 final class NodeServices {
     private final PublishedRanges publishedRanges = new PublishedRanges();
-    private final List<NodeAddress> seeds;
+    private final Supplier<List<NodeAddress>> seedSource;
     private final RangeSet salvagedRanges;
     private final LocalHealth health;
     private final MembershipService membership;
     private final ClusterTimeService clusterTime;
     private final RepairService repair;
     private final OwnershipService ownership;
+    private final Readiness readiness;
     private final List<Replica> replicas = new ArrayList<>();
     private final List<Coordinator> coordinators;
     private final BackupService backup;
@@ -40,7 +44,7 @@ final class NodeServices {
         ProtocolSettings settings = context.settings().protocol();
         Environment environment = control.environment();
         DataPlaneBarrier barrier = new LoopBarrier(environment.loop(), dataLoops);
-        seeds = context.settings().seeds();
+        seedSource = context.settings()::seeds;
         salvagedRanges = disk.salvagedRanges();
         health = new LocalHealth(context.settings().name());
         health.addMeasure(
@@ -69,6 +73,11 @@ final class NodeServices {
                 barrier,
                 repair.getRangeTransfer(),
                 publishedRanges);
+        readiness = new Readiness(environment, context.rpc(), context.localProcess(), membership, publishedRanges);
+        readiness.addStartCondition(context.metadata()::isDiskWritable, "the disk refuses writes; free disk space");
+        readiness.addStartCondition(ownership::isCaughtUp, "catching up or joining; see /status");
+        readiness.addStartCondition(
+                () -> !clusterTime.getTime().equals(TimeBounds.UNKNOWN), "waiting for the time of a second rack");
         coordinators =
                 dataLoops.stream().map(loop -> createCoordinator(context, loop)).toList();
         List<KeyReplacer> replacers = IntStream.range(0, dataLoops.size())
@@ -115,10 +124,11 @@ final class NodeServices {
 
     /** Starts the components, and runs {@code onDurable} once the consequences of {@code mode} are on disk. */
     void start(Member local, StartMode mode, boolean relocated, Runnable onDurable) {
-        membership.start(local, seeds);
+        membership.start(local, seedSource);
         clusterTime.start();
         repair.start();
         ownership.start(local, mode, relocated, salvagedRanges, onDurable);
+        readiness.start(local);
     }
 
     LocalHealth getHealth() {
@@ -139,6 +149,10 @@ final class NodeServices {
 
     OwnershipService getOwnership() {
         return ownership;
+    }
+
+    Readiness getReadiness() {
+        return readiness;
     }
 
     PublishedRanges getPublishedRanges() {

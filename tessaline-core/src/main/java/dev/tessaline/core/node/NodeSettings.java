@@ -4,23 +4,31 @@ import dev.tessaline.core.node.identity.Candidate;
 import dev.tessaline.core.node.identity.ClusterName;
 import dev.tessaline.core.ring.NodeAddress;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * The configuration of one node.
  *
  * @param address the client address that the node advertises
- * @param seeds the first contacts of a blank node
+ * @param seedSource the first contacts of a blank node, which change with the DNS records of their names
  */
 public record NodeSettings(
         String name,
         String rackName,
         ClusterName clusterName,
         NodeAddress address,
-        List<NodeAddress> seeds,
+        Supplier<List<NodeAddress>> seedSource,
         int tokenCount,
         ProtocolSettings protocol) {
     public NodeSettings {
         Candidate.checkArguments(name, rackName, tokenCount);
-        seeds = seeds.stream().filter(seed -> !seed.equals(address)).distinct().toList();
+    }
+
+    /** Returns the present seeds. One of them may be this node under another address. */
+    public List<NodeAddress> seeds() {
+        return seedSource.get().stream()
+                .filter(seed -> !seed.equals(address))
+                .distinct()
+                .toList();
     }
 }

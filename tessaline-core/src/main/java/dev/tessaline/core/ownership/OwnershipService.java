@@ -147,6 +147,11 @@ public final class OwnershipService {
         }
     }
 
+    /** See {@link StatusReporter#isCaughtUp}. */
+    public boolean isCaughtUp() {
+        return components != null && components.reporter().isCaughtUp();
+    }
+
     public OwnershipStatus getStatus() {
         return components == null
                 ? new OwnershipStatus(false, RangeSet.EMPTY, 0, List.of())

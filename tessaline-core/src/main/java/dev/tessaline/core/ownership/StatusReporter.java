@@ -1,11 +1,14 @@
 package dev.tessaline.core.ownership;
 
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
+import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.ownership.status.MoveKind;
 import dev.tessaline.core.ownership.status.MoveStatus;
 import dev.tessaline.core.ownership.status.OwnershipStatus;
 import dev.tessaline.core.ownership.status.WaitCause;
+import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Metrics;
@@ -54,6 +57,41 @@ final class StatusReporter {
                 && !context.isDeparted(local)
                 && votingRanges.containsAll(context.clusterView().getTokenMap().getTargetRanges(local));
         return new OwnershipStatus(ready, votingRanges, table.getRanges().size(), listMoves());
+    }
+
+    /**
+     * Returns whether the node votes on all its target ranges. A NORMAL node may lack those that a voting owner is handing to
+     * it, because they have their three replicas.
+     */
+    boolean isCaughtUp() {
+        Member local = context.clusterView().getMember(context.process().node());
+        OwnershipStatus status = createStatus();
+        if (local == null || local.state() != NodeState.NORMAL) {
+            return status.ready() && ownsOnlyVotingRanges();
+        }
+        RangeSet incomingRanges = RangeSet.of(table.getActiveRanges().stream()
+                .filter(StatusReporter::isAwaitingHandoff)
+                .map(LocalRange::getTokens)
+                .toList());
+        return ownsOnlyVotingRanges()
+                && status.votingRanges()
+                        .union(incomingRanges)
+                        .containsAll(context.clusterView().getTokenMap().getTargetRanges(local.id()));
+    }
+
+    /** A range that the node still has to hand off is not among its targets, and yet depends on its vote. */
+    private boolean ownsOnlyVotingRanges() {
+        return publishedRanges
+                .getSnapshot()
+                .findRanges(state -> state.role() == Role.OWNER && !state.voting())
+                .isEmpty();
+    }
+
+    private static boolean isAwaitingHandoff(LocalRange range) {
+        RangeWork.Wait wait = range.isIdle() ? null : range.getWork().getWait();
+        return wait != null
+                && wait.kind() == MoveKind.HANDOFF_IN
+                && (wait.cause() == WaitCause.HANDOFF_QUEUE || wait.cause() == WaitCause.SNAPSHOT);
     }
 
     private List<MoveStatus> listMoves() {

@@ -38,6 +38,11 @@ public record NodeAddress(String host, int port) implements Encodable {
         return new NodeAddress(reader.readString(), reader.readVarInt());
     }
 
+    /** Returns false if the host is an IP address. */
+    public boolean hasHostName() {
+        return !host.matches("[0-9.]+|.*:.*");
+    }
+
     public int getPeerPort() {
         return port + PEER_PORT_OFFSET;
     }

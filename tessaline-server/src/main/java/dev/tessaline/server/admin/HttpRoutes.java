@@ -2,28 +2,30 @@ package dev.tessaline.server.admin;
 
 import dev.tessaline.core.node.NodeAdmin;
 import dev.tessaline.core.node.status.ClusterStatus;
+import dev.tessaline.core.readiness.Readiness;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 
 /** The content of each HTTP path. No path takes input or returns a key or a value. Thread-safe. */
 public final class HttpRoutes implements HttpServer.ContentSource {
     private final NodeAdmin admin;
-    private final BooleanSupplier warmingUp;
+    private final Readiness readiness;
     private final Executor controlLoop;
     private final PrometheusMetrics metrics;
     private volatile boolean draining;
 
-    public HttpRoutes(NodeAdmin admin, BooleanSupplier warmingUp, Executor controlLoop, PrometheusMetrics metrics) {
+    public HttpRoutes(NodeAdmin admin, Readiness readiness, Executor controlLoop, PrometheusMetrics metrics) {
         this.admin = admin;
-        this.warmingUp = warmingUp;
+        this.readiness = readiness;
         this.controlLoop = controlLoop;
         this.metrics = metrics;
-        metrics.registerGauge("ready", "1 if /ready answers 200", () -> isReady() ? 1 : 0);
+        metrics.registerGauge(
+                "ready", "1 if /ready answers 200", () -> findReadinessProblem().isEmpty() ? 1 : 0);
     }
 
     /** Makes {@code /ready} fail from now on, so that load balancers stop sending clients. */
@@ -43,21 +45,14 @@ public final class HttpRoutes implements HttpServer.ContentSource {
         };
     }
 
-    private boolean isReady() {
-        return !draining && !warmingUp.getAsBoolean() && admin.isReady();
+    private Optional<String> findReadinessProblem() {
+        return draining ? Optional.of("stopping") : readiness.findProblem();
     }
 
     private HttpContent getReadiness() {
-        return isReady()
-                ? HttpContent.ofText(HttpResponseStatus.OK, "ready")
-                : HttpContent.ofText(HttpResponseStatus.SERVICE_UNAVAILABLE, describeUnreadiness());
-    }
-
-    private String describeUnreadiness() {
-        if (draining) {
-            return "stopping";
-        }
-        return warmingUp.getAsBoolean() ? "warming up" : "not ready; see /status";
+        return findReadinessProblem()
+                .map(problem -> HttpContent.ofText(HttpResponseStatus.SERVICE_UNAVAILABLE, problem))
+                .orElseGet(() -> HttpContent.ofText(HttpResponseStatus.OK, "ready"));
     }
 
     private CompletionStage<ClusterStatus> collectStatus() {

@@ -5,6 +5,7 @@ import dev.tessaline.server.config.ConfigurationException;
 import dev.tessaline.server.config.TextFiles;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
+import java.security.Security;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -60,6 +61,9 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        // The JVM would keep a record for 30 s and a failed lookup for 10 s, which hides a node's new address.
+        Security.setProperty("networkaddress.cache.ttl", "0");
+        Security.setProperty("networkaddress.cache.negative.ttl", "0");
         if (String.join("", arguments).contains(REPLACEMENT_CHARACTER)) {
             System.err.println(
                     "error: arguments must be UTF-8; for binary data use `tessaline import` or a Redis client");

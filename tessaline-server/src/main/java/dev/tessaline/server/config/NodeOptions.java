@@ -2,13 +2,9 @@ package dev.tessaline.server.config;
 
 import dev.tessaline.core.node.identity.ClusterName;
 import dev.tessaline.core.ring.Member;
-import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.TokenChoices;
-import java.net.InetAddress;
-import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -48,30 +44,8 @@ public final class NodeOptions {
             description = "Data directory; created if absent. Required.")
     private @Nullable Path dataDirectory;
 
-    @Option(
-            names = "--port",
-            paramLabel = "PORT",
-            defaultValue = "" + DEFAULT_PORT,
-            description =
-                    "Client port. Peers use PORT+1000 (TCP and UDP) and HTTP uses PORT+2000. Default: ${DEFAULT-VALUE}.")
-    private int port;
-
-    @Option(
-            names = "--seeds",
-            paramLabel = "HOST:PORT",
-            split = ",",
-            converter = AddressConverter.class,
-            description = "Client addresses of the nodes to contact first.")
-    private @Nullable List<NodeAddress> seeds;
-
-    @Option(names = "--listen", paramLabel = "HOST", description = "Address to listen on. Default: ${DEFAULT-VALUE}.")
-    private String listenHost = LOOPBACK_HOST;
-
-    @Option(
-            names = "--advertise",
-            paramLabel = "HOST",
-            description = "Address that peers and clients connect to. Default: --listen.")
-    private @Nullable String advertisedHost;
+    @Mixin
+    private final AddressOptions addressOptions = new AddressOptions();
 
     @Option(
             names = "--memory",
@@ -131,7 +105,7 @@ public final class NodeOptions {
 
     /** Checks the settings and loads the secrets, which may be in {@code environment}. */
     public void validateSettings(Map<String, String> environment) {
-        checkRange("--port", port, 1, NodeAddress.MAX_PORT);
+        addressOptions.validateSettings();
         checkRange("--tokens", tokenCount, 1, TokenChoices.MAX_TOKEN_COUNT);
         checkRange("--data-loops", getDataLoopCount(), 1, MAX_DATA_LOOP_COUNT);
         checkRange("--max-warm-up-ms", getMaxWarmUpDuration().toMillis(), 0, MAX_WARM_UP_MILLIS);
@@ -150,7 +124,6 @@ public final class NodeOptions {
         }
         requireSetting("data-dir", dataDirectory);
         credentials = new Reloadable<>("the secrets", credentialOptions.getFiles(), () -> loadCredentials(environment));
-        validateAdvertisedAddress();
     }
 
     /** Rejects {@code value} of {@code flag} unless it is in [{@code minimum}, {@code maximum}]. */
@@ -163,28 +136,15 @@ public final class NodeOptions {
     private Credentials loadCredentials(Map<String, String> environment) {
         Credentials loaded = credentialOptions.loadCredentials(environment);
         if (!insecure
-                && !resolveListenAddress().isLoopbackAddress()
                 && (loaded.clusterSecrets().isEmpty()
-                        || loaded.passwords().client().isEmpty())) {
-            throw new ConfigurationException(
-                    "--listen " + listenHost + " is not a loopback address, so it needs a cluster"
-                            + " secret (--cluster-secret-file) and a client password (--password-file), or --insecure");
+                        || loaded.passwords().client().isEmpty())
+                && !addressOptions.resolveListenAddress().isLoopbackAddress()) {
+            throw new ConfigurationException("--listen "
+                    + addressOptions.getLocalAddress().host() + " is not a loopback address, so it needs a cluster"
+                    + " secret (--cluster-secret-file) and a client password (--password-file), or --insecure");
         }
         loaded.checkSeparation();
         return loaded;
-    }
-
-    private void validateAdvertisedAddress() {
-        if (advertisedHost == null && resolveListenAddress().isAnyLocalAddress()) {
-            throw new ConfigurationException(
-                    "--listen %s needs --advertise, the address that peers and clients connect to"
-                            .formatted(listenHost));
-        }
-        try {
-            var _ = getAdvertisedAddress();
-        } catch (IllegalArgumentException failure) {
-            throw new ConfigurationException("--advertise: " + failure.getMessage(), failure);
-        }
     }
 
     private static <T> T requireSetting(String settingName, @Nullable T value) {
@@ -211,22 +171,8 @@ public final class NodeOptions {
         return requireSetting("data-dir", dataDirectory);
     }
 
-    @SuppressWarnings("AddressSelection") // A node listens on exactly one address.
-    public InetAddress resolveListenAddress() {
-        try {
-            return InetAddress.getByName(listenHost);
-        } catch (UnknownHostException failure) {
-            throw new ConfigurationException(
-                    "--listen %s does not resolve to an address".formatted(listenHost), failure);
-        }
-    }
-
-    public NodeAddress getAdvertisedAddress() {
-        return new NodeAddress(Objects.requireNonNullElse(advertisedHost, listenHost), port);
-    }
-
-    public List<NodeAddress> getSeeds() {
-        return seeds == null ? List.of() : List.copyOf(seeds);
+    public AddressOptions getAddressOptions() {
+        return addressOptions;
     }
 
     public long getMemoryBytes() {

@@ -20,6 +20,7 @@ import dev.tessaline.server.config.NodeOptions;
 import dev.tessaline.server.config.Reloadable;
 import dev.tessaline.server.config.TlsOptions;
 import dev.tessaline.server.resp.RespServer;
+import dev.tessaline.server.resp.slots.SlotHints;
 import dev.tessaline.server.storage.StorageEngine;
 import dev.tessaline.server.storage.directory.DiskProof;
 import dev.tessaline.server.storage.directory.ResourceScope;
@@ -108,6 +109,8 @@ final class NodeRuntime {
         node = createNode(storage);
         BackupEndpoint backupEndpoint = resources.add(new BackupEndpoint(
                 TaskSettings.fitToHeap(options.getName(), heapBytes), node, localProcess, loops.getControlLoop()));
+        node.getReadiness().addStartCondition(() -> !warmUp.isRunning(), "warming up");
+        network.setClusterView(node.getClusterView());
         respServer = new RespServer(
                 options.getTuningOptions().createRespSettings(options.getCredentials(), heapBytes, log),
                 loops,
@@ -116,7 +119,7 @@ final class NodeRuntime {
                 metrics,
                 new AdminService(node.getAdmin(), backupEndpoint::executeRequest, loops.getControlLoop()),
                 clientTls);
-        httpRoutes = new HttpRoutes(node.getAdmin(), warmUp::isRunning, loops.getControlLoop(), metrics);
+        httpRoutes = new HttpRoutes(node.getAdmin(), node.getReadiness(), loops.getControlLoop(), metrics);
         SoftHeapLimit.enforceLimit(heapBytes, loops.getControlLoop());
         ProcessMetrics.monitorLoopDelay(metrics, loops);
         ProcessMetrics.registerGauges(metrics, options.getDataDirectory());
@@ -124,19 +127,21 @@ final class NodeRuntime {
 
     /** Binds the three ports and starts the protocol. */
     void start() throws IOException {
-        NodeAddress address = options.getAdvertisedAddress();
+        NodeAddress address = options.getAddressOptions().getLocalAddress();
         resources.add(respServer::close);
         respServer.bind(getListenAddress(address.port()));
         resources.add(network.bind());
         HttpServer httpServer = resources.add(new HttpServer(httpRoutes));
         httpServer.bind(getListenAddress(address.getHttpPort()));
-        log.info("listening for clients on %s, peers on port %d and HTTP on port %d; rack %s, data in %s"
-                .formatted(
-                        address,
-                        address.getPeerPort(),
-                        address.getHttpPort(),
-                        options.getRack(),
-                        options.getDataDirectory()));
+        log.info(
+                "listening for clients on %s, peers on port %d and HTTP on port %d; advertising %s; rack %s, data in %s"
+                        .formatted(
+                                address,
+                                address.getPeerPort(),
+                                address.getHttpPort(),
+                                options.getAddressOptions().getAdvertisedAddress(),
+                                options.getRack(),
+                                options.getDataDirectory()));
         loops.getControlLoop().execute(node::start);
     }
 
@@ -158,7 +163,7 @@ final class NodeRuntime {
 
     private PeerNetworkSettings createNetworkSettings(Reloadable<@Nullable Tls> peerTls) {
         return new PeerNetworkSettings(
-                getListenAddress(options.getAdvertisedAddress().getPeerPort()),
+                getListenAddress(options.getAddressOptions().getLocalAddress().getPeerPort()),
                 () -> options.getCredentials().get().clusterSecrets(),
                 peerTls,
                 heapBytes / 6,
@@ -171,8 +176,8 @@ final class NodeRuntime {
                 options.getName(),
                 options.getRack(),
                 options.getClusterName(),
-                options.getAdvertisedAddress(),
-                options.getSeeds(),
+                options.getAddressOptions().getAdvertisedAddress(),
+                network.createSeedSource(options.getAddressOptions().getSeeds()),
                 options.getTokenCount(),
                 options.getTuningOptions().createProtocolSettings(options.getMemoryBytes()));
         return new Node(
@@ -195,7 +200,7 @@ final class NodeRuntime {
     }
 
     private InetSocketAddress getListenAddress(int port) {
-        return new InetSocketAddress(options.resolveListenAddress(), port);
+        return new InetSocketAddress(options.getAddressOptions().resolveListenAddress(), port);
     }
 
     /** Runs on the control loop. */
@@ -208,13 +213,14 @@ final class NodeRuntime {
         @Override
         public void onStart() {
             warmUp.startIfBusy(network::hasAcceptedDataConnection);
-            respServer.startServing(
+            SlotHints slotHints = respServer.startServing(
                     node.getClusterView(),
                     network,
                     localProcess.getNodeId(),
                     IntStream.range(0, loops.getDataLoops().size())
                             .mapToObj(node::getCoordinator)
                             .toList());
+            node.getReadiness().setStartedPeerListener(slotHints::includePeer);
         }
 
         @Override

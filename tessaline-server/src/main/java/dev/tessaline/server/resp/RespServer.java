@@ -89,11 +89,11 @@ public final class RespServer implements AutoCloseable {
     }
 
     /**
-     * Enables data commands. Call it on the control loop once the node is a member.
+     * Enables data commands, and returns the keeper of the slot map. Call it on the control loop once the node is a member.
      *
      * @param services the coordinator of each data loop, in the order of {@link EventLoops#getDataLoops}
      */
-    public void startServing(
+    public SlotHints startServing(
             ClusterView cluster,
             PeerReachability reachability,
             NodeId localId,
@@ -101,6 +101,7 @@ public final class RespServer implements AutoCloseable {
         SlotHints slotHints = new SlotHints(loops.getControlLoop(), cluster, reachability, localId);
         slotHints.start();
         state.setBackend(new ServerState.Backend(List.copyOf(services), slotHints));
+        return slotHints;
     }
 
     /** Stops accepting connections and commands, and waits up to {@code timeout} for the replies of those in progress. */

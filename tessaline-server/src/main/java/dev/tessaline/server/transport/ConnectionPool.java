@@ -18,9 +18,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The peer connections of one event loop, to which it is confined. It opens a connection at the first message for a
@@ -107,11 +109,26 @@ final class ConnectionPool {
                     () -> outboundConnections.remove(route));
         });
         outboundConnections.put(route, connection);
-        network.resolver().resolve(route.destination(), loop, address -> connect(connection, route, address));
+        network.resolver().resolve(route.destination(), loop, addresses -> {
+            if (addresses.isEmpty()) {
+                connection.close();
+            } else {
+                connect(connection, route, addresses.getFirst());
+            }
+        });
         return connection;
     }
 
+    /** Closes the connections that this loop has opened to {@code destination}. Any thread may call this method. */
+    void closeConnections(NodeAddress destination) {
+        loop.execute(() -> Stream.of(Lane.values())
+                .map(lane -> outboundConnections.get(new Route(lane, destination)))
+                .filter(Objects::nonNull)
+                .forEach(PeerConnection::close));
+    }
+
     private void connect(PeerConnection connection, Route route, InetSocketAddress address) {
+        connection.setTarget(new PeerConnection.Target(route.destination(), address));
         PeerNetworkSettings.Tls tls = network.settings().tls().get();
         Handshake handshake =
                 new Handshake(network, new Handshake.Purpose(route.lane(), loopIndex), (channel, _, _) -> {

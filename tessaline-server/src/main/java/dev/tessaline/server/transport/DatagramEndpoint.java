@@ -3,7 +3,10 @@ package dev.tessaline.server.transport;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.Message;
 import dev.tessaline.core.messaging.MessageDispatcher;
+import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.messaging.Sender;
+import dev.tessaline.core.ring.ClusterView;
+import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.wire.WireFormatException;
 import io.netty.bootstrap.Bootstrap;
@@ -18,18 +21,21 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.DatagramPacket;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** The UDP socket of a node. Confined to the control loop. */
 final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket> {
     private static final int SOCKET_BUFFER_BYTES = 1 << 20;
     private static final int MAX_DATAGRAMS_PER_TURN = 64;
+    private static final Duration SOURCE_PROBE_TIMEOUT = Duration.ofSeconds(4);
 
     private final NetworkContext network;
     private final NettyEventLoop loop;
     private final MessageDispatcher dispatcher;
     private final DatagramCodec codec;
     private @Nullable Channel channel;
+    private @Nullable ClusterView cluster;
 
     DatagramEndpoint(NetworkContext network, NettyEventLoop loop, MessageDispatcher dispatcher) {
         super(DatagramPacket.class);
@@ -53,9 +59,14 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
                 .bind(network.settings().listenAddress());
     }
 
+    void setClusterView(ClusterView view) {
+        cluster = view;
+    }
+
     void send(NodeAddress destination, Message message) {
         byte[] bytes = encodeDatagram(message);
-        network.resolver().resolve(destination, loop, address -> sendBytes(address, bytes));
+        network.resolver()
+                .resolve(destination, loop, addresses -> addresses.forEach(address -> sendBytes(address, bytes)));
     }
 
     private byte[] encodeDatagram(Message message) {
@@ -85,9 +96,26 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
             Sender sender = new ReplyingSender(datagram.stamp(), reply -> sendBytes(source, encodeDatagram(reply)));
             dispatcher.reportSender(sender);
             dispatcher.dispatch(sender, datagram.type(), datagram.body());
+            recordSource(datagram.stamp(), source);
         } catch (WireFormatException e) {
             network.monitor().recordRejection(source, e.getMessage());
         }
+    }
+
+    /** Only the process that gossip names counts, so a second process with a member's name attracts no traffic. */
+    private void recordSource(ProcessStamp stamp, InetSocketAddress source) {
+        Member member = cluster == null ? null : cluster.getMember(stamp.nodeId());
+        if (member != null && member.processId() == stamp.processId()) {
+            network.resolver().recordSource(member, source.getAddress(), this::verifySource);
+        }
+    }
+
+    private void verifySource(InetSocketAddress address, Runnable onConnected) {
+        PeerProbe.probePort(loop, address, SOURCE_PROBE_TIMEOUT, failure -> {
+            if (failure == null) {
+                onConnected.run();
+            }
+        });
     }
 
     @Override

@@ -1,53 +1,104 @@
 package dev.tessaline.server.transport;
 
+import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
 import io.netty.util.NetUtil;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
-import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.slf4j.LoggerFactory;
+import java.util.stream.Stream;
 
-/** Resolves host names away from the event loops, and reuses each result for a while. Thread-safe. */
+/** Finds the socket addresses of peers without blocking an event loop. Thread-safe. */
 final class HostResolver {
-    private static final long REFRESH_NANOS = Duration.ofSeconds(10).toNanos();
+    private final HostRecords.NameService nameService;
+    private final Consumer<NodeAddress> moveListener;
+    private final Map<NodeAddress, NamedPeer> namedPeers = new ConcurrentHashMap<>();
 
-    private final Map<String, Resolution> resolutions = new ConcurrentHashMap<>();
-
-    private record Resolution(CompletableFuture<InetAddress> address, long startNanos) {}
-
-    /** Passes the peer port of {@code destination} to {@code action} on {@code loop}, unless the host is unknown. */
-    void resolve(NodeAddress destination, Executor loop, Consumer<InetSocketAddress> action) {
-        Consumer<InetAddress> addPort =
-                address -> action.accept(new InetSocketAddress(address, destination.getPeerPort()));
-        InetAddress literal = NetUtil.createInetAddressFromIpAddressString(destination.host());
-        if (literal != null) {
-            addPort.accept(literal);
-            return;
-        }
-        long nowNanos = System.nanoTime();
-        Resolution resolution = resolutions.get(destination.host());
-        if (resolution == null || (resolution.address.isDone() && nowNanos - resolution.startNanos > REFRESH_NANOS)) {
-            resolution = new Resolution(
-                    CompletableFuture.supplyAsync(() -> lookUpHost(destination.host()), Thread::startVirtualThread),
-                    nowNanos);
-            resolutions.put(destination.host(), resolution);
-        }
-        var _ = resolution.address.thenAcceptAsync(addPort, loop);
+    /** Tells {@code moveListener}, on any thread, of each peer whose connections lead to an outdated address. */
+    HostResolver(HostRecords.NameService nameService, Consumer<NodeAddress> moveListener) {
+        this.nameService = nameService;
+        this.moveListener = moveListener;
     }
 
-    private static InetAddress lookUpHost(String host) {
-        try {
-            return InetAddress.getByName(host);
-        } catch (UnknownHostException e) {
-            LoggerFactory.getLogger(HostResolver.class).warn("cannot resolve peer host {}", e.getMessage());
-            throw new UncheckedIOException(e);
+    /**
+     * Passes the possible addresses of the peer port of {@code destination} to {@code action} on {@code loop}, the most
+     * probable first. The list is empty if the host has never resolved. Only a name's first lookup is awaited.
+     */
+    void resolve(NodeAddress destination, Executor loop, Consumer<List<InetSocketAddress>> action) {
+        Consumer<List<InetAddress>> addPort = hosts -> action.accept(hosts.stream()
+                .map(host -> new InetSocketAddress(host, destination.getPeerPort()))
+                .toList());
+        NamedPeer peer = findNamedPeer(destination).orElse(null);
+        if (peer == null) {
+            addPort.accept(List.of(NetUtil.createInetAddressFromIpAddressString(destination.host())));
+        } else {
+            var _ = peer.getHostRecords().refreshIfDue().thenRunAsync(() -> addPort.accept(peer.getCandidates()), loop);
         }
+    }
+
+    /** Starts the lookups that are due. The result completes once each name in {@code addresses} has had its first. */
+    CompletableFuture<?> refreshRecords(List<NodeAddress> addresses) {
+        return CompletableFuture.allOf(addresses.stream()
+                .flatMap(address -> findNamedPeer(address).stream())
+                .map(peer -> peer.getHostRecords().refreshIfDue())
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Replaces each name with several records by one address per record, since each may be another node. */
+    List<NodeAddress> expandSeeds(List<NodeAddress> seeds) {
+        var _ = refreshRecords(seeds);
+        return seeds.stream().flatMap(this::expandSeed).toList();
+    }
+
+    private Stream<NodeAddress> expandSeed(NodeAddress seed) {
+        List<InetAddress> records =
+                findNamedPeer(seed).map(NamedPeer::getRecords).orElse(List.of());
+        return records.size() < 2
+                ? Stream.of(seed)
+                : records.stream().map(host -> new NodeAddress(NetUtil.toAddressString(host), seed.port()));
+    }
+
+    /**
+     * Learns where {@code member} is from the {@code source} of an authenticated datagram of its present process. Only a
+     * process's first datagram counts, so a replay cannot divert traffic. An address that is not among the records of the
+     * member's name counts only once {@code connector} has connected to it and run the callback.
+     */
+    void recordSource(Member member, InetAddress source, BiConsumer<InetSocketAddress, Runnable> connector) {
+        NamedPeer peer = findNamedPeer(member.address()).orElse(null);
+        if (peer == null || !peer.updateProcess(member.processId())) {
+            return;
+        }
+        Runnable adoptSource = () -> peer.setSource(member.processId(), source);
+        if (peer.getRecords().contains(source)) {
+            adoptSource.run();
+        } else {
+            peer.getHostRecords().resetRefreshInterval();
+            connector.accept(new InetSocketAddress(source, member.address().getPeerPort()), adoptSource);
+        }
+    }
+
+    /** Records that a connection to {@code destination} at {@code address} ended before its handshake did. */
+    void recordFailure(NodeAddress destination, InetSocketAddress address) {
+        findNamedPeer(destination).ifPresent(peer -> peer.recordFailure(address.getAddress()));
+    }
+
+    /** Records which process answered on a connection to {@code destination} at {@code address}. */
+    void recordAnswer(NodeAddress destination, InetSocketAddress address, long processId) {
+        findNamedPeer(destination).ifPresent(peer -> peer.recordAnswer(address.getAddress(), processId));
+    }
+
+    /** Returns empty if the host of {@code address} is an IP address. */
+    private Optional<NamedPeer> findNamedPeer(NodeAddress address) {
+        return NetUtil.createInetAddressFromIpAddressString(address.host()) != null
+                ? Optional.empty()
+                : Optional.of(namedPeers.computeIfAbsent(
+                        address, _ -> new NamedPeer(address.host(), nameService, () -> moveListener.accept(address))));
     }
 }

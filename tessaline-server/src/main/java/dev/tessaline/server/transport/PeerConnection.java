@@ -2,6 +2,7 @@ package dev.tessaline.server.transport;
 
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.Message;
+import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.wire.WireFormatException;
 import dev.tessaline.core.wire.WireWriter;
 import io.netty.buffer.ByteBuf;
@@ -13,6 +14,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Objects;
@@ -49,6 +51,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private final Queue<ByteBuf> unsentFrames = new ArrayDeque<>(2);
     private @Nullable WireWriter openFrame;
     private @Nullable Channel channel;
+    private @Nullable Target target;
     private @Nullable Long peerProcessId;
     private boolean established;
     private boolean closed;
@@ -61,6 +64,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private long queuedLargeFrameBytes;
     private int queuedFrameCount;
 
+    /** The peer that an outbound connection is meant for, and the address that it tries. */
+    record Target(NodeAddress destination, InetSocketAddress address) {}
+
     PeerConnection(ConnectionPool pool, NetworkContext network, Lane lane, Consumer<PeerConnection> onClosed) {
         super(ByteBuf.class);
         this.pool = pool;
@@ -68,6 +74,10 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         this.lane = lane;
         this.onClosed = onClosed;
         this.decoder = new FrameDecoder(network.receiveBudget(), network.monitor()::recordDrop);
+    }
+
+    void setTarget(Target newTarget) {
+        target = newTarget;
     }
 
     Lane getLane() {
@@ -199,7 +209,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         }
     }
 
-    private void close() {
+    void close() {
         if (closed) {
             return;
         }
@@ -211,6 +221,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         }
         if (channel != null) {
             var _ = channel.close();
+        }
+        if (target != null && !established) {
+            network.resolver().recordFailure(target.destination(), target.address());
         }
         pool.removeConnection(this);
         onClosed.accept(this);
@@ -225,6 +238,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         if (peerProcessId == null && !closed) {
             peerProcessId = FrameCodec.getProcessId(ByteBufUtil.getBytes(frame.readerIndex(0)));
             pool.handlePeerIdentified(this, peerProcessId);
+            if (target != null) {
+                network.resolver().recordAnswer(target.destination(), target.address(), peerProcessId);
+            }
         }
     }
 

@@ -5,6 +5,7 @@ import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.Message;
 import dev.tessaline.core.messaging.MessageDispatcher;
 import dev.tessaline.core.messaging.Transport;
+import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.runtime.Metrics;
 import io.netty.bootstrap.ServerBootstrap;
@@ -12,12 +13,17 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** The peer sockets of a node. They close with the {@link EventLoops}. */
 public final class PeerNetwork implements PeerReachability {
+    private static final int SEED_LOOKUP_TIMEOUT_SECONDS = 2;
+
     private final NetworkContext network;
     private final ConnectionPool controlPool;
     private final List<ConnectionPool> dataPools = new ArrayList<>();
@@ -33,7 +39,7 @@ public final class PeerNetwork implements PeerReachability {
         network = new NetworkContext(
                 settings,
                 localProcess,
-                new HostResolver(),
+                new HostResolver(InetAddress::getAllByName, this::closeConnections),
                 new TransportMonitor(metrics),
                 new DisconnectedPeers(),
                 new LargeFrameBudget(settings.largeFrameLimitBytes()),
@@ -54,6 +60,25 @@ public final class PeerNetwork implements PeerReachability {
     public Endpoint getDataEndpoint(int loopIndex) {
         ConnectionPool pool = dataPools.get(loopIndex);
         return new Endpoint(pool::send, pool.getDispatcher());
+    }
+
+    /** Returns a source of {@code seeds} with one address per DNS record. It blocks briefly for their first lookups. */
+    public Supplier<List<NodeAddress>> createSeedSource(List<NodeAddress> seeds) {
+        network.resolver()
+                .refreshRecords(seeds)
+                .completeOnTimeout(null, SEED_LOOKUP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .join();
+        return () -> network.resolver().expandSeeds(seeds);
+    }
+
+    /** Lets the datagrams of the members in {@code view} correct outdated DNS records. Call it before {@link #bind}. */
+    public void setClusterView(ClusterView view) {
+        datagrams.setClusterView(view);
+    }
+
+    @Override
+    public void recordReachable(NodeAddress peer) {
+        network.disconnectedPeers().recordConnection(peer);
     }
 
     @Override
@@ -88,6 +113,11 @@ public final class PeerNetwork implements PeerReachability {
     private Channel awaitBind(ChannelFuture future) throws IOException {
         return Sockets.awaitBind(
                 future, "peers (client port + 1000)", network.settings().listenAddress());
+    }
+
+    private void closeConnections(NodeAddress destination) {
+        controlPool.closeConnections(destination);
+        dataPools.forEach(pool -> pool.closeConnections(destination));
     }
 
     private void sendFromControlLoop(Lane lane, NodeAddress destination, Message message) {

@@ -10,6 +10,8 @@ import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Connects once to the peer ports of some nodes, to find those whose process has ended. Confined to one event loop. */
 final class PeerProbe {
@@ -31,30 +33,42 @@ final class PeerProbe {
     void start(List<NodeAddress> peers) {
         remainingCount = peers.size();
         loop.schedule(peers.isEmpty() ? Duration.ZERO : TIMEOUT, this::finish);
-        peers.forEach(peer -> network.resolver().resolve(peer, loop, address -> connect(peer, address)));
+        peers.forEach(peer -> network.resolver()
+                .resolve(
+                        peer,
+                        loop,
+                        addresses -> addresses.stream()
+                                .findFirst()
+                                .ifPresent(address ->
+                                        probePort(loop, address, TIMEOUT, failure -> handleResult(peer, failure)))));
     }
 
-    private void connect(NodeAddress peer, InetSocketAddress address) {
+    /** Opens and closes a connection to {@code address}, and passes the failure, or null, to {@code onResult}. */
+    static void probePort(
+            NettyEventLoop loop, InetSocketAddress address, Duration timeout, Consumer<@Nullable Throwable> onResult) {
         ChannelFuture connection = new Bootstrap()
                 .group(loop.getNettyLoop())
                 .channel(EventLoops.SOCKET_CHANNEL)
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) TIMEOUT.toMillis())
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) timeout.toMillis())
                 // A reset leaves no socket in TIME_WAIT.
                 .option(ChannelOption.SO_LINGER, 0)
                 .handler(new ChannelInboundHandlerAdapter())
                 .connect(address);
         var _ = connection.addListener(_ -> {
-            if (connection.cause() instanceof ConnectException
-                    && !(connection.cause() instanceof ConnectTimeoutException)) {
-                network.disconnectedPeers().recordFailure(peer, loop);
-            }
             if (connection.isSuccess()) {
                 var _ = connection.channel().close();
             }
-            if (--remainingCount == 0) {
-                finish();
-            }
+            onResult.accept(connection.cause());
         });
+    }
+
+    private void handleResult(NodeAddress peer, @Nullable Throwable failure) {
+        if (failure instanceof ConnectException && !(failure instanceof ConnectTimeoutException)) {
+            network.disconnectedPeers().recordFailure(peer, loop);
+        }
+        if (--remainingCount == 0) {
+            finish();
+        }
     }
 
     private void finish() {

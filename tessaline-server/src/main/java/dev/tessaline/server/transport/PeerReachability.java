@@ -9,6 +9,9 @@ public interface PeerReachability {
     /** Returns the peers to which a connection has just failed. Any thread may call this method. */
     Set<NodeAddress> getDisconnectedPeers();
 
+    /** Removes {@code peer}, which has just answered, from the disconnected peers. */
+    void recordReachable(NodeAddress peer);
+
     /** Adds those of {@code peers} that refuse a connection now, and then runs {@code onDone}. Call it on the control loop. */
     void probePeers(List<NodeAddress> peers, Runnable onDone);
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessaline.core.ownership.DiskTrust;
 import dev.tessaline.core.ring.NodeAddress;
+import dev.tessaline.server.config.AddressOptions;
 import dev.tessaline.server.config.ConfigurationException;
 import dev.tessaline.server.config.Credentials;
 import dev.tessaline.server.config.NodeOptions;
@@ -32,8 +33,9 @@ class StartSettingsTest {
     void defaultsListenOnLoopback() {
         NodeOptions options = loadWithRequiredFlags();
 
-        assertThat(options.resolveListenAddress().isLoopbackAddress()).isTrue();
-        assertThat(options.getAdvertisedAddress()).hasToString("127.0.0.1:7379");
+        assertThat(options.getAddressOptions().resolveListenAddress().isLoopbackAddress())
+                .isTrue();
+        assertThat(options.getAddressOptions().getAdvertisedAddress()).hasToString("127.0.0.1:7379");
         assertThat(options.getTokenCount()).isEqualTo(256);
         assertThat(options.getCredentials().get()).isEqualTo(Credentials.NONE);
     }
@@ -49,11 +51,12 @@ class StartSettingsTest {
         assertThat(options.getName()).isEqualTo("n1");
         assertThat(options.getRack()).isEqualTo("r1");
         assertThat(options.getDataDirectory()).isEqualTo(Path.of("/var/my data"));
-        assertThat(options.getSeeds()).containsExactly(new NodeAddress("a", 1), new NodeAddress("::1", 2));
+        assertThat(options.getAddressOptions().getSeeds())
+                .containsExactly(new NodeAddress("a", 1), new NodeAddress("::1", 2));
         assertThat(options.getMemoryBytes()).isEqualTo(1L << 30);
         assertThat(options.getCredentials().get().passwords().client()).containsExactly("a#b\\c${d}");
         assertThat(options.getCredentials().get().passwords().admin()).containsExactly("@x # y");
-        assertThat(options.getAdvertisedAddress().port()).isEqualTo(7000);
+        assertThat(options.getAddressOptions().getAdvertisedAddress().port()).isEqualTo(7000);
     }
 
     @ParameterizedTest
@@ -83,7 +86,8 @@ class StartSettingsTest {
                 "--seeds", "b:2,c:3", "--insecure", "--listen=192.0.2.1", "--config", file.toString());
 
         assertThat(options.getName()).isEqualTo("n1");
-        assertThat(options.getSeeds()).containsExactly(new NodeAddress("b", 2), new NodeAddress("c", 3));
+        assertThat(options.getAddressOptions().getSeeds())
+                .containsExactly(new NodeAddress("b", 2), new NodeAddress("c", 3));
         assertThat(options.getTokenCount()).isEqualTo(8);
     }
 
@@ -104,6 +108,15 @@ class StartSettingsTest {
             password = p         | --password needs --admin-password or --cluster-secret
             password-file = none | cannot read --password-file none: no such file
             advertise = a/b      | --advertise: host must be a host name or an IP address, got 'a/b'
+            advertise = a:b      | --advertise: address must be HOST:PORT, got 'a:b'
+            advertise = a:1:2    | --advertise: 'a:1' is not a valid host name or IP address
+            advertise = a..b     | --advertise: 'a..b' is not a valid host name or IP address
+            advertise = 127.0.0.256 | --advertise: '127.0.0.256' is not a valid host name or IP address
+            advertise = a:64000  | --advertise: port must be in [1, 63535], got 64000
+            advertise = 0.0.0.0  | --advertise must be an address that peers and clients can connect to
+            advertise = [::]:1   | --advertise must be an address that peers and clients can connect to
+            listen = 127.0.0.1:1 | set the port with --port
+            seeds = a:1:2        | 'a:1' is not a valid host name or IP address
             """)
     void namesInvalidSetting(String line, String expectedMessage) throws IOException {
         Path file = writeFile("tokens = 8\n" + line);
@@ -111,6 +124,21 @@ class StartSettingsTest {
         assertThatThrownBy(() -> loadWithRequiredFlags("--config=" + file))
                 .isInstanceOf(ConfigurationException.class)
                 .hasMessageContaining(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "node-1.test:7000, node-1.test:7000",
+        "node_1, node_1:7379",
+        "::1, [::1]:7379",
+        "[::1], [::1]:7379",
+        "[::1]:7000, [::1]:7000"
+    })
+    void advertisedPortMayDifferFromTheLocalOne(String advertised, String expectedAddress) {
+        AddressOptions options =
+                loadWithRequiredFlags("--advertise=" + advertised).getAddressOptions();
+        assertThat(options.getAdvertisedAddress()).hasToString(expectedAddress);
+        assertThat(options.getLocalAddress()).hasToString("127.0.0.1:7379");
     }
 
     @Test
@@ -129,6 +157,7 @@ class StartSettingsTest {
         assertThatThrownBy(() -> loadWithRequiredFlags("--listen=0.0.0.0", "--insecure"))
                 .hasMessageContaining("needs --advertise");
         assertThat(loadWithRequiredFlags("--listen=192.0.2.1", "--cluster-secret=s", "--password=p")
+                        .getAddressOptions()
                         .getAdvertisedAddress())
                 .hasToString("192.0.2.1:7379");
     }

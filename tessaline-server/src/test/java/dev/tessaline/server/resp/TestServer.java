@@ -84,6 +84,12 @@ public final class TestServer implements AutoCloseable, Clock, PeerReachability 
     }
 
     @Override
+    public void recordReachable(NodeAddress peer) {
+        disconnectedPeers = Set.copyOf(
+                disconnectedPeers.stream().filter(other -> !other.equals(peer)).toList());
+    }
+
+    @Override
     public void probePeers(List<NodeAddress> peers, Runnable onDone) {
         if (peers.stream().anyMatch(refusingPeers::contains)) {
             disconnectedPeers = refusingPeers;

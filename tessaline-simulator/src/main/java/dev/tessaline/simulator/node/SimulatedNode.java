@@ -56,13 +56,14 @@ public final class SimulatedNode {
         SimulatedProcess process = host.startProcess(settings.dataLoopCount());
         retired = false;
         stopReason = null;
+        List<NodeAddress> initialSeeds = Objects.requireNonNullElseGet(seeds, registry::getSeeds);
         node = new Node(
                 new NodeSettings(
                         memberName,
                         getName().substring(0, 1),
                         clusterName,
                         host.getAddress(),
-                        Objects.requireNonNullElseGet(seeds, registry::getSeeds),
+                        () -> initialSeeds,
                         settings.tokenCount(),
                         settings.protocol()),
                 process.getLocalProcess(),

@@ -61,7 +61,7 @@ final class MembershipNode {
             localProcess.setIdentity(CLUSTER_ID, id, generation + 1);
             getService().raiseGeneration(generation + 1);
         });
-        service.start(local, List.of());
+        service.start(local, List::of);
     }
 
     void publishState(NodeState state) {

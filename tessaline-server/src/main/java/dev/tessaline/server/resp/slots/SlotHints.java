@@ -27,13 +27,14 @@ import org.jspecify.annotations.Nullable;
  * only then, so a redirected client gets the new map from whichever node it asks.
  *
  * <p>A client that loses a node reloads its map at once, before that node is DOWN. So the map also omits the peers to
- * which this node has just lost its own connection, or that refuse a new one. It omits a restarted peer until that has had
- * time to catch up. It includes joining nodes, which coordinate as well as any other: the former owners would otherwise serve
+ * which this node has just lost its own connection, or that refuse a new one. It omits a restarted peer until that has
+ * caught up and warmed up, or has had time to. It includes joining nodes, which coordinate as well as any other: the former owners would otherwise serve
  * all clients while they stream, and for ever more ranges that they no longer hold.
  */
 public final class SlotHints {
     private static final Duration SETTLING_TIME = Duration.ofSeconds(5);
-    private static final Duration RESTART_DELAY = Duration.ofSeconds(10);
+    /** Applies to a peer that starts slowly, or that became ready while it could not reach this node. */
+    private static final Duration MAX_RESTART_DELAY = Duration.ofSeconds(60);
 
     /** Limits a node to 200 probes per second, however often clients load the map. */
     private static final Duration PROBE_DELAY_PER_PEER = Duration.ofMillis(5);
@@ -72,6 +73,14 @@ public final class SlotHints {
     /** Any thread may call this method. */
     public HintHistory getHistory() {
         return history;
+    }
+
+    /** Gives slots to {@code peer}, which is about to become ready. A rolling restart would otherwise shrink the map. */
+    public void includePeer(Member peer) {
+        reachability.recordReachable(peer.address());
+        if (restartingPeers.remove(peer.id())) {
+            handleClusterChange();
+        }
     }
 
     /** Passes the present topology to {@code action}, after a probe of its nodes unless one has just ended. */
@@ -132,7 +141,7 @@ public final class SlotHints {
                 && previousGeneration < member.generation()
                 && !member.id().equals(localId)
                 && restartingPeers.add(member.id())) {
-            controlLoop.schedule(RESTART_DELAY, () -> {
+            controlLoop.schedule(MAX_RESTART_DELAY, () -> {
                 restartingPeers.remove(member.id());
                 handleClusterChange();
             });

@@ -1,0 +1,39 @@
+package dev.tessaline.core.readiness;
+
+import dev.tessaline.core.messaging.Lane;
+import dev.tessaline.core.messaging.RpcMethod;
+import dev.tessaline.core.wire.Empty;
+import dev.tessaline.core.wire.Encodable;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.core.wire.WireWriter;
+
+/** The calls of this package. */
+final class ReadinessMessages {
+    /**
+     * Asks the receiver to ping the sender at its advertised address, also over a connection if the request is true. A
+     * reply comes only after success, and tells whether the receiver has finished its own start.
+     */
+    static final RpcMethod<Flag, Flag> PING_BACK = new RpcMethod<>(37, Lane.DATAGRAM, Flag::decode, Flag::decode);
+
+    static final RpcMethod<Empty, Empty> DATAGRAM_PING =
+            new RpcMethod<>(38, Lane.DATAGRAM, Empty::decode, Empty::decode);
+    static final RpcMethod<Empty, Empty> CONNECTION_PING =
+            new RpcMethod<>(39, Lane.CONTROL, Empty::decode, Empty::decode);
+
+    /** Asks whether the receiver votes on any range. */
+    static final RpcMethod<Empty, Flag> IS_VOTING = new RpcMethod<>(40, Lane.DATAGRAM, Empty::decode, Flag::decode);
+
+    private ReadinessMessages() {}
+
+    /** A request or reply of one boolean. */
+    record Flag(boolean value) implements Encodable {
+        static Flag decode(WireReader reader) {
+            return new Flag(reader.readBoolean());
+        }
+
+        @Override
+        public void encode(WireWriter writer) {
+            writer.writeBoolean(value);
+        }
+    }
+}
