@@ -22,6 +22,7 @@ final class ClientSession {
     private final StockClient client;
     private final List<String> acknowledgedKeys = new ArrayList<>();
     private int nextKeyIndex;
+    private boolean readsEnabled = true;
 
     ClientSession(String libraryName, StockClient.Mode mode, StockClient client) {
         this.name = libraryName + ":" + mode;
@@ -59,6 +60,12 @@ final class ClientSession {
         return errors;
     }
 
+    /** Makes the rounds only write. */
+    ClientSession disableReads() {
+        readsEnabled = false;
+        return this;
+    }
+
     StockClient getClient() {
         return client;
     }
@@ -74,7 +81,9 @@ final class ClientSession {
                 String key = name + ":" + nextKeyIndex++;
                 assertThat(client.set(key, createValue(key))).as(key).isEqualTo("OK");
                 acknowledgedKeys.add(key);
-                checkValue(key);
+                if (readsEnabled) {
+                    checkValue(key);
+                }
             }
             return Optional.empty();
         } catch (RuntimeException failure) {

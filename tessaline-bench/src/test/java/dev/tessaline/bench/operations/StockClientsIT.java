@@ -30,7 +30,7 @@ import redis.clients.jedis.Jedis;
 @Tag("external")
 class StockClientsIT {
     private static final Duration NEW_NODE_DISCOVERY_LIMIT = Duration.ofMinutes(1);
-    private static final String PYTHON = System.getProperty("tessaline.python", "/usr/bin/python3");
+    static final String PYTHON = System.getProperty("tessaline.python", "/usr/bin/python3");
 
     private final List<ClientSession> sessions = new ArrayList<>();
 

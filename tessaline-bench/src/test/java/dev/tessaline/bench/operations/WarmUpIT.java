@@ -3,7 +3,6 @@ package dev.tessaline.bench.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.bench.cluster.ClusterSettings;
-import dev.tessaline.bench.cluster.Commands;
 import dev.tessaline.bench.cluster.LocalCluster;
 import dev.tessaline.bench.cluster.NodeHttp;
 import dev.tessaline.bench.cluster.NodeProcess;
@@ -81,7 +80,8 @@ class WarmUpIT {
             Path scratchDirectory = joiner.getDataDirectory().resolve("warm-up");
             joiner.start();
             Polling.waitUntil("the warm-up starts", LocalCluster.START_TIMEOUT, () -> Files.exists(scratchDirectory));
-            assertThat(Commands.run(Commands.getLauncher(), "status", "--host=" + joiner.getAddress()))
+            assertThat(ProgramResult.runTessaline("status", "--host=" + joiner.getAddress())
+                            .output())
                     .contains("is still starting")
                     .doesNotContain("tessaline init");
         }

@@ -157,6 +157,7 @@ final class NodeRuntime {
     void drain() throws InterruptedException {
         httpRoutes.startDraining();
         loops.getControlLoop().execute(node::announceStop);
+        respServer.handOverClients();
         respServer.drain(CLIENT_DRAIN_TIMEOUT);
         Thread.sleep(PEER_DRAIN_DELAY);
     }

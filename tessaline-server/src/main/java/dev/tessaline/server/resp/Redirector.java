@@ -4,6 +4,7 @@ import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.server.resp.protocol.BufferBudget;
+import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.Reply;
 import dev.tessaline.server.resp.slots.RedirectPolicy;
 import java.time.Duration;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A redirect also makes the client send all moved slots to other nodes, where its new commands could overtake those that
  * are unanswered here. So a connection that has recently relied on the order of its pipeline gets no redirect at all.
+ *
+ * <p>A stopping node also redirects writes, without running them, if the connection has only ever sent one command at a time.
  */
 final class Redirector {
     private static final long MIN_NANOS_SINCE_DEPENDENCY =
@@ -66,12 +69,27 @@ final class Redirector {
 
     private final Map<Long, TrackedCommand> lastCommandsByToken = new HashMap<>();
     private long nextRedirectNanos;
+    private boolean hasTrackedReply;
+    private boolean hasPipelined;
 
     Redirector(ServerState server, RedirectPolicy policy, BufferBudget.Account account) {
         this.server = server;
         this.policy = policy;
         this.account = account;
         this.nextRedirectNanos = server.getClock().getTimeNanos();
+    }
+
+    /** Refuses a command that has not started with MOVED, if the node is stopping and the client can follow safely. */
+    void redirectIfStopping(byte[] firstKey) {
+        if (hasTrackedReply && server.getHandover().isRunning()) {
+            server.getHandover().recordCommand();
+            String redirect = hasPipelined || !unansweredCommands.isEmpty()
+                    ? null
+                    : findRedirect(Key.of(firstKey).getToken());
+            if (redirect != null) {
+                throw new CommandException(redirect);
+            }
+        }
     }
 
     /** Observes the start of the operation on {@code key}, which {@code precedingKeyCount} keys of {@code request} precede. */
@@ -112,6 +130,8 @@ final class Redirector {
         }
         command.request = null;
         answeredCommands.add(unansweredCommands.removeFirst());
+        hasTrackedReply = true;
+        hasPipelined |= hasUnseenCommands || !unansweredCommands.isEmpty();
         if (answeredCommands.size() > MAX_ANSWERED_COMMANDS) {
             recordDependency();
             forgetAnsweredCommands();
@@ -125,9 +145,14 @@ final class Redirector {
                 || reply instanceof Reply.Failure) {
             return reply;
         }
-        int slot = KeyTokens.getSlot(command.tokens.getFirst());
+        String redirect = findRedirect(command.tokens.getFirst());
+        return redirect == null ? reply : Reply.ofError(redirect);
+    }
+
+    private @Nullable String findRedirect(long token) {
+        int slot = KeyTokens.getSlot(token);
         NodeAddress target = policy.findRedirect(server.getBackend().slotHints().getHistory(), slot);
-        return target == null ? reply : Reply.ofError("MOVED %d %s:%d".formatted(slot, target.host(), target.port()));
+        return target == null ? null : "MOVED %d %s:%d".formatted(slot, target.host(), target.port());
     }
 
     private void forgetAnsweredCommands() {

@@ -104,6 +104,13 @@ public final class RespServer implements AutoCloseable {
         return slotHints;
     }
 
+    /** Keeps serving while cluster clients are redirected to other nodes. Call it after the stop is announced; it blocks. */
+    public void handOverClients() throws InterruptedException {
+        if (!clientChannels.isEmpty()) {
+            state.handOverClients();
+        }
+    }
+
     /** Stops accepting connections and commands, and waits up to {@code timeout} for the replies of those in progress. */
     public void drain(Duration timeout) {
         listeners.close().awaitUninterruptibly();

@@ -41,6 +41,7 @@ final class ServerState {
     private final ClientMetrics metrics;
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final AtomicLong lastSessionId = new AtomicLong();
+    private final ClientHandover handover = new ClientHandover();
     private volatile @Nullable Backend backend;
     private volatile long lastTimeoutNanos;
 
@@ -86,6 +87,18 @@ final class ServerState {
             throw new CommandException(kind + " " + kind.getDescription());
         }
         return current;
+    }
+
+    ClientHandover getHandover() {
+        return handover;
+    }
+
+    /** Blocks while cluster clients move to other nodes. */
+    void handOverClients() throws InterruptedException {
+        Backend current = backend;
+        if (current != null) {
+            handover.run(() -> getControlLoop().execute(current.slotHints()::excludeLocalNode));
+        }
     }
 
     ClientSession createSession() {

@@ -47,6 +47,7 @@ public final class SlotHints {
     private final Set<NodeId> restartingPeers = new HashSet<>();
     private final List<Runnable> probeWaiters = new ArrayList<>();
     private boolean probeAllowed = true;
+    private boolean stopping;
     private Set<NodeAddress> excludedAddresses = Set.of();
     private volatile HintHistory history = HintHistory.EMPTY;
     private @Nullable Inputs inputs;
@@ -81,6 +82,15 @@ public final class SlotHints {
         if (restartingPeers.remove(peer.id())) {
             handleClusterChange();
         }
+    }
+
+    /** Makes a last map, without this node, and redirects by it. Call it once the peers know that this node is stopping. */
+    public void excludeLocalNode() {
+        stopping = true;
+        settlingTimer.cancel();
+        topology = null;
+        SlotMap slotMap = getTopology().getSlotMap();
+        history = history.withRedirectMap(slotMap);
     }
 
     /** Passes the present topology to {@code action}, after a probe of its nodes unless one has just ended. */
@@ -122,6 +132,9 @@ public final class SlotHints {
     }
 
     private void handleClusterChange() {
+        if (stopping) {
+            return;
+        }
         excludedAddresses = reachability.getDisconnectedPeers();
         cluster.getMembers().forEach(this::detectRestart);
         Inputs current = new Inputs(
@@ -149,7 +162,9 @@ public final class SlotHints {
     }
 
     private boolean isExcluded(Member member) {
-        return excludedAddresses.contains(member.address()) || restartingPeers.contains(member.id());
+        return (stopping && member.id().equals(localId))
+                || excludedAddresses.contains(member.address())
+                || restartingPeers.contains(member.id());
     }
 
     private void scheduleRedirects() {
