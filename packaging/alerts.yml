@@ -2,6 +2,19 @@
 groups:
   - name: tessaline
     rules:
+      - alert: TessalineKeysUnavailable
+        expr: quantile(0.5, tessaline_cluster_unavailable_ratio) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of keys are unavailable. `tessaline status` names the nodes."
+
+      - alert: TessalineProblem
+        expr: max by (kind, node, severity) (max_over_time(tessaline_problem{severity!="notice"}[1m]))
+        for: 5m
+        annotations:
+          summary: "{{ $labels.kind }} {{ $labels.node }}: `tessaline status` gives the cause and what to do."
+
       - alert: TessalineRequestsWithoutMajority
         expr: sum(rate(tessaline_client_errors_total{code=~"NOQUORUM|UNCERTAIN"}[1m])) > 0
         for: 2m
@@ -24,7 +37,7 @@ groups:
           summary: "{{ $labels.instance }} does not vote on all its ranges. `tessaline status` shows its moves."
 
       - alert: TessalineMoveBlocked
-        expr: tessaline_ownership_blocked_moves > 0
+        expr: max_over_time(tessaline_ownership_blocked_moves[2m]) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -73,6 +86,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free."
+
+      - alert: TessalineCredentialReloadFailing
+        expr: tessaline_credential_reload_failing > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot load its changed credentials and keeps the previous ones. See its log."
 
       - alert: TessalinePeersRejected
         expr: rate(tessaline_peer_rejections_total[5m]) > 0

@@ -23,6 +23,7 @@
       <outputDirectory>packaging</outputDirectory>
       <includes>
         <include>alerts.yml</include>
+        <include>dashboard.json</include>
         <include>tessaline.*</include>
       </includes>
     </fileSet>

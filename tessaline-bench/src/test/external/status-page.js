@@ -1,29 +1,11 @@
-// Checks the status page in Chromium. StatusPageIT runs it against a healthy cluster.
-// Usage: node status-page.js URL SCREENSHOT_DIRECTORY      The browser is $CHROMIUM, or chromium on PATH.
+// Checks the status page in Chromium. MonitoringIT runs it against a healthy cluster.
+// Usage: node status-page.js URL
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
-import { after, test } from "node:test";
-import { chromium } from "playwright-core";
+import { test } from "node:test";
+import { openPage, saveScreenshot } from "./browser.js";
 
-const [url, screenshotDirectory] = process.argv.slice(2);
+const url = process.argv[2];
 const liveStatus = await (await fetch(`${url}status`)).json();
-const browser = await chromium.launch({
-  executablePath: process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
-  args: ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update", "--disable-sync"],
-});
-after(() => browser.close());
-
-// Opens the page; if `status` is given, it replaces the node's own /status.
-async function openPage({ status, ...options } = {}) {
-  const page = await browser.newPage({ viewport: { width: 1280, height: 800 }, ...options });
-  page.on("pageerror", assert.fail);
-  if (status) await page.route("**/status", (route) => route.fulfill({ json: status }));
-  await page.goto(url);
-  await page.getByText("as seen by").waitFor();
-  return page;
-}
-
-const saveScreenshot = (page, name) => page.screenshot({ path: `${screenshotDirectory}/status-page-${name}.png`, fullPage: true });
 
 function createLargeStatus() {
   const nodes = Array.from({ length: 1000 }, (_, index) => {
@@ -45,11 +27,13 @@ function createLargeStatus() {
     node: "node-12", kind: "HANDOFF", range: "00f3a1c09b7e2d45-00f41b22e0c8a913", peer: "node-101",
     age_seconds: 140 - index, blocked: index === 0, cause: index === 0 ? "<b>node-101</b> does not answer" : "queued",
   }));
-  return { ...liveStatus, nodes, moves, unavailable_ranges: 4, unavailable_fraction: 0.000027, under_replicated_ranges: 761 };
+  const problems = nodes.filter((node) => node.liveness === "DOWN").map(({ name }) => (
+    { kind: "NODE_DOWN", severity: "WARNING", node: name, cause: `<i>${name}</i> is DOWN` }));
+  return { ...liveStatus, nodes, moves, problems, unavailable_ranges: 4, unavailable_fraction: 0.000027, under_replicated_ranges: 761 };
 }
 
 test("shows a healthy cluster and its request rate", async () => {
-  const page = await openPage();
+  const page = await openPage(url);
   assert.equal(await page.textContent("#verdict"), "All keys are available");
   assert.ok(liveStatus.nodes.every((node) => node.disk_refuses_writes === false));
   assert.equal(await page.locator("#racks .panel").count(), 3);
@@ -60,35 +44,47 @@ test("shows a healthy cluster and its request rate", async () => {
 });
 
 test("puts the problems of 1,000 nodes first, and shows markup as text", async () => {
-  const page = await openPage({ status: createLargeStatus() });
+  const page = await openPage(url, { status: createLargeStatus() });
   assert.equal(await page.textContent("#verdict"), "0.0027% of keys are unavailable");
   assert.equal(await page.locator(".tile").count(), 1000);
   const ring = await page.locator("#racks").boundingBox();
   assert.ok(ring.y + ring.height <= page.viewportSize().height, "the ring must fit in the first screen");
-  assert.match(await page.locator("#node-table tbody tr").first().textContent(), /^node-101.*DOWN/);
+  assert.match(await page.locator("#node-table tbody tr").first().textContent(), /^node-101.*down/);
   assert.match(await page.locator("#move-table tbody tr").first().textContent(), /Blocked: <b>node-101<\/b>/);
+  assert.match(await page.textContent("#problems"), /<i>node-101<\/i> is DOWN/);
   await saveScreenshot(page, "1000-nodes");
   await page.getByRole("button", { name: /^node-777:/ }).click();
-  assert.deepEqual(await page.locator("#node-table td:first-child").allTextContents(), ["node-777"]);
+  assert.deepEqual(await page.locator("#node-table strong").allTextContents(), ["node-777"]);
 });
 
 test("lists a node whose disk refuses writes first, and warns of it", async () => {
-  const failingNode = { ...liveStatus.nodes.at(-1), disk_refuses_writes: true };
-  const page = await openPage({ status: { ...liveStatus, nodes: [...liveStatus.nodes.slice(0, -1), failingNode] } });
-  assert.equal(await page.textContent("#verdict"), "1 node cannot write to its disk");
+  const failingNode = liveStatus.nodes.at(-1);
+  const problems = [{ kind: "DISK_REFUSES_WRITES", severity: "WARNING", node: failingNode.name, cause: "a disk refuses writes" }];
+  const page = await openPage(url, { status: { ...liveStatus, problems } });
+  assert.equal(await page.textContent("#verdict"), "Available, with 1 problem");
   const rows = await page.locator("#node-table tbody tr").allTextContents();
   assert.match(rows[0], new RegExp(`^${failingNode.name}.*disk refuses writes`));
   assert.equal(rows.filter((row) => row.includes("disk refuses writes")).length, 1);
 });
 
+test("keeps the keyboard focus on a tile that changes", async () => {
+  const status = structuredClone(liveStatus);
+  const page = await openPage(url, { status });
+  for (let count = 0; count < 3; count++) await page.keyboard.press("Tab");
+  status.nodes[0].state = "JOINING";
+  await page.locator(".tile.joining:focus").waitFor();
+  await page.keyboard.press("Enter");
+  assert.deepEqual(await page.locator("#node-table strong").allTextContents(), [status.nodes[0].name]);
+});
+
 test("fits a narrow screen", async () => {
-  const page = await openPage({ viewport: { width: 390, height: 800 }, colorScheme: "dark" });
+  const page = await openPage(url, { viewport: { width: 390, height: 800 }, colorScheme: "dark" });
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
   await saveScreenshot(page, "narrow");
 });
 
 test("reports an unreachable node and recovers", async () => {
-  const page = await openPage();
+  const page = await openPage(url);
   await page.route("**/status", (route) => route.abort());
   await page.getByText("This node is unreachable").waitFor();
   await page.unrouteAll();

@@ -28,7 +28,7 @@ class ArchitectureTest {
     @ParameterizedTest
     @CsvSource({
         "org.rocksdb.., ..server.storage..",
-        "io.prometheus.., ..server.admin..",
+        "io.prometheus.., ..server.monitoring..",
         "software.amazon.., ..server.backup.store..",
         "redis.clients.., ..server.client..",
         "picocli.., ..server.cli.. ..server.config.."

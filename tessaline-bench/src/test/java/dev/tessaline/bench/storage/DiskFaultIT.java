@@ -106,7 +106,7 @@ class DiskFaultIT {
                         .failureCount())
                 .isZero();
         assertThat(cluster.startCommand(cluster.getNode(0), "status").awaitSuccess(TIMEOUT))
-                .contains("WRITES FAIL on n3;");
+                .contains("the disk of n3 refuses writes");
         cluster.getNode(1).pause();
         PhaseResult phase = generator.runPhase("no quorum", new Pacing.OpenLoop(50), Duration.ofSeconds(2));
         assertThat(phase.writes().p50Millis()).isGreaterThan(LatencySummary.FAILURE_MILLIS - 100);

@@ -9,6 +9,7 @@ import dev.tessaline.bench.cluster.Commands;
 import dev.tessaline.bench.cluster.LocalCluster;
 import dev.tessaline.bench.cluster.NodeProcess;
 import dev.tessaline.bench.cluster.Polling;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -90,7 +91,10 @@ class RestoredDiskIT {
                     "the log gives the command",
                     TIMEOUT,
                     () -> Files.readString(node.getLogFile()).contains(command));
-            assertThat(runCommand(cluster, witness, "status")).contains(command);
+            Polling.waitUntil(
+                    "status gives the command once the restart is blocked",
+                    TIMEOUT,
+                    () -> runCommand(cluster, witness, "status").contains(command));
             assertThat(runCommand(cluster, witness, "confirm-disk", "n1", "n9")).contains("no member is named 'n9'");
             assertThatThrownBy(() -> readKeys(witness)).hasMessageContaining("NOQUORUM");
 
@@ -113,7 +117,8 @@ class RestoredDiskIT {
                 .contains("refused in time while a rack reaches only a clone");
     }
 
-    private static String runCommand(LocalCluster cluster, NodeProcess node, String... arguments) throws Exception {
+    private static String runCommand(LocalCluster cluster, NodeProcess node, String... arguments)
+            throws IOException, InterruptedException {
         AdminCommand command = cluster.startCommand(node, arguments);
         command.awaitExit(TIMEOUT);
         return command.readOutput();

@@ -11,16 +11,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a node says about itself.
  *
- * <p>The encoding is {@code release count (measureId zigzagValue)* problems}. A reader skips the measures that it does
+ * <p>The encoding is {@code release count (measureId zigzagValue)* requestLatencies problems}. A reader skips the measures that it does
  * not know, so a new measure or kind of problem needs no feature level.
  */
-public record HealthReport(String release, Map<Measure, Long> measures, List<Problem> problems) implements Encodable {
+public record HealthReport(
+        String release, Map<Measure, Long> measures, LatencyHistogram requestLatencies, List<Problem> problems)
+        implements Encodable {
     /** Stands for the report of a member that answers only the status poll of release 0.3.0. */
     public static final HealthReport RELEASE_0_3 =
-            new HealthReport("0.3.0", Map.of(Measure.SUPPORTED_FEATURE_LEVEL, 1L), List.of());
+            new HealthReport("0.3.0", Map.of(Measure.SUPPORTED_FEATURE_LEVEL, 1L), LatencyHistogram.EMPTY, List.of());
+
+    /** Stands for the report of a member that does not answer. */
+    public static final HealthReport EMPTY = new HealthReport("", Map.of(), LatencyHistogram.EMPTY, List.of());
 
     public static HealthReport decode(WireReader reader) {
-        return new HealthReport(reader.readString(), decodeMeasures(reader), reader.readList(Problem::decode));
+        return new HealthReport(
+                reader.readString(),
+                decodeMeasures(reader),
+                LatencyHistogram.decode(reader),
+                reader.readList(Problem::decode));
     }
 
     private static Map<Measure, Long> decodeMeasures(WireReader reader) {
@@ -42,6 +51,15 @@ public record HealthReport(String release, Map<Measure, Long> measures, List<Pro
         return measures.get(measure);
     }
 
+    public long getMeasureOrZero(Measure measure) {
+        return measures.getOrDefault(measure, 0L);
+    }
+
+    /** Returns {@code count} divided by {@link Measure#WINDOW_MILLIS}. */
+    public double getRatePerSecond(Measure count) {
+        return getMeasureOrZero(count) * 1e3 / Math.max(1, getMeasureOrZero(Measure.WINDOW_MILLIS));
+    }
+
     @Override
     public void encode(WireWriter writer) {
         writer.writeString(release);
@@ -50,6 +68,7 @@ public record HealthReport(String release, Map<Measure, Long> measures, List<Pro
             writer.writeVarInt(measure.getWireId());
             writer.writeVarLong((value << 1) ^ (value >> (Long.SIZE - 1)));
         });
+        requestLatencies.encode(writer);
         writer.writeList(problems);
     }
 }

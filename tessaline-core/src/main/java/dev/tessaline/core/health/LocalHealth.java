@@ -25,6 +25,7 @@ public final class LocalHealth {
     private final String nodeName;
     private final Map<Measure, Supplier<OptionalLong>> measureSources = new EnumMap<>(Measure.class);
     private final List<Check> checks = new ArrayList<>();
+    private Supplier<LatencyHistogram> requestLatencies = () -> LatencyHistogram.EMPTY;
 
     /** Tests for one problem that a node can see by itself. */
     @FunctionalInterface
@@ -43,6 +44,10 @@ public final class LocalHealth {
     /** Adds a measure that is absent from the report while {@code source} is empty. */
     public void addOptionalMeasure(Measure measure, Supplier<OptionalLong> source) {
         measureSources.put(measure, source);
+    }
+
+    public void setRequestLatencies(Supplier<LatencyHistogram> source) {
+        requestLatencies = source;
     }
 
     public void addCheck(Check check) {
@@ -69,6 +74,6 @@ public final class LocalHealth {
                 problems.add(problem);
             }
         }
-        return new HealthReport(RELEASE, measures, problems);
+        return new HealthReport(RELEASE, measures, requestLatencies.get(), problems);
     }
 }

@@ -35,6 +35,11 @@ public record Problem(
         return text.isEmpty() ? null : text;
     }
 
+    /** Returns the kind and the node, which identify a problem while its numbers change. */
+    public String getLabel() {
+        return node == null ? kind.name() : kind + " of " + node;
+    }
+
     public Severity getSeverity() {
         return kind.getSeverity();
     }

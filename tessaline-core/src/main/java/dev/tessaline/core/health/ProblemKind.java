@@ -5,7 +5,6 @@ import java.util.stream.Stream;
 /** The type of a {@link Problem}. The wire, the status document and the metrics carry the names. */
 public enum ProblemKind {
     KEYS_UNAVAILABLE(Severity.CRITICAL),
-    WRITES_UNAVAILABLE(Severity.CRITICAL),
     REQUESTS_FAILING(Severity.CRITICAL),
     CLUSTER_TIME_UNKNOWN(Severity.CRITICAL),
     NODE_DOWN(Severity.WARNING),
@@ -15,6 +14,7 @@ public enum ProblemKind {
     DISK_SLOW(Severity.WARNING),
     PROCESS_PAUSED(Severity.WARNING),
     NETWORK_SLOW(Severity.WARNING),
+    NODE_OVERLOADED(Severity.WARNING),
     CLOCK_WRONG(Severity.WARNING),
     CERTIFICATE_EXPIRING(Severity.WARNING),
     MOVE_BLOCKED(Severity.WARNING),

@@ -23,6 +23,7 @@ public final class Node {
     private final PeerProgressTable peerProgress;
     private final NodeLifecycle lifecycle;
     private final NodeAdmin admin;
+    private final HealthMonitor healthMonitor;
 
     public Node(
             NodeSettings settings,
@@ -43,6 +44,7 @@ public final class Node {
         }
         lifecycle = new NodeLifecycle(context, services, peerProgress, disk, listener);
         admin = new NodeAdmin(context, lifecycle, services);
+        healthMonitor = new HealthMonitor(context, services, admin, control.store());
     }
 
     public void start() {
@@ -69,6 +71,10 @@ public final class Node {
 
     public LocalHealth getHealth() {
         return services.getHealth();
+    }
+
+    public HealthMonitor getHealthMonitor() {
+        return healthMonitor;
     }
 
     public NodeAdmin getAdmin() {

@@ -80,12 +80,17 @@ public final class NodeAdmin {
                     lifecycle.getDiscovery().getWaitCause(),
                     null,
                     lifecycle.getDiscovery().getCandidates(),
+                    context.localProcess().getFeatureLevel(),
                     0,
                     0,
                     RangeSet.ALL,
                     RangeSet.ALL,
                     List.of()));
         }
+    }
+
+    StatusCollector getStatusCollector() {
+        return statusCollector;
     }
 
     public KeyLocation locateKey(Key key) throws AdminException {

@@ -51,8 +51,8 @@ final class NodeMessages {
             new RpcMethod<>(7, Lane.CONTROL, RangeSet::decode, RangeSet::decode);
 
     /** Replaces {@link #GET_SUMMARY}, which is all that release 0.3.0 asks and answers. */
-    static final RpcMethod<Empty, HealthReply> GET_HEALTH =
-            new RpcMethod<>(160, Lane.DATAGRAM, Empty::decode, HealthReply::decode);
+    static final RpcMethod<HealthRequest, HealthReply> GET_HEALTH =
+            new RpcMethod<>(160, Lane.DATAGRAM, HealthRequest::decode, HealthReply::decode);
 
     private NodeMessages() {}
 
@@ -135,15 +135,30 @@ final class NodeMessages {
         }
     }
 
+    /** Passes on the key count of the sender's previous poll, so that every member knows it without polling. */
+    record HealthRequest(long clusterKeyCount) implements Encodable {
+        static final long UNKNOWN_COUNT = -1;
+
+        static HealthRequest decode(WireReader reader) {
+            return new HealthRequest(reader.readLong());
+        }
+
+        @Override
+        public void encode(WireWriter writer) {
+            writer.writeLong(clusterKeyCount);
+        }
+    }
+
     /** A member's answer to the status poll. */
-    record HealthReply(StatusSummary summary, HealthReport health) implements Encodable {
+    record HealthReply(StatusSummary summary, int moveCount, HealthReport health) implements Encodable {
         static HealthReply decode(WireReader reader) {
-            return new HealthReply(StatusSummary.decode(reader), HealthReport.decode(reader));
+            return new HealthReply(StatusSummary.decode(reader), reader.readVarInt(), HealthReport.decode(reader));
         }
 
         @Override
         public void encode(WireWriter writer) {
             summary.encode(writer);
+            writer.writeVarInt(moveCount);
             health.encode(writer);
         }
     }

@@ -131,6 +131,10 @@ final class NodeServices {
         readiness.start(local);
     }
 
+    RepairService getRepair() {
+        return repair;
+    }
+
     LocalHealth getHealth() {
         return health;
     }

@@ -4,11 +4,14 @@ import dev.tessaline.core.health.HealthReport;
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.node.NodeMessages.HealthReply;
+import dev.tessaline.core.node.NodeMessages.HealthRequest;
 import dev.tessaline.core.node.NodeMessages.StatusSummary;
 import dev.tessaline.core.node.identity.ClusterName;
 import dev.tessaline.core.node.status.ClusterStatus;
 import dev.tessaline.core.node.status.ClusterStatus.MemberReport;
 import dev.tessaline.core.node.status.ClusterStatus.MemberStatus;
+import dev.tessaline.core.node.status.Load;
+import dev.tessaline.core.ownership.status.MoveStatus;
 import dev.tessaline.core.ownership.status.OwnershipStatus;
 import dev.tessaline.core.ring.ClusterIdentity;
 import dev.tessaline.core.ring.ClusterView;
@@ -24,31 +27,40 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Computes a {@link ClusterStatus} by asking the members. Each answers with one small datagram, and only those that
- * are not settled are asked for their ranges, so the cost follows the size of the disturbance. Confined to the control
+ * are not settled are asked for their ranges, so the cost follows the size of the disturbance. Callers share polls, and polls are spaced by their cost. Confined to the control
  * loop.
  */
 final class StatusCollector {
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(750);
+    private static final Duration SPACING_PER_MEMBER = Duration.ofMillis(1);
+    private static final Duration SPACING_PER_UNSETTLED_MEMBER = Duration.ofMillis(4);
+    private static final Duration MAX_KEY_COUNT_AGE = Duration.ofSeconds(30);
+    private static final int MAX_MOVES_PER_MEMBER = 20;
 
-    private final String localName;
+    private final ControlContext context;
     private final ClusterName clusterName;
     private final NodeServices services;
     private final ClusterView view;
     private final MetadataStore metadata;
     private final LocalProcess localProcess;
-    private final MemberPoll<Empty, HealthReply> healthPoll;
+    private final MemberPoll<HealthRequest, HealthReply> healthPoll;
     private final MemberPoll<Empty, StatusSummary> summaryPoll;
     private final MemberPoll<Empty, OwnershipStatus> ownershipPoll;
     private final List<Consumer<ClusterStatus>> waitingCallers = new ArrayList<>();
+    private boolean polling;
+    private long lastPollNanos;
+    private long polledKeyCount = HealthRequest.UNKNOWN_COUNT;
+    private volatile long clusterKeyCount = HealthRequest.UNKNOWN_COUNT;
 
     StatusCollector(ControlContext context, NodeServices services, ClusterName clusterName, BooleanSupplier started) {
-        this.localName = context.settings().name();
+        this.context = context;
         this.clusterName = clusterName;
         this.services = services;
         this.metadata = context.metadata();
@@ -59,29 +71,59 @@ final class StatusCollector {
         this.ownershipPoll = context.createPoll(NodeMessages.GET_OWNERSHIP, POLL_TIMEOUT);
         context.rpc().register(NodeMessages.GET_SUMMARY, (_, _, reply) -> {
             if (started.getAsBoolean()) {
-                reply.accept(createSummary(context.localProcess().getNodeId()));
+                reply.accept(createSummary(services.getOwnership().getStatus()));
             }
         });
-        context.rpc().register(NodeMessages.GET_HEALTH, (_, _, reply) -> {
+        context.rpc().register(NodeMessages.GET_HEALTH, (_, request, reply) -> {
             if (started.getAsBoolean()) {
-                reply.accept(new HealthReply(
-                        createSummary(localProcess.getNodeId()),
-                        services.getHealth().createReport()));
+                reply.accept(serveHealthRequest(request));
             }
         });
         context.rpc().register(NodeMessages.GET_OWNERSHIP, (_, _, reply) -> {
             if (started.getAsBoolean()) {
-                reply.accept(services.getOwnership().getStatus());
+                // Release 0.3.0 counts the moves in this reply.
+                int maxMoveCount =
+                        localProcess.isActive(FeatureLevel.LEVEL_2) ? MAX_MOVES_PER_MEMBER : Integer.MAX_VALUE;
+                reply.accept(services.getOwnership().getStatus().withMostUrgentMoves(maxMoveCount));
             }
         });
     }
 
-    /** Passes the status to {@code callback}. Calls that overlap share one poll. */
+    /** Passes to {@code callback} the result of a poll that begins after this call, and so shows the caller's earlier commands. */
     void collectStatus(ClusterIdentity cluster, Consumer<ClusterStatus> callback) {
         waitingCallers.add(callback);
-        if (waitingCallers.size() > 1) {
+        if (!polling) {
+            serveWaitingCallers(cluster);
+        }
+    }
+
+    /** Returns the estimate of any member's latest poll. Any thread may call this method. */
+    OptionalLong getClusterKeyCount() {
+        long count = clusterKeyCount;
+        return count < 0 ? OptionalLong.empty() : OptionalLong.of(count);
+    }
+
+    private void serveWaitingCallers(ClusterIdentity cluster) {
+        List<Consumer<ClusterStatus>> callers = List.copyOf(waitingCallers);
+        waitingCallers.clear();
+        polling = !callers.isEmpty();
+        if (!polling) {
             return;
         }
+        pollMembers(replies -> {
+            Duration spacing = SPACING_PER_MEMBER
+                    .multipliedBy(replies.members.size())
+                    .plus(SPACING_PER_UNSETTLED_MEMBER.multipliedBy(replies.details.size()));
+            context.getLoop().schedule(spacing, () -> serveWaitingCallers(cluster));
+            ClusterStatus status = createStatus(cluster, replies);
+            Load load = Load.ofCluster(status);
+            polledKeyCount = load == null ? HealthRequest.UNKNOWN_COUNT : load.estimatedKeys();
+            lastPollNanos = context.getTimeNanos();
+            callers.forEach(caller -> caller.accept(status));
+        });
+    }
+
+    private void pollMembers(Consumer<Replies> onComplete) {
         TokenMap tokenMap = view.getTokenMap();
         List<Member> members = view.getMembers().stream()
                 .filter(member -> !member.state().isDeparted())
@@ -98,13 +140,14 @@ final class StatusCollector {
                             .filter(member -> summaries.containsKey(member.id()))
                             .toList(),
                     Empty.INSTANCE,
-                    details -> completeCallers(createStatus(
-                            cluster, new Replies(tokenMap, members, unsettledMembers, summaries, details))));
+                    details -> onComplete.accept(new Replies(tokenMap, members, unsettledMembers, summaries, details)));
         });
     }
 
     private void collectHealth(List<Member> members, Consumer<Map<NodeId, HealthReply>> onComplete) {
-        healthPoll.collectReplies(members, Empty.INSTANCE, replies -> {
+        boolean countRecent = context.getTimeNanos() - lastPollNanos < MAX_KEY_COUNT_AGE.toNanos();
+        HealthRequest request = new HealthRequest(countRecent ? polledKeyCount : HealthRequest.UNKNOWN_COUNT);
+        healthPoll.collectReplies(members, request, replies -> {
             if (localProcess.isActive(FeatureLevel.LEVEL_2)) {
                 onComplete.accept(replies);
                 return;
@@ -113,7 +156,8 @@ final class StatusCollector {
                     .filter(member -> !replies.containsKey(member.id()))
                     .toList();
             summaryPoll.collectReplies(silentMembers, Empty.INSTANCE, summaries -> {
-                summaries.forEach((id, summary) -> replies.put(id, new HealthReply(summary, HealthReport.RELEASE_0_3)));
+                summaries.forEach(
+                        (id, summary) -> replies.put(id, new HealthReply(summary, 0, HealthReport.RELEASE_0_3)));
                 onComplete.accept(replies);
             });
         });
@@ -126,8 +170,19 @@ final class StatusCollector {
             Map<NodeId, HealthReply> summaries,
             Map<NodeId, OwnershipStatus> details) {}
 
-    private StatusSummary createSummary(NodeId localId) {
+    private HealthReply serveHealthRequest(HealthRequest request) {
+        if (request.clusterKeyCount() >= 0) {
+            clusterKeyCount = request.clusterKeyCount();
+        }
         OwnershipStatus status = services.getOwnership().getStatus();
+        return new HealthReply(
+                createSummary(status),
+                status.moves().size(),
+                services.getHealth().createReport());
+    }
+
+    private StatusSummary createSummary(OwnershipStatus status) {
+        NodeId localId = localProcess.getNodeId();
         TokenMap tokenMap = view.getTokenMap();
         boolean settled = status.moves().isEmpty() && status.votingRanges().equals(tokenMap.getTargetRanges(localId));
         return new StatusSummary(tokenMap.getDigest(), status.ready(), settled, metadata.isDiskWritable());
@@ -138,12 +193,6 @@ final class StatusCollector {
                 && reply.summary().settled()
                 && reply.summary().diskWritable()
                 && reply.summary().tokenMapDigest() == tokenMap.getDigest();
-    }
-
-    private void completeCallers(ClusterStatus status) {
-        List<Consumer<ClusterStatus>> callers = List.copyOf(waitingCallers);
-        waitingCallers.clear();
-        callers.forEach(caller -> caller.accept(status));
     }
 
     private ClusterStatus createStatus(ClusterIdentity cluster, Replies replies) {
@@ -158,11 +207,12 @@ final class StatusCollector {
                 .map(member -> createMemberStatus(cluster, replies, member))
                 .toList();
         return new ClusterStatus(
-                localName,
+                context.settings().name(),
                 clusterName,
                 null,
                 cluster,
                 List.of(),
+                localProcess.getFeatureLevel(),
                 replies.tokenMap.getDigest(),
                 replies.tokenMap.getPendingRangesDigest(),
                 unavailable,
@@ -192,13 +242,15 @@ final class StatusCollector {
     private MemberStatus createMemberStatus(ClusterIdentity cluster, Replies replies, Member member) {
         HealthReply reply = replies.summaries.get(member.id());
         OwnershipStatus detail = replies.details.get(member.id());
+        List<MoveStatus> moves = detail == null ? List.of() : detail.moves();
         MemberReport report = reply == null
                 ? null
                 : new MemberReport(
                         reply.summary().tokenMapDigest(),
                         reply.summary().ready(),
                         reply.summary().diskWritable(),
-                        detail == null ? List.of() : detail.moves(),
+                        Math.max(reply.moveCount(), moves.size()),
+                        moves,
                         reply.health());
         return new MemberStatus(
                 member,

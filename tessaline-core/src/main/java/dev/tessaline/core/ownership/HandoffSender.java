@@ -115,6 +115,7 @@ final class HandoffSender implements RangeProcedure {
         if (recorded && (obsolete || timedOut)) {
             runningCount--;
             range.renewEntry();
+            work.recordAbortedHandoff();
             context.events().recordEvent(OwnershipEvent.HANDOFF_ABORTED, pending.node());
         } else if (recorded && pendingStage == Stage.RECEIVED) {
             runningCount--;

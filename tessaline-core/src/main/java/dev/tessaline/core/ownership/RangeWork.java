@@ -55,6 +55,11 @@ final class RangeWork {
     boolean recoveryRequested;
     boolean recoveryRunning;
 
+    /** The handoffs of the range that were aborted since it was last idle, and the uptime at the latest. */
+    int abortedHandoffCount;
+
+    long lastAbortNanos;
+
     private final Map<Timeout, Long> deadlinesNanos = new EnumMap<>(Timeout.class);
     private @Nullable Wait previousWait;
     private @Nullable Wait wait;
@@ -75,6 +80,8 @@ final class RangeWork {
         copyPrepared = other.copyPrepared;
         recoveryRequested = other.recoveryRequested;
         recoveryRunning = other.recoveryRunning;
+        abortedHandoffCount = other.abortedHandoffCount;
+        lastAbortNanos = other.lastAbortNanos;
         deadlinesNanos.putAll(other.deadlinesNanos);
         wait = other.wait;
         wakeNanos = other.wakeNanos;
@@ -103,6 +110,11 @@ final class RangeWork {
             long causeStartNanos = previousWait.cause == cause ? previousWait.causeStartNanos : nowNanos;
             wait = new Wait(kind, cause, peer, previousWait.kindStartNanos, causeStartNanos);
         }
+    }
+
+    void recordAbortedHandoff() {
+        abortedHandoffCount++;
+        lastAbortNanos = nowNanos;
     }
 
     @Nullable

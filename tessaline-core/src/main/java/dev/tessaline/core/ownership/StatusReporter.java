@@ -20,6 +20,12 @@ import java.util.List;
 final class StatusReporter {
     private static final Duration BLOCKED_THRESHOLD = Duration.ofSeconds(3);
 
+    /** A peer that is UP may only be busy. */
+    private static final Duration BLOCKED_BY_UP_PEER_THRESHOLD = Duration.ofSeconds(10);
+
+    /** A handoff that was aborted twice counts as blocked until a retry has lasted this long. */
+    private static final Duration ABORT_MEMORY = Duration.ofMinutes(1);
+
     private final OwnershipContext context;
     private final RangeTable table;
     private final RangeCommitter committer;
@@ -99,7 +105,7 @@ final class StatusReporter {
         for (LocalRange range : table.getActiveRanges()) {
             RangeWork.Wait wait = range.isIdle() ? null : range.getWork().getWait();
             if (wait != null) {
-                moves.add(describeWait(range.getTokens(), wait));
+                moves.add(describeWait(range.getTokens(), accountForAborts(range.getWork(), wait)));
             }
         }
         committer
@@ -115,9 +121,26 @@ final class StatusReporter {
         return moves;
     }
 
+    /** Each retry passes through causes that are harmless by themselves, and restarts their timers. */
+    private RangeWork.Wait accountForAborts(RangeWork work, RangeWork.Wait wait) {
+        boolean failing = wait.kind() == MoveKind.HANDOFF_OUT
+                && work.abortedHandoffCount > 1
+                && context.getUptimeNanos() - work.lastAbortNanos < ABORT_MEMORY.toNanos();
+        return failing
+                ? new RangeWork.Wait(
+                        wait.kind(),
+                        WaitCause.REPEATED_ABORTS,
+                        wait.peer(),
+                        wait.kindStartNanos(),
+                        wait.kindStartNanos())
+                : wait;
+    }
+
     private MoveStatus describeWait(TokenRange tokens, RangeWork.Wait wait) {
         long nowNanos = context.getUptimeNanos();
-        boolean blocked = wait.cause().isBlocking() && nowNanos - wait.causeStartNanos() >= BLOCKED_THRESHOLD.toNanos();
+        boolean peerUp = !context.isLocal(wait.peer()) && context.clusterView().isUp(wait.peer());
+        Duration threshold = peerUp ? BLOCKED_BY_UP_PEER_THRESHOLD : BLOCKED_THRESHOLD;
+        boolean blocked = wait.cause().isBlocking() && nowNanos - wait.causeStartNanos() >= threshold.toNanos();
         long ageMillis = Duration.ofNanos(nowNanos - wait.kindStartNanos()).toMillis();
         return new MoveStatus(
                 wait.kind(),

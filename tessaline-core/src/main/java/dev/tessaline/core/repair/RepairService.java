@@ -21,6 +21,7 @@ import dev.tessaline.core.repair.transfer.TransferManager;
 import dev.tessaline.core.replication.LoadFence;
 import dev.tessaline.core.replication.PurgeFence;
 import dev.tessaline.core.ring.ClusterView;
+import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.runtime.Metrics;
@@ -118,6 +119,11 @@ public final class RepairService {
 
     public RangeTransfer getRangeTransfer() {
         return transfers;
+    }
+
+    /** Returns the tokens that running transfers have merged, of ranges that they have not finished. */
+    public RangeSet findPartlyMergedRanges() {
+        return transfers.findPartlyMergedRanges();
     }
 
     /** Returns the fence, which any thread may read. */

@@ -3,9 +3,8 @@ package dev.tessaline.server.admin;
 import dev.tessaline.core.node.NodeAdmin;
 import dev.tessaline.core.node.status.ClusterStatus;
 import dev.tessaline.core.readiness.Readiness;
+import dev.tessaline.server.monitoring.PrometheusMetrics;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
-import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -39,8 +38,9 @@ public final class HttpRoutes implements HttpServer.ContentSource {
             case "/ready" -> CompletableFuture.supplyAsync(this::getReadiness, controlLoop);
             case "/status" -> collectStatus().thenApplyAsync(HttpRoutes::formatStatus, httpLoop);
             case "/metrics" ->
-                CompletableFuture.supplyAsync(metrics::takeSnapshots, controlLoop)
-                        .thenApplyAsync(HttpRoutes::formatMetrics, httpLoop);
+                metrics.formatMetrics(controlLoop, httpLoop)
+                        .thenApply(
+                                text -> new HttpContent(HttpResponseStatus.OK, PrometheusMetrics.CONTENT_TYPE, text));
             default -> CompletableFuture.completedStage(StatusPage.getContent(path));
         };
     }
@@ -64,12 +64,5 @@ public final class HttpRoutes implements HttpServer.ContentSource {
     private static HttpContent formatStatus(ClusterStatus status) {
         return new HttpContent(
                 HttpResponseStatus.OK, "application/json", Json.encodeDocument(StatusDocument.of(status)) + "\n");
-    }
-
-    private static HttpContent formatMetrics(MetricSnapshots snapshots) {
-        return new HttpContent(
-                HttpResponseStatus.OK,
-                PrometheusTextFormatWriter.CONTENT_TYPE,
-                PrometheusTextFormatWriter.create().toDebugString(snapshots));
     }
 }

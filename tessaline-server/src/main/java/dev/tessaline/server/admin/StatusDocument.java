@@ -1,23 +1,25 @@
 package dev.tessaline.server.admin;
 
+import dev.tessaline.core.health.HealthReport;
+import dev.tessaline.core.health.Measure;
 import dev.tessaline.core.health.Problem;
 import dev.tessaline.core.health.Severity;
 import dev.tessaline.core.node.status.ClusterStatus;
 import dev.tessaline.core.node.status.ClusterStatus.MemberReport;
 import dev.tessaline.core.node.status.ClusterStatus.MemberStatus;
+import dev.tessaline.core.node.status.Load;
+import dev.tessaline.core.node.status.MoveProgress;
 import dev.tessaline.core.node.status.ProblemFinder;
 import dev.tessaline.core.ownership.status.MoveStatus;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.NodeState;
-import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,14 +41,17 @@ public record StatusDocument(
         double unavailableFraction,
         int underReplicatedRanges,
         double underReplicatedFraction,
+        int featureLevel,
+        @Nullable Load load,
         List<ProblemRow> problems,
         List<NodeRow> nodes,
         List<MoveRow> moves,
         List<BlankNodeRow> blankNodes) {
     private static final int MAX_MOVE_ROW_COUNT = 100;
 
-    /** A node of release 0.3.0 sends no {@code problems}. */
+    /** A node of release 0.3.0 sends no {@code featureLevel} and no {@code problems}. */
     public StatusDocument {
+        featureLevel = Math.max(featureLevel, 1);
         problems = Objects.requireNonNullElse(problems, List.of());
     }
 
@@ -77,9 +82,39 @@ public record StatusDocument(
             boolean ready,
             boolean diskRefusesWrites,
             int moveCount,
-            @Nullable String tokenMapDigest) {
+            @Nullable String tokenMapDigest,
+            @Nullable String release,
+            @Nullable Load load,
+            @Nullable HostRow host,
+            @Nullable MoveProgress progress) {
         public boolean isUp() {
             return liveness == Liveness.UP;
+        }
+    }
+
+    /** What a node measures of its machine. A field is null if the node has no recent measurement. */
+    public record HostRow(
+            long diskFreeBytes,
+            long diskSizeBytes,
+            @Nullable Double syncMillis,
+            double pausedFraction,
+            @Nullable Double roundTripMillis,
+            long clockOffsetMillis) {
+        static @Nullable HostRow of(HealthReport health) {
+            if (health.findMeasure(Measure.DISK_SIZE_BYTES) == null) {
+                return null;
+            }
+            return new HostRow(
+                    health.getMeasureOrZero(Measure.DISK_FREE_BYTES),
+                    health.getMeasureOrZero(Measure.DISK_SIZE_BYTES),
+                    convertToMillis(health.findMeasure(Measure.SYNC_MICROS)),
+                    health.getMeasureOrZero(Measure.PAUSED_PERMILLE) / 1e3,
+                    convertToMillis(health.findMeasure(Measure.ROUND_TRIP_MICROS)),
+                    health.getMeasureOrZero(Measure.CLOCK_OFFSET_MILLIS));
+        }
+
+        private static @Nullable Double convertToMillis(@Nullable Long micros) {
+            return micros == null ? null : micros / 1e3;
         }
     }
 
@@ -122,9 +157,11 @@ public record StatusDocument(
                 status.unavailableRanges().getRingFraction(),
                 status.underReplicatedRanges().getRanges().size(),
                 status.underReplicatedRanges().getRingFraction(),
+                status.featureLevel().getNumber(),
+                Load.ofCluster(status),
                 ProblemFinder.findProblems(status).stream().map(ProblemRow::of).toList(),
                 status.nodes().stream().map(StatusDocument::createNodeRow).toList(),
-                createMoveRows(status.nodes()),
+                createMoveRows(status),
                 status.candidates().stream()
                         .map(node -> new BlankNodeRow(
                                 node.name(), node.rackName(), node.address().toString()))
@@ -133,10 +170,6 @@ public record StatusDocument(
 
     public Optional<NodeRow> findNode(String nodeName) {
         return nodes.stream().filter(node -> node.name().equals(nodeName)).findFirst();
-    }
-
-    public int countMoves() {
-        return nodes.stream().mapToInt(NodeRow::moveCount).sum();
     }
 
     private static NodeRow createNodeRow(MemberStatus status) {
@@ -152,19 +185,20 @@ public record StatusDocument(
                 status.ownership(),
                 report != null && report.ready(),
                 report != null && !report.diskWritable(),
-                getMoves(status).size(),
-                report == null ? null : formatDigest(report.tokenMapDigest()));
+                report == null ? 0 : report.moveCount(),
+                report == null ? null : formatDigest(report.tokenMapDigest()),
+                report == null ? null : report.health().release(),
+                Load.ofNode(status.getHealth()),
+                HostRow.of(status.getHealth()),
+                MoveProgress.of(status.getHealth()));
     }
 
-    private static List<MoveRow> createMoveRows(List<MemberStatus> nodes) {
-        Map<NodeId, String> namesById =
-                nodes.stream().map(MemberStatus::member).collect(Collectors.toMap(Member::id, Member::name));
-        Comparator<MoveStatus> priority =
-                Comparator.comparing(MoveStatus::blocked).thenComparingLong(MoveStatus::ageMillis);
-        return nodes.stream()
-                .flatMap(node -> getMoves(node).stream()
+    private static List<MoveRow> createMoveRows(ClusterStatus status) {
+        Map<NodeId, String> namesById = status.getNamesById();
+        return status.nodes().stream()
+                .flatMap(node -> node.getMoves().stream()
                         .map(move -> Map.entry(node.member().name(), move)))
-                .sorted(Map.Entry.comparingByValue(priority.reversed()))
+                .sorted(Map.Entry.comparingByValue(MoveStatus.MOST_URGENT_FIRST))
                 .limit(MAX_MOVE_ROW_COUNT)
                 .map(entry -> createMoveRow(entry.getKey(), entry.getValue(), namesById))
                 .toList();
@@ -179,10 +213,6 @@ public record StatusDocument(
                 TimeUnit.MILLISECONDS.toSeconds(move.ageMillis()),
                 move.blocked(),
                 move.cause());
-    }
-
-    private static List<MoveStatus> getMoves(MemberStatus status) {
-        return status.report() == null ? List.of() : status.report().moves();
     }
 
     private static String formatDigest(long digest) {

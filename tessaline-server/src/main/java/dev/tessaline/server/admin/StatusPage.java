@@ -12,10 +12,16 @@ import java.util.Objects;
 /** The static files of the status page, which are resources of this package. */
 final class StatusPage {
     private static final Map<String, String> CONTENT_TYPES = Map.of(
-            "/index.html", "text/html; charset=utf-8",
-            "/page.css", "text/css; charset=utf-8",
-            "/page.js", "text/javascript; charset=utf-8",
-            "/icon.svg", "image/svg+xml");
+            "/index.html",
+            "text/html; charset=utf-8",
+            "/page.css",
+            "text/css; charset=utf-8",
+            "/page.js",
+            "text/javascript; charset=utf-8",
+            "/view.js",
+            "text/javascript; charset=utf-8",
+            "/icon.svg",
+            "image/svg+xml");
 
     private StatusPage() {}
 

@@ -1,5 +1,6 @@
 package dev.tessaline.server.cli;
 
+import dev.tessaline.core.health.OperatorText;
 import dev.tessaline.core.node.status.InitProgress;
 import dev.tessaline.server.admin.StatusDocument;
 import dev.tessaline.server.client.NodeClient;
@@ -43,7 +44,7 @@ final class InitCommand extends ClientCommand {
             case DISCOVERING ->
                 Optional.of("found %d of %d nodes; nodes find each other through --seeds"
                         .formatted(progress.foundCount(), expectedCount));
-            case DISTRIBUTING -> Optional.of("waiting for " + StatusFormatter.formatNames(progress.awaitedNames()));
+            case DISTRIBUTING -> Optional.of("waiting for " + OperatorText.formatNames(progress.awaitedNames()));
             case DONE -> Optional.empty();
             case ALREADY_INITIALIZED ->
                 throw new CommandException(

@@ -1,5 +1,6 @@
 package dev.tessaline.server.cli;
 
+import dev.tessaline.core.health.OperatorText;
 import dev.tessaline.server.admin.AdminOperation;
 import dev.tessaline.server.admin.StatusDocument;
 import dev.tessaline.server.admin.StatusDocument.NodeRow;
@@ -57,7 +58,7 @@ final class RecoverCommand extends ClientCommand {
                 .toList();
         if (!unreachableNames.isEmpty()) {
             throw new CommandException("no answer from %s; restart, replace or remove each such node first"
-                    .formatted(StatusFormatter.formatNames(unreachableNames)));
+                    .formatted(OperatorText.formatNames(unreachableNames)));
         }
     }
 }

@@ -1,19 +1,25 @@
 package dev.tessaline.server.cli;
 
+import static dev.tessaline.core.health.OperatorText.formatNames;
+
+import dev.tessaline.core.health.OperatorText;
+import dev.tessaline.core.node.status.Load;
 import dev.tessaline.core.node.status.PlannedMove;
 import dev.tessaline.server.admin.StatusDocument;
-import dev.tessaline.server.admin.StatusDocument.MoveRow;
 import dev.tessaline.server.admin.StatusDocument.NodeRow;
+import dev.tessaline.server.admin.StatusDocument.ProblemRow;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Formats cluster state for a terminal. */
 final class StatusFormatter {
-    private static final int MAX_LISTED_NAME_COUNT = 5;
-    private static final int MAX_LISTED_MOVE_COUNT = 10;
+    private static final int MAX_LISTED_PROBLEMS_PER_KIND = 5;
 
     private StatusFormatter() {}
 
@@ -21,8 +27,15 @@ final class StatusFormatter {
         if (!status.initialized()) {
             return formatBlankStatus(status);
         }
-        String text = formatSummary(status) + "\n\n" + formatProblems(status) + formatNodes(status);
-        return status.moves().isEmpty() ? text : text + "\n\n" + formatMoves(status);
+        return Stream.of(
+                        formatSummary(status),
+                        formatProblems(status),
+                        StatusTables.formatNodes(status),
+                        StatusTables.formatLoad(status),
+                        StatusTables.formatMovingNodes(status),
+                        StatusTables.formatBlockedMoves(status))
+                .filter(section -> !section.isEmpty())
+                .collect(Collectors.joining("\n\n"));
     }
 
     /** Describes the nodes that match {@code isAwaited} and what blocks a move; empty if no node matches. */
@@ -41,7 +54,10 @@ final class StatusFormatter {
                 .findFirst()
                 .map(move -> "; %s is blocked on %s: %s".formatted(move.node(), move.range(), move.cause()))
                 .orElse("");
-        return Optional.of("waiting for " + formatNames(names)
+        String progress = StatusTables.formatProgress(awaitedNodes)
+                .map(text -> ": " + text)
+                .orElse("");
+        return Optional.of("waiting for " + formatNames(names) + progress
                 + (moveCount == 0 ? "" : ", ranges remaining: " + moveCount) + blockedMove);
     }
 
@@ -50,13 +66,6 @@ final class StatusFormatter {
         return describeAwaitedNodes(
                 status,
                 isRelevant.and(node -> !node.ready() || !status.tokenMapDigest().equals(node.tokenMapDigest())));
-    }
-
-    static String formatNames(List<String> names) {
-        int omittedCount = names.size() - MAX_LISTED_NAME_COUNT;
-        return omittedCount <= 0
-                ? String.join(", ", names)
-                : String.join(", ", names.subList(0, MAX_LISTED_NAME_COUNT)) + " and " + omittedCount + " more";
     }
 
     static String formatPlan(List<PlannedMove> moves) {
@@ -106,30 +115,54 @@ final class StatusFormatter {
                                 status.nodes().stream().filter(NodeRow::isUp).count(),
                                 status.nodes().size(),
                                 status.name()));
+        Load load = status.load();
+        if (load != null) {
+            table.addRow(
+                    "Keys:",
+                    "about %s (estimated); %s on disk in all replicas"
+                            .formatted(
+                                    OperatorText.formatNumber((double) load.estimatedKeys()),
+                                    OperatorText.formatBytes(load.storedBytes())));
+            table.addRow("Requests:", formatRequests(load));
+        }
+        table.addRow("Feature level:", status.featureLevel());
         table.addRow(
                 "Token map:",
                 status.tokenMapDigest()
                         + (disagreeingNames.isEmpty() ? "" : ", but different on " + formatNames(disagreeingNames)));
-        List<String> unwritableNames = status.nodes().stream()
-                .filter(NodeRow::diskRefusesWrites)
-                .map(NodeRow::name)
-                .toList();
-        if (!unwritableNames.isEmpty()) {
-            table.addRow(
-                    "Disks:",
-                    "WRITES FAIL on %s; check the free space and the log".formatted(formatNames(unwritableNames)));
-        }
+
         return table.toString();
     }
 
+    private static String formatRequests(Load load) {
+        return "%s reads/s, %s writes/s, %s failures/s%s"
+                .formatted(
+                        OperatorText.formatNumber(load.readsPerSecond()),
+                        OperatorText.formatNumber(load.writesPerSecond()),
+                        OperatorText.formatNumber(load.failuresPerSecond()),
+                        load.p99Millis() == null ? "" : ", p99 about " + OperatorText.formatMillis(load.p99Millis()));
+    }
+
     private static String formatProblems(StatusDocument status) {
-        return status.problems().stream()
-                .map(problem -> "%s: %s%s\n\n"
-                        .formatted(
-                                problem.severity(),
-                                problem.cause(),
-                                problem.advice() == null ? "" : "; " + problem.advice()))
-                .collect(Collectors.joining());
+        List<String> lines = new ArrayList<>();
+        Map<String, List<ProblemRow>> problemsByKind = status.problems().stream()
+                .collect(Collectors.groupingBy(ProblemRow::kind, LinkedHashMap::new, Collectors.toList()));
+        problemsByKind.forEach((kind, problems) -> {
+            problems.stream()
+                    .limit(MAX_LISTED_PROBLEMS_PER_KIND)
+                    .map(StatusFormatter::formatProblem)
+                    .forEach(lines::add);
+            if (problems.size() > MAX_LISTED_PROBLEMS_PER_KIND) {
+                lines.add("... and %d more of kind %s; --json lists them"
+                        .formatted(problems.size() - MAX_LISTED_PROBLEMS_PER_KIND, kind));
+            }
+        });
+        return String.join("\n", lines);
+    }
+
+    private static String formatProblem(ProblemRow problem) {
+        return problem.severity() + ": " + problem.cause()
+                + (problem.advice() == null ? "" : "\n  To do: " + problem.advice());
     }
 
     private static String formatAvailability(StatusDocument status) {
@@ -144,35 +177,5 @@ final class StatusFormatter {
                             TextTable.formatPercentage(status.underReplicatedFraction()));
         }
         return "available, with three voting replicas of every range";
-    }
-
-    private static String formatNodes(StatusDocument status) {
-        TextTable table =
-                new TextTable("NAME", "RACK", "ADDRESS", "STATE", "LIVENESS", "READY", "GENERATION", "OWNERSHIP");
-        status.nodes()
-                .forEach(node -> table.addRow(
-                        node.name(),
-                        node.rack(),
-                        node.address(),
-                        node.state(),
-                        node.liveness(),
-                        node.ready() ? "yes" : "no",
-                        node.generation(),
-                        TextTable.formatPercentage(node.ownership())));
-        return table.toString();
-    }
-
-    private static String formatMoves(StatusDocument status) {
-        List<MoveRow> listedMoves =
-                status.moves().stream().limit(MAX_LISTED_MOVE_COUNT).toList();
-        TextTable table = new TextTable("NODE", "MOVE", "RANGE", "PEER", "AGE", "CAUSE");
-        listedMoves.forEach(move -> table.addRow(
-                move.node(),
-                move.kind(),
-                move.range(),
-                Objects.requireNonNullElse(move.peer(), "-"),
-                move.ageSeconds() + " s",
-                (move.blocked() ? "BLOCKED: " : "") + move.cause()));
-        return "Moves in progress (%d of %d):\n%s".formatted(listedMoves.size(), status.countMoves(), table);
     }
 }

@@ -31,6 +31,10 @@ final class TextTable {
         rows.add(row);
     }
 
+    boolean hasRows() {
+        return rows.size() > 1;
+    }
+
     @Override
     public String toString() {
         return rows.stream().map(this::formatRow).collect(Collectors.joining("\n"));

@@ -6,6 +6,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.nio.file.Path;
 import java.security.PrivateKey;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import javax.net.ssl.SSLException;
@@ -38,6 +39,12 @@ public final class TlsOptions {
             description = "Certificate authorities that sign the peers' certificates.")
     private @Nullable Path peerAuthorityFile;
 
+    private final CertificateExpiry expiry = new CertificateExpiry();
+
+    public CertificateExpiry getExpiry() {
+        return expiry;
+    }
+
     public List<Path> getClientPortFiles() {
         return TextFiles.listConfigured(certificateFile, keyFile);
     }
@@ -62,8 +69,9 @@ public final class TlsOptions {
                             .endpointIdentificationAlgorithm(null)
                             .build(),
                     "--tls-key-file %s must be the key of --tls-cert-file %s".formatted(keyFile, certificateFile));
+            expiry.recordCertificate("--tls-cert-file", certificateFile);
             return context;
-        } catch (SSLException | IllegalArgumentException failure) {
+        } catch (CertificateException | SSLException | IllegalArgumentException failure) {
             throw createLoadFailure(
                     "--tls-cert-file %s and --tls-key-file %s".formatted(certificateFile, keyFile), failure);
         }
@@ -94,8 +102,9 @@ public final class TlsOptions {
                     contexts.clientContext(),
                     "--peer-tls-key-file %s must be the key of --peer-tls-cert-file %s, which must be valid and signed by --peer-tls-ca-file %s"
                             .formatted(peerKeyFile, peerCertificateFile, peerAuthorityFile));
+            expiry.recordCertificate("--peer-tls-cert-file", peerCertificateFile);
             return contexts;
-        } catch (SSLException | IllegalArgumentException failure) {
+        } catch (CertificateException | SSLException | IllegalArgumentException failure) {
             throw createLoadFailure(
                     "--peer-tls-cert-file %s, --peer-tls-key-file %s and --peer-tls-ca-file %s"
                             .formatted(peerCertificateFile, peerKeyFile, peerAuthorityFile),

@@ -1,6 +1,7 @@
 package dev.tessaline.server.process;
 
 import dev.tessaline.core.messaging.LocalProcess;
+import dev.tessaline.core.node.HealthMonitor;
 import dev.tessaline.core.node.LoopContext;
 import dev.tessaline.core.node.Node;
 import dev.tessaline.core.node.NodeListener;
@@ -13,12 +14,17 @@ import dev.tessaline.core.runtime.EventLog;
 import dev.tessaline.server.admin.AdminService;
 import dev.tessaline.server.admin.HttpRoutes;
 import dev.tessaline.server.admin.HttpServer;
-import dev.tessaline.server.admin.PrometheusMetrics;
 import dev.tessaline.server.backup.task.BackupEndpoint;
 import dev.tessaline.server.backup.task.TaskSettings;
+import dev.tessaline.server.config.CertificateExpiry;
 import dev.tessaline.server.config.NodeOptions;
 import dev.tessaline.server.config.Reloadable;
 import dev.tessaline.server.config.TlsOptions;
+import dev.tessaline.server.monitoring.HealthMetrics;
+import dev.tessaline.server.monitoring.PauseMeter;
+import dev.tessaline.server.monitoring.PrometheusMetrics;
+import dev.tessaline.server.monitoring.RecentActivity;
+import dev.tessaline.server.resp.NodeStatistics;
 import dev.tessaline.server.resp.RespServer;
 import dev.tessaline.server.resp.slots.SlotHints;
 import dev.tessaline.server.storage.StorageEngine;
@@ -60,6 +66,7 @@ final class NodeRuntime {
     private final PrometheusMetrics metrics = new PrometheusMetrics();
     private final SecureRandom seedSource = new SecureRandom();
     private final Clock clock = new SystemClock();
+    private final RecentActivity activity = new RecentActivity(metrics, clock);
     private final long heapBytes;
     private final EventLoops loops;
     private final LocalProcess localProcess;
@@ -118,11 +125,14 @@ final class NodeRuntime {
                 node.getClusterClock(),
                 metrics,
                 new AdminService(node.getAdmin(), backupEndpoint::executeRequest, loops.getControlLoop()),
+                createStatistics(),
                 clientTls);
         httpRoutes = new HttpRoutes(node.getAdmin(), node.getReadiness(), loops.getControlLoop(), metrics);
         SoftHeapLimit.enforceLimit(heapBytes, loops.getControlLoop());
         ProcessMetrics.monitorLoopDelay(metrics, loops);
         ProcessMetrics.registerGauges(metrics, options.getDataDirectory());
+        ProcessMetrics.registerCounters(metrics, resources.add(new PauseMeter()));
+        HealthMetrics.registerGauges(metrics, node.getHealthMonitor(), node.getHealth());
     }
 
     /** Binds the three ports and starts the protocol. */
@@ -160,6 +170,26 @@ final class NodeRuntime {
         respServer.handOverClients();
         respServer.drain(CLIENT_DRAIN_TIMEOUT);
         Thread.sleep(PEER_DRAIN_DELAY);
+    }
+
+    private NodeStatistics createStatistics() {
+        HealthMonitor monitor = node.getHealthMonitor();
+        return new NodeStatistics(monitor::getKeyCount, monitor::getClusterKeyCount, activity::getRequestCount);
+    }
+
+    private void startMonitoring() {
+        metrics.registerGauge(
+                "feature_level",
+                "The active feature level.",
+                () -> localProcess.getFeatureLevel().getNumber());
+        CertificateExpiry expiry = options.getTlsOptions().getExpiry();
+        metrics.registerGauge(
+                "certificate_expiry_time_seconds",
+                "Unix time at which the first of this node's certificates expires; +Inf without TLS.",
+                expiry::getEarliestExpirySeconds);
+        node.getHealth().addCheck(expiry);
+        activity.start(loops.getControlLoop(), node.getHealth());
+        node.getHealthMonitor().start(activity::readStreamedBytes);
     }
 
     private PeerNetworkSettings createNetworkSettings(Reloadable<@Nullable Tls> peerTls) {
@@ -214,6 +244,7 @@ final class NodeRuntime {
         @Override
         public void onStart() {
             warmUp.startIfBusy(network::hasAcceptedDataConnection);
+            startMonitoring();
             SlotHints slotHints = respServer.startServing(
                     node.getClusterView(),
                     network,

@@ -1,9 +1,14 @@
 package dev.tessaline.server.process;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.runtime.Metrics;
+import dev.tessaline.server.monitoring.PauseMeter;
+import dev.tessaline.server.monitoring.PrometheusMetrics;
 import dev.tessaline.server.transport.EventLoops;
 import java.io.File;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 
@@ -27,6 +32,23 @@ final class ProcessMetrics {
             delays.recordNanos(System.nanoTime() - dueTimeNanos);
             scheduleProbe(loop, delays);
         });
+    }
+
+    static void registerCounters(PrometheusMetrics metrics, PauseMeter pauseMeter) {
+        metrics.registerCounterSource(
+                "process_paused_seconds",
+                "Time in pauses of the whole process of at least 25 ms.",
+                pauseMeter::getPausedSeconds);
+        OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+        metrics.registerCounterSource(
+                "process_cpu_seconds", "CPU time of the process.", () -> system.getProcessCpuTime() / 1e9);
+        metrics.registerCounterSource(
+                "gc_seconds",
+                "Elapsed time of garbage collections, most of which runs beside requests.",
+                () -> ManagementFactory.getGarbageCollectorMXBeans().stream()
+                                .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                                .sum()
+                        / 1e3);
     }
 
     static void registerGauges(Metrics metrics, Path dataDirectory) {

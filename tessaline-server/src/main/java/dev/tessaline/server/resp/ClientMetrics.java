@@ -37,12 +37,14 @@ final class ClientMetrics {
         metrics.registerGauge("client_connections", "Open client connections.", connectionCount::get);
     }
 
-    Metrics.Timer registerCommandTimer(String commandName) {
+    Metrics.Timer registerCommandTimer(Command command) {
         return metrics.registerTimer(
                 "client_request_seconds",
                 "Time from reading a data command to writing its reply.",
                 "command",
-                commandName);
+                command.name(),
+                "kind",
+                command.category() == Command.Category.WRITE ? "write" : "read");
     }
 
     void countError(String code) {

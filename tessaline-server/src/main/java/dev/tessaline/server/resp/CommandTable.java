@@ -24,14 +24,14 @@ final class CommandTable {
 
     private record Registration(Command command, Metrics.@Nullable Timer timer) {}
 
-    CommandTable(ServerState server, AdminHandler adminHandler) {
+    CommandTable(ServerState server, AdminHandler adminHandler, NodeStatistics statistics) {
 
         Stream.of(new ReadCommands(server).getCommands(), new WriteCommands().getCommands(), ScanCommand.getCommands())
                 .flatMap(List::stream)
-                .forEach(command -> register(command, server.getMetrics().registerCommandTimer(command.name())));
+                .forEach(command -> register(command, server.getMetrics().registerCommandTimer(command)));
         Stream.of(
                         new ConnectionCommands(server.getAuthenticator()).getCommands(),
-                        new ServerCommands(server, adminHandler).getCommands(),
+                        new ServerCommands(server, adminHandler, statistics).getCommands(),
                         new ClusterCommands(server).getCommands(),
                         UnsupportedCommands.getCommands())
                 .flatMap(List::stream)

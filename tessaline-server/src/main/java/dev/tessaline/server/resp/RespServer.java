@@ -64,12 +64,13 @@ public final class RespServer implements AutoCloseable {
             ClusterClock clusterClock,
             Metrics metrics,
             AdminHandler adminHandler,
+            NodeStatistics statistics,
             Supplier<@Nullable SslContext> sslContextSource) {
         this.settings = settings;
         this.loops = loops;
         this.sslContextSource = sslContextSource;
         this.state = new ServerState(settings, loops, clock, clusterClock, metrics);
-        this.commands = new CommandTable(state, adminHandler);
+        this.commands = new CommandTable(state, adminHandler, statistics);
     }
 
     /** Starts to accept connections, and returns the bound address. */

@@ -1,6 +1,8 @@
 package dev.tessaline.server.resp;
 
+import dev.tessaline.core.health.LocalHealth;
 import dev.tessaline.core.replication.RequestException;
+import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.time.ClusterClock;
@@ -40,11 +42,13 @@ final class ServerCommands {
 
     private final ServerState server;
     private final AdminHandler adminHandler;
+    private final NodeStatistics statistics;
     private final long startNanos;
 
-    ServerCommands(ServerState server, AdminHandler adminHandler) {
+    ServerCommands(ServerState server, AdminHandler adminHandler, NodeStatistics statistics) {
         this.server = server;
         this.adminHandler = adminHandler;
+        this.statistics = statistics;
         this.startNanos = server.getClock().getTimeNanos();
     }
 
@@ -57,6 +61,7 @@ final class ServerCommands {
     List<Command> getCommands() {
         return List.of(
                 new Command("info", -1, this::runInfo),
+                new Command("dbsize", 1, this::runDbSize),
                 new Command("time", 1, this::runTime),
                 new Command("tessaline", -2, Command.Category.ADMIN, this::runAdminCommand),
                 Command.createContainer("config", List.of(new Command("get", -3, this::runConfigGet))));
@@ -75,22 +80,45 @@ final class ServerCommands {
 
     private List<Section> getSections() {
         long uptimeSeconds = TimeUnit.NANOSECONDS.toSeconds(server.getClock().getTimeNanos() - startNanos);
+        Runtime runtime = Runtime.getRuntime();
+        // Tools add this number up over the nodes, so each replica of a key counts for its share.
+        long keyShare = Math.ceilDiv(statistics.localKeyCount().getAsLong(), Member.RACK_COUNT);
         return List.of(
                 new Section(
                         "Server",
                         List.of(
                                 "redis_version:" + ServerState.REDIS_VERSION,
                                 "server_name:tessaline",
+                                "tessaline_version:" + LocalHealth.RELEASE,
                                 "redis_mode:cluster",
                                 "process_id:" + ProcessHandle.current().pid(),
                                 "uptime_in_seconds:" + uptimeSeconds)),
                 new Section(
                         "Clients",
-                        List.of("connected_clients:"
-                                + server.getConnectionCount().get())),
-                new Section("Persistence", List.of("loading:0")),
+                        List.of(
+                                "connected_clients:"
+                                        + server.getConnectionCount().get(),
+                                "blocked_clients:0")),
+                new Section(
+                        "Memory",
+                        List.of("used_memory:" + (runtime.totalMemory() - runtime.freeMemory()), "maxmemory:0")),
+                new Section(
+                        "Persistence", List.of("loading:0", "rdb_bgsave_in_progress:0", "aof_rewrite_in_progress:0")),
+                new Section(
+                        "Stats",
+                        List.of(
+                                "total_connections_received:" + server.getSessionCount(),
+                                "total_commands_processed:"
+                                        + statistics.commandCount().getAsLong())),
                 new Section("Replication", List.of("role:master", "connected_slaves:0", "master_repl_offset:0")),
-                new Section("Cluster", List.of("cluster_enabled:1")));
+                new Section("Cluster", List.of("cluster_enabled:1")),
+                new Section("Keyspace", List.of("db0:keys=" + keyShare + ",expires=0,avg_ttl=0")));
+    }
+
+    /** Like SCAN, it covers the whole cluster. */
+    private void runDbSize(Request request) {
+        server.checkMember();
+        request.complete(Reply.ofInteger(statistics.clusterKeyCount().getAsLong()));
     }
 
     private void runTime(Request request) {

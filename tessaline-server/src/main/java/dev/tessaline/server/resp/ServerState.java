@@ -101,6 +101,15 @@ final class ServerState {
         }
     }
 
+    /** Refuses the current command if the node is not a member yet. */
+    void checkMember() {
+        var _ = getBackend();
+    }
+
+    long getSessionCount() {
+        return lastSessionId.get();
+    }
+
     ClientSession createSession() {
         return new ClientSession(lastSessionId.incrementAndGet(), authenticator.getInitialAccess());
     }

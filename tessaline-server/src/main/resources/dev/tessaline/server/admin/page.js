@@ -1,48 +1,39 @@
-// Renders /status and /metrics. Text from a node is only ever appended as a text node, never parsed as HTML.
+// Renders /status.
+import {
+  NO_VALUE, createElement, createLabel, createNote, createSparkline, createTable, formatBytes, formatMillis, formatNumber,
+  formatOptional, formatPercentage, formatSeconds, getElement, updateChildren,
+} from "./view.js";
 
 const REFRESH_INTERVAL_MS = 2000;
 const FETCH_TIMEOUT_MS = 8000;
 const HISTORY_MS = 120_000;
 const MAX_LABELLED_TILE_COUNT = 48;
-const REQUEST_SERIES = [
-  { title: "Reads", pattern: /^tessaline_client_request_seconds_count\{command="(?!m?set|psetex|del|unlink)/ },
-  { title: "Writes", pattern: /^tessaline_client_request_seconds_count\{command="(m?set|psetex|del|unlink)/ },
-  { title: "Errors", pattern: /^tessaline_client_errors_total\{code="(?!MOVED)/ },
+const MAX_PROBLEMS_PER_KIND = 3;
+const LOAD_SERIES = [
+  { title: "Reads per second", field: "reads_per_second", format: formatNumber },
+  { title: "Writes per second", field: "writes_per_second", format: formatNumber },
+  { title: "Failures per second", field: "failures_per_second", format: formatNumber },
+  { title: "p99 latency", field: "p99_millis", format: formatMillis },
 ];
 
-const requestSamples = [];
+const loadSamples = [];
 let nodes = [];
+let lastStatus;
 
-const getElement = (id) => document.getElementById(id);
-const formatCount = (count) => Math.round(count).toLocaleString("en");
-const formatPercentage = (fraction) => `${Number((fraction * 100).toPrecision(3))}%`;
-const getCondition = (node) => (node.liveness === "DOWN" ? "down" : node.state.toLowerCase());
+const formatConstant = (name) => name.toLowerCase().replaceAll("_", " ");
+const isAlarm = (problem) => problem.severity !== "NOTICE";
 const countUpNodes = (members) => members.filter((node) => node.liveness === "UP").length;
 const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 
-function createElement(tagName, properties, ...children) {
-  const element = Object.assign(document.createElement(tagName), properties);
-  element.append(...children);
-  return element;
+function getCondition(node) {
+  if (node.liveness === "DOWN") return "down";
+  return node.problems.length ? "warning" : node.state.toLowerCase();
 }
 
-const createLabel = (text, className) => createElement("span", { className: `label ${className}` }, text);
-const createNote = (text) => createElement("p", { className: "secondary" }, text);
-
-// Unchanged content is kept, so that a refresh does not reset the focus or a text selection.
-function updateChildren(id, ...children) {
-  const container = getElement(id);
-  if (container.childNodes.length !== children.length || children.some((child, index) => !child.isEqualNode(container.childNodes[index]))) {
-    container.replaceChildren(...children);
-  }
-}
-
-function createTable(columns, rows) {
-  const createRow = (tagName, getContent) =>
-    createElement("tr", {}, ...columns.map((column) => createElement(tagName, { className: column.className ?? "" }, getContent(column))));
-  return createElement("table", {},
-    createElement("thead", {}, createRow("th", (column) => column.title)),
-    createElement("tbody", {}, ...rows.map((row) => createRow("td", (column) => column.getCell(row)))));
+function describeCondition(node) {
+  const conditions = node.problems.map((problem) => formatConstant(problem.kind.replace(/^NODE_/, "")));
+  if (node.state !== "NORMAL") conditions.push(formatConstant(node.state));
+  return conditions.join(", ") || (node.ready ? "healthy" : "catching up");
 }
 
 function showVerdict(tone, title, detail) {
@@ -53,7 +44,7 @@ function showVerdict(tone, title, detail) {
 }
 
 function renderVerdict(status) {
-  const failingDiskCount = nodes.filter((node) => node.disk_refuses_writes).length;
+  const alarms = status.problems.filter(isAlarm);
   if (!status.initialized && status.blank_nodes.length === 0) {
     showVerdict("warning", "Starting", "This node has found its cluster. Its log shows the progress.");
   } else if (status.join_wait_cause) {
@@ -63,16 +54,31 @@ function renderVerdict(status) {
       `Blank nodes found: ${status.blank_nodes.length}. To create a cluster, run “tessaline init --expect NODE_COUNT”.`);
   } else if (status.unavailable_ranges > 0) {
     showVerdict("critical", `${formatPercentage(status.unavailable_fraction)} of keys are unavailable`,
-      "Their ranges have fewer than two voting replicas. Restart the nodes that are down, and check the blocked moves.");
-  } else if (failingDiskCount > 0) {
-    showVerdict("warning", failingDiskCount === 1 ? "1 node cannot write to its disk" : `${failingDiskCount} nodes cannot write to their disks`,
-      "A write needs two other replicas. Free some space, or replace the disk.");
+      "Their ranges have fewer than two working replicas.");
+  } else if (alarms[0]?.severity === "CRITICAL") {
+    showVerdict("critical", "Requests are failing", "Every range has two voting replicas, but clients get errors.");
   } else if (status.under_replicated_ranges > 0) {
     showVerdict("warning", "Available with reduced redundancy",
       `${formatPercentage(status.under_replicated_fraction)} of keys have two voting replicas of three.`);
+  } else if (alarms.length) {
+    showVerdict("warning", `Available, with ${alarms.length === 1 ? "1 problem" : `${alarms.length} problems`}`, "Every range has three voting replicas.");
   } else {
     showVerdict("good", "All keys are available", "Every range has three voting replicas, one in each rack.");
   }
+}
+
+function createProblemItem({ severity, cause, advice }) {
+  const adviceParts = advice?.split("`").map((text, index) => (index % 2 ? createElement("code", {}, text) : text));
+  return createElement("li", {}, createLabel(cause, severity.toLowerCase()), advice ? createNote("To do: ", ...adviceParts) : "");
+}
+
+function renderProblems({ problems }) {
+  getElement("problems").hidden = problems.length === 0;
+  updateChildren("problems", ...[...Map.groupBy(problems, (problem) => problem.kind)].flatMap(([kind, group]) => {
+    const otherNames = group.slice(MAX_PROBLEMS_PER_KIND).map((problem) => problem.node);
+    const others = { severity: group[0].severity, cause: `${formatConstant(kind)}, ${otherNames.length} more: ${otherNames.join(", ")}` };
+    return [...group.slice(0, MAX_PROBLEMS_PER_KIND), ...(otherNames.length ? [others] : [])].map(createProblemItem);
+  }));
 }
 
 function renderSummary(status) {
@@ -80,19 +86,15 @@ function renderSummary(status) {
     createElement("div", { className }, createElement("dt", {}, title), createElement("dd", {}, text));
   const upCount = countUpNodes(nodes);
   updateChildren("summary", ...(!status.initialized ? [] : [
-    createFigure("Unavailable ranges", formatCount(status.unavailable_ranges), status.unavailable_ranges ? "critical" : ""),
-    createFigure("Under-replicated ranges", formatCount(status.under_replicated_ranges), status.under_replicated_ranges ? "warning" : ""),
-    createFigure("Nodes up", `${formatCount(upCount)} of ${formatCount(nodes.length)}`, upCount < nodes.length ? "warning" : ""),
+    createFigure("Keys (estimated)", formatOptional(status.load?.estimated_keys, formatNumber), ""),
+    createFigure("On disk", formatOptional(status.load?.stored_bytes, formatBytes), ""),
+    createFigure("Nodes up", `${formatNumber(upCount)} of ${formatNumber(nodes.length)}`, upCount < nodes.length ? "warning" : ""),
   ]));
 }
 
 function createTile(node, compact) {
-  const description = `${node.name}: ${node.state}, ${node.liveness}, ${formatPercentage(node.ownership)} of keys`;
-  const onclick = () => {
-    getElement("node-filter").value = node.address;
-    renderNodes();
-  };
-  return createElement("button", { className: `tile ${getCondition(node)}`, title: description, ariaLabel: description, onclick },
+  const description = `${node.name}: ${describeCondition(node)}, ${formatPercentage(node.ownership)} of keys`;
+  return createElement("button", { className: `tile ${getCondition(node)}`, title: description, ariaLabel: description, value: node.address },
     compact ? "" : `${node.name} · ${formatPercentage(node.ownership)}`);
 }
 
@@ -105,120 +107,130 @@ function renderRing(status) {
         createElement("h3", {}, rack), createNote(`${countUpNodes(members)} of ${members.length} up`)),
       createElement("div", { className: compact ? "tiles compact" : "tiles" }, ...members.map((node) => createTile(node, compact))))));
   const disagreeingCount = nodes.filter((node) => node.token_map_digest && node.token_map_digest !== status.token_map_digest).length;
-  updateChildren("digests", new Text(`token map ${status.token_map_digest}, ` +
+  updateChildren("digests", new Text(`feature level ${status.feature_level}; token map ${status.token_map_digest}, ` +
     (disagreeingCount ? `different on ${disagreeingCount} of the nodes` : "the same on every node that answers")));
 }
 
+const defineNumberColumn = (title, getValue, format) => ({ title, className: "number", getCell: (node) => formatOptional(getValue(node), format) });
+
 const NODE_COLUMNS = [
-  { title: "Name", getCell: (node) => node.name },
-  { title: "Rack", getCell: (node) => node.rack },
-  { title: "Address", getCell: (node) => node.address },
-  { title: "Liveness", getCell: (node) => createLabel(node.liveness, node.liveness === "UP" ? "good" : "down") },
-  { title: "State", getCell: (node) => (node.state === "NORMAL" ? node.state : createLabel(node.state, node.state.toLowerCase())) },
-  { title: "Ready", getCell: (node) => (node.disk_refuses_writes ? createLabel("disk refuses writes", "down") : node.ready ? "yes" : "no") },
-  { title: "Generation", className: "number", getCell: (node) => node.generation },
-  { title: "Ownership", className: "number", getCell: (node) => `${(node.ownership * 100).toFixed(2)}%` },
+  { title: "Node", className: "wide", getCell: (node) => createElement("div", {}, createElement("strong", {}, node.name), createNote(`${node.rack} · ${node.address}`)) },
+  { title: "Condition", className: "wide", getCell: (node) => createLabel(describeCondition(node), getCondition(node)) },
+  defineNumberColumn("Keys (est.)", (node) => node.load?.estimated_keys, formatNumber),
+  defineNumberColumn("On disk", (node) => node.load?.stored_bytes, formatBytes),
+  defineNumberColumn("Free", (node) => node.host?.disk_free_bytes, formatBytes),
+  defineNumberColumn("Requests/s", ({ load }) => load && load.reads_per_second + load.writes_per_second, formatNumber),
+  defineNumberColumn("p99", (node) => node.load?.p99_millis, formatMillis),
+  defineNumberColumn("Disk sync", (node) => node.host?.sync_millis, formatMillis),
+  defineNumberColumn("Paused", (node) => node.host?.paused_fraction, formatPercentage),
+  defineNumberColumn("Round trip", (node) => node.host?.round_trip_millis, formatMillis),
+  { title: "Release", getCell: (node) => node.release ?? NO_VALUE },
 ];
 
 function getUrgency(node) {
-  if (node.liveness === "DOWN" || node.disk_refuses_writes) return 2;
+  if (node.liveness === "DOWN" || node.problems.length) return 2;
   return node.ready && node.state === "NORMAL" ? 0 : 1;
 }
 
 function renderNodes() {
   const filter = getElement("node-filter").value.trim().toLowerCase();
   const matches = nodes
-    .filter((node) => [node.name, node.rack, node.address, node.state, node.liveness].some((field) => field.toLowerCase().includes(filter)))
+    .filter((node) => [node.name, node.rack, node.address, node.state, node.liveness, describeCondition(node)].some((field) => field.toLowerCase().includes(filter)))
     .sort((left, right) => getUrgency(right) - getUrgency(left));
-  updateChildren("node-count", new Text(filter ? `${formatCount(matches.length)} of ${formatCount(nodes.length)}` : "unhealthy and moving nodes first"));
+  updateChildren("node-count", new Text(filter ? `${formatNumber(matches.length)} of ${formatNumber(nodes.length)}` : "unhealthy and moving nodes first"));
   updateChildren("node-table", matches.length ? createTable(NODE_COLUMNS, matches) : createNote("No node matches the filter."));
 }
 
 const MOVE_COLUMNS = [
+  { title: "Cause", className: "wide wrapped", getCell: (move) => createLabel(`Blocked: ${move.cause}`, "warning") },
   { title: "Node", getCell: (move) => move.node },
-  { title: "Move", getCell: (move) => move.kind.toLowerCase().replaceAll("_", " ") },
-  { title: "Range", getCell: (move) => move.range },
-  { title: "Peer", getCell: (move) => move.peer ?? "–" },
-  { title: "Age", className: "number", getCell: (move) => `${formatCount(move.age_seconds)} s` },
-  { title: "Cause", className: "wrapped", getCell: (move) => (move.blocked ? createLabel(`Blocked: ${move.cause}`, "critical") : move.cause) },
+  { title: "Peer", getCell: (move) => move.peer ?? NO_VALUE },
+  { title: "Age", className: "number", getCell: (move) => formatSeconds(move.age_seconds) },
+  { title: "Move", className: "wide", getCell: (move) => `${formatConstant(move.kind)} of ${move.range}` },
 ];
 
+function createProgressPanel({ name, state, move_count, progress }) {
+  const total = progress.estimated_total_bytes == null ? "" : ` of about ${formatBytes(progress.estimated_total_bytes)}`;
+  const timeLeft = progress.estimated_seconds_left == null ? "" : `, about ${formatSeconds(progress.estimated_seconds_left)} left`;
+  const title = `${name} is ${state === "NORMAL" ? "catching up" : formatConstant(state)}: ${Math.floor(progress.fraction * 100)}%`;
+  return createElement("div", { className: "panel" },
+    createElement("h3", {}, title),
+    createElement("progress", { value: progress.fraction, ariaLabel: title }),
+    createNote(`${formatBytes(progress.moved_bytes)}${total}${timeLeft}, ranges remaining: ${formatNumber(move_count)}`));
+}
+
 function renderMoves({ moves }) {
-  const totalCount = nodes.reduce((sum, node) => sum + node.move_count, 0);
-  updateChildren("move-count", new Text(totalCount > moves.length ? `the ${moves.length} most urgent of ${formatCount(totalCount)}` : ""));
-  updateChildren("move-table", moves.length ? createTable(MOVE_COLUMNS, moves) : createNote("No range is moving."));
+  const movingNodes = nodes.filter((node) => node.progress);
+  const blockedMoves = moves.filter((move) => move.blocked);
+  getElement("moves").hidden = movingNodes.length + blockedMoves.length === 0;
+  getElement("move-table").hidden = blockedMoves.length === 0;
+  updateChildren("move-progress", ...movingNodes.map(createProgressPanel));
+  updateChildren("move-table", createTable(MOVE_COLUMNS, blockedMoves));
 }
 
-function recordRequestSample(metricsText) {
-  const lines = metricsText.split("\n");
-  const sumSeries = ({ pattern }) => lines.filter((line) => pattern.test(line)).reduce((sum, line) => sum + Number(line.split(" ").at(-1)), 0);
-  const timeMs = performance.now();
-  requestSamples.push({ timeMs, totals: REQUEST_SERIES.map(sumSeries) });
-  while (timeMs - requestSamples[0].timeMs > HISTORY_MS) requestSamples.shift();
-}
-
-// A counter falls when the node restarts, which counts as a rate of zero.
-function computeRates(seriesIndex) {
-  return requestSamples.slice(1).map((sample, index) => {
-    const previous = requestSamples[index];
-    const increase = Math.max(0, sample.totals[seriesIndex] - previous.totals[seriesIndex]);
-    return { ageMs: requestSamples.at(-1).timeMs - sample.timeMs, perSecond: (1000 * increase) / (sample.timeMs - previous.timeMs) };
-  });
-}
-
-function createSparkline(rates, peakRate) {
-  const [chart, line] = ["svg", "polyline"].map((tagName) => document.createElementNS("http://www.w3.org/2000/svg", tagName));
-  chart.setAttribute("viewBox", "0 0 1 1");
-  chart.setAttribute("preserveAspectRatio", "none");
-  line.setAttribute("points", rates.map((rate) => `${1 - rate.ageMs / HISTORY_MS},${1 - rate.perSecond / (peakRate || 1)}`).join(" "));
-  chart.append(line);
-  return chart;
-}
-
-function renderRequests() {
-  updateChildren("request-charts", ...REQUEST_SERIES.map(({ title }, seriesIndex) => {
-    const rates = computeRates(seriesIndex);
-    const peakRate = Math.max(0, ...rates.map((rate) => rate.perSecond));
+function renderRequests({ load }) {
+  const nowMs = performance.now();
+  loadSamples.push({ timeMs: nowMs, ...load });
+  while (nowMs - loadSamples[0].timeMs > HISTORY_MS) loadSamples.shift();
+  updateChildren("request-charts", ...LOAD_SERIES.map(({ title, field, format }) => {
+    const peak = Math.max(...loadSamples.map((sample) => sample[field] ?? 0));
     return createElement("div", { className: "panel" },
       createElement("dl", {},
-        createElement("dt", {}, `${title} per second (peak ${formatCount(peakRate)})`),
-        createElement("dd", {}, rates.length ? formatCount(rates.at(-1).perSecond) : "–")),
-      createSparkline(rates, peakRate));
+        createElement("dt", {}, `${title} (peak ${format(peak)})`),
+        createElement("dd", {}, formatOptional(load?.[field], format))),
+      createSparkline(loadSamples.map((sample) => [1 - (nowMs - sample.timeMs) / HISTORY_MS, (sample[field] ?? 0) / (peak || 1)])));
   }));
 }
 
-async function fetchText(path) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(FETCH_TIMEOUT_MS) });
-  if (!response.ok) throw new Error(`/${path} answered ${response.status}`);
-  return response.text();
+async function fetchStatus() {
+  const response = await fetch("status", { signal: AbortSignal.timeout(FETCH_TIMEOUT_MS) });
+  if (!response.ok) throw new Error(`/status answered ${response.status}`);
+  return response.json();
 }
 
-function renderPage([statusText, metricsText]) {
-  const status = JSON.parse(statusText);
-  nodes = status.nodes.sort((left, right) => compareNames(left.name, right.name));
+function renderPage(status) {
+  const problemsByNode = Map.groupBy(status.problems.filter(isAlarm), (problem) => problem.node);
+  lastStatus = status;
+  nodes = status.nodes
+    .map((node) => ({ ...node, problems: problemsByNode.get(node.name) ?? [] }))
+    .sort((left, right) => compareNames(left.name, right.name));
   document.body.className = "";
-  for (const id of ["ring", "nodes", "moves", "requests"]) getElement(id).hidden = !status.initialized;
+  for (const id of ["ring", "nodes",  "requests"]) getElement(id).hidden = !status.initialized;
   updateChildren("viewpoint", new Text(`${status.cluster_name ?? ""} as seen by ${status.name}`));
   renderVerdict(status);
   renderSummary(status);
+  renderProblems(status);
   renderRing(status);
   renderNodes();
   renderMoves(status);
-  recordRequestSample(metricsText);
-  renderRequests();
+  renderRequests(status);
 }
 
 function renderFetchFailure(error) {
   document.body.className = "stale";
+  const localNode = nodes.find((node) => node.name === lastStatus.name);
+  if (lastStatus?.initialized && (localNode?.state ?? "LEAVING") === "LEAVING") {
+    showVerdict("notice", `${lastStatus.name} was leaving and has stopped`,
+      "A node stops once it has handed off its ranges. The page of any other node shows whether it has left.");
+    return;
+  }
   showVerdict("critical", "This node is unreachable",
     `${error.message}. The data below is out of date. Every other node serves this page too.`);
 }
 
 function refreshPage() {
-  Promise.all([fetchText("status"), fetchText("metrics")])
+  fetchStatus()
     .then(renderPage, renderFetchFailure)
     .finally(() => setTimeout(refreshPage, REFRESH_INTERVAL_MS));
 }
 
+function filterByTile({ target }) {
+  if (!target.matches(".tile")) return;
+  const filter = getElement("node-filter");
+  filter.value = filter.value === target.value ? "" : target.value;
+  renderNodes();
+}
+
 getElement("node-filter").addEventListener("input", renderNodes);
+getElement("racks").addEventListener("click", filterByTile);
 refreshPage();

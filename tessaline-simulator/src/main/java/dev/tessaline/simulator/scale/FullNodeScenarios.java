@@ -79,6 +79,30 @@ final class FullNodeScenarios {
         return List.of(Measurement.ofSeconds("creation", creationTime, 60), meter.measureRate(10_000));
     }
 
+    /** Measures background monitoring, and then one node that is asked for the status 100 times a second. Scrapes send nothing. */
+    List<Measurement> runMonitoring() {
+        cluster.runFor(Duration.ofSeconds(30));
+        Measurement idleRate = measureTraffic("without_monitoring");
+        listNodes().forEach(node -> node.getNode().getHealthMonitor().start(() -> 0));
+        Measurement monitoredRate = measureTraffic("with_monitoring");
+        SimulatedNode polledNode = listNodes().getLast();
+        polledNode
+                .getHost()
+                .getProcess()
+                .getControlLoop()
+                .eventLoop()
+                .scheduleRepeatedly(
+                        Duration.ofMillis(10), () -> polledNode.getAdmin().getStatus(_ -> {}));
+        return List.of(idleRate, monitoredRate, measureTraffic("with_status_requests"));
+    }
+
+    private Measurement measureTraffic(String name) {
+        TrafficMeter meter =
+                new TrafficMeter(cluster.getSimulation(), listNodes().size());
+        cluster.runFor(Duration.ofSeconds(27));
+        return meter.measureRate(10_000).withPrefix(name);
+    }
+
     List<Measurement> runPauses() {
         HostFaults.runPauses(
                 cluster.getSimulation(),

@@ -17,4 +17,8 @@ record Measurement(String name, double value, double limit) {
     boolean isWithinLimit() {
         return value <= limit;
     }
+
+    Measurement withPrefix(String prefix) {
+        return new Measurement(prefix + "_" + name, value, limit);
+    }
 }

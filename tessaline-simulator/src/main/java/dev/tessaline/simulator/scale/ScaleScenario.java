@@ -27,6 +27,7 @@ enum ScaleScenario {
     LONG_HALVES_PARTITION,
     LONG_ONE_WAY_PARTITION,
     FULL_IDLE,
+    FULL_MONITORING,
     FULL_PAUSES,
     FULL_JOIN_5_LEAVE_2,
     FULL_JOIN_50_LEAVE_20,
@@ -67,6 +68,7 @@ enum ScaleScenario {
             case LONG_ONE_WAY_PARTITION ->
                 PartitionScenarios.runPartition(cluster.get(), Shape.ONE_WAY, LONG_PARTITION);
             case FULL_IDLE -> new FullNodeScenarios(seed, nodeCount).runIdle();
+            case FULL_MONITORING -> new FullNodeScenarios(seed, nodeCount).runMonitoring();
             case FULL_PAUSES -> new FullNodeScenarios(seed, nodeCount).runPauses();
             case FULL_JOIN_5_LEAVE_2 -> new FullNodeScenarios(seed, nodeCount).runJoinsAndLeaves(5, 2);
             case FULL_JOIN_50_LEAVE_20 -> new FullNodeScenarios(seed, nodeCount).runJoinsAndLeaves(50, 20);

@@ -142,6 +142,7 @@ class MessageFuzzTest {
             }
             IntStream.range(0, TYPE_COUNT)
                     .forEach(type -> mutatedTypes.set(type, random.nextDouble() < mutatedTypeShare));
+            cluster.getNode("b1").getNode().getHealthMonitor().start(() -> 0);
             runStep(this::sendSummaryRequest);
             runStep(() -> cluster.join("b2"));
             runStep(() -> cluster.getNode("c1").crash());

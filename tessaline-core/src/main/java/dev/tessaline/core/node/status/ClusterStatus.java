@@ -1,13 +1,17 @@
 package dev.tessaline.core.node.status;
 
 import dev.tessaline.core.health.HealthReport;
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.node.identity.Candidate;
 import dev.tessaline.core.node.identity.ClusterName;
 import dev.tessaline.core.ownership.status.MoveStatus;
 import dev.tessaline.core.ring.ClusterIdentity;
 import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,11 +31,16 @@ public record ClusterStatus(
         @Nullable String joinWaitCause,
         @Nullable ClusterIdentity cluster,
         List<Candidate> candidates,
+        FeatureLevel featureLevel,
         long tokenMapDigest,
         long pendingRangesDigest,
         RangeSet unavailableRanges,
         RangeSet underReplicatedRanges,
         List<MemberStatus> nodes) {
+
+    public Map<NodeId, String> getNamesById() {
+        return nodes.stream().map(MemberStatus::member).collect(Collectors.toMap(Member::id, Member::name));
+    }
 
     /**
      * One member.
@@ -44,9 +53,22 @@ public record ClusterStatus(
             String rackName,
             boolean up,
             double ownership,
-            @Nullable MemberReport report) {}
+            @Nullable MemberReport report) {
+        public HealthReport getHealth() {
+            return report == null ? HealthReport.EMPTY : report.health;
+        }
 
-    /** A member's own view: its token map digest, whether it votes on all its target ranges, and its moves. */
+        public List<MoveStatus> getMoves() {
+            return report == null ? List.of() : report.moves;
+        }
+    }
+
+    /** A member's own view: its token map digest, whether it votes on all its target ranges, and the most urgent of its {@code moveCount} moves. */
     public record MemberReport(
-            long tokenMapDigest, boolean ready, boolean diskWritable, List<MoveStatus> moves, HealthReport health) {}
+            long tokenMapDigest,
+            boolean ready,
+            boolean diskWritable,
+            int moveCount,
+            List<MoveStatus> moves,
+            HealthReport health) {}
 }

@@ -1,5 +1,6 @@
 package dev.tessaline.core.ownership.status;
 
+import dev.tessaline.core.health.OperatorText;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
@@ -17,7 +18,6 @@ import java.util.Objects;
 /** Counts events, and logs one line per kind for all ranges of a short period. Confined to the control loop. */
 public final class OwnershipEvents {
     private static final Duration LOG_DELAY = Duration.ofSeconds(3);
-    private static final int MAX_LOGGED_NAMES = 3;
 
     private final Environment environment;
     private final ClusterView clusterView;
@@ -56,13 +56,8 @@ public final class OwnershipEvents {
     }
 
     private String formatNames(List<NodeId> nodes) {
-        List<String> names =
-                nodes.stream().distinct().map(this::getName).sorted().toList();
-        if (names.size() <= MAX_LOGGED_NAMES) {
-            return String.join(", ", names);
-        }
-        return "%s and %d more"
-                .formatted(String.join(", ", names.subList(0, MAX_LOGGED_NAMES)), names.size() - MAX_LOGGED_NAMES);
+        return OperatorText.formatNames(
+                nodes.stream().distinct().map(this::getName).sorted().toList());
     }
 
     public String getName(NodeId id) {

@@ -23,6 +23,17 @@ public record OwnershipStatus(boolean ready, RangeSet votingRanges, int interval
                 reader.readList(MoveStatus::decode));
     }
 
+    public OwnershipStatus withMostUrgentMoves(int maxCount) {
+        return new OwnershipStatus(
+                ready,
+                votingRanges,
+                intervalCount,
+                moves.stream()
+                        .sorted(MoveStatus.MOST_URGENT_FIRST)
+                        .limit(maxCount)
+                        .toList());
+    }
+
     @Override
     public void encode(WireWriter writer) {
         writer.writeBoolean(ready);

@@ -73,6 +73,10 @@ final class SnapshotTransfer implements RangeTransfer.Transfer, RangeTransfer.Li
         manager.removeTransfer(this);
     }
 
+    RangeSet getUnreportedMergedRanges() {
+        return unreportedRanges.subtract(unmergedRanges);
+    }
+
     boolean isSourceAnswering() {
         return failureCount == 0;
     }
@@ -125,7 +129,7 @@ final class SnapshotTransfer implements RangeTransfer.Transfer, RangeTransfer.Li
     }
 
     private void reportMergedRanges() {
-        RangeSet merged = unreportedRanges.subtract(unmergedRanges);
+        RangeSet merged = getUnreportedMergedRanges();
         Set<TokenRange> wholeRanges = new LinkedHashSet<>(merged.getRanges());
         wholeRanges.retainAll(new HashSet<>(unreportedRanges.getRanges()));
         if (cancelled || wholeRanges.isEmpty()) {

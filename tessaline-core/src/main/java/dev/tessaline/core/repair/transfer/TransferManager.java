@@ -71,6 +71,12 @@ public final class TransferManager implements RangeTransfer {
         retries.increment();
     }
 
+    public RangeSet findPartlyMergedRanges() {
+        return RangeSet.of(transfers.stream()
+                .flatMap(transfer -> transfer.getUnreportedMergedRanges().getRanges().stream())
+                .toList());
+    }
+
     void removeTransfer(SnapshotTransfer transfer) {
         transfers.remove(transfer);
     }

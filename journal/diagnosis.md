@@ -1,0 +1,46 @@
+# Showing what is wrong, and where
+
+With one disk at 10 operations a second, or one node paused for 300 ms of every 400, release 0.3.0 showed a healthy cluster.
+A failing join never stayed blocked, and a healthy one advised accepting data loss. The alternatives below were rejected by
+reasoning; only the chosen designs were built.
+
+## Finding a slow node
+
+| Option | Result |
+|---|---|
+| Compare the nodes' client p99 | Quorums hide a slow replica. In the system test, the only node with a p99 is the healthy coordinator. |
+| Use the coordinators' hedge penalties | They say who is late but not why, and only under load. |
+| Fixed thresholds alone | A saturated cluster would name every node. |
+| **Each node measures its syncs, pauses and round trips, and status looks for outliers** | Chosen. The paused node read 70%, and a disk with 400 ms added read 304 ms against 1.5 ms; the buckets are coarse. |
+
+Pauses are measured on a thread of their own, since a late timer on an event loop may only mean work. The other numbers
+are differences of the existing metrics, so the request path is unchanged. The thresholds are estimates that no production
+fleet has tested.
+
+## Cluster metrics without a poll per scrape
+
+A poll per scrape is a million requests per interval at 1,000 nodes. Gossip alone misses a node that is UP and does not
+vote, and gossiping health would end its quiet steady state. So two reporters per rack poll, and each poll carries the last
+key count, which gives every node a `DBSIZE`. Callers share polls, which are 1 ms per member apart.
+
+`simulate scale FULL_MONITORING`, mean bytes sent per node and second. Simulated nodes report no host measures or request
+counts, so a real reply is some tens of bytes larger.
+
+| Nodes | Without monitoring | With it | And 100 status requests a second at one node |
+|---|---|---|---|
+| 100, three seeds | 1,455-1,484 | 2,158-2,163 | 4,390-4,391 |
+| 1,000, one seed | 1,314 | 1,920 | 2,164 |
+
+A caller used to join a running poll. With background polls, `leave` would often have read a status from before its own
+command and reported a cancellation, so a caller now waits for the next poll.
+
+## Counting keys
+
+An exact counter must follow expiry, range erasure and loaded tables, and survive crashes. RocksDB's estimate counts
+overwrites and tombstones, and misses the log. Sampling random slots fails with hash tags, which may put every key in one slot.
+`KeyCounter` visits every slot and extrapolates only inside it. With 30,000 keys under 1, 7 or 300 tags it is within 5% (simulated).
+
+## Blocked moves
+
+An aborted handoff waits in the queue and is offered again, and each change of cause restarted the timer. The protocol
+also reads that timer, so it stays, and aborts are counted beside it.
