@@ -91,6 +91,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Tur
         return operations;
     }
 
+    /** Returns whether no other command precedes or follows the one that is being dispatched. */
+    boolean hasSingleCommand() {
+        return requests.size() == 1 && !reader.hasInput() && !reader.hasPartialRequest();
+    }
+
     Redirector getRedirector() {
         return redirector;
     }

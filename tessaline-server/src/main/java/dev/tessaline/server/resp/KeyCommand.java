@@ -51,7 +51,7 @@ final class KeyCommand<T extends @Nullable Object> extends OperationGroup<T> {
         for (int index = 0; index < keyCount; index++) {
             request.checkKeyLength(layout.getArgumentIndex(index));
         }
-        request.getConnection().getRedirector().redirectIfStopping(request.getBytes(layout.getArgumentIndex(0)));
+        request.getConnection().getRedirector().redirectIfStopping(request, layout.getArgumentIndex(0));
         request.getConnection()
                 .getOperations()
                 .submitGroup(new KeyCommand<T>(request, keyCount, operation, formatter, combiner));

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * are unanswered here. So a connection that has recently relied on the order of its pipeline gets no redirect at all.
  *
  * <p>A stopping node also redirects writes, without running them, if the connection has only ever sent one command at a time.
+ * It then runs no further command of that connection, which the repetition of a redirected one could overwrite.
  */
 final class Redirector {
     private static final long MIN_NANOS_SINCE_DEPENDENCY =
@@ -69,7 +70,7 @@ final class Redirector {
 
     private final Map<Long, TrackedCommand> lastCommandsByToken = new HashMap<>();
     private long nextRedirectNanos;
-    private boolean hasTrackedReply;
+    private boolean handedOver;
     private boolean hasPipelined;
 
     Redirector(ServerState server, RedirectPolicy policy, BufferBudget.Account account) {
@@ -80,15 +81,18 @@ final class Redirector {
     }
 
     /** Refuses a command that has not started with MOVED, if the node is stopping and the client can follow safely. */
-    void redirectIfStopping(byte[] firstKey) {
-        if (hasTrackedReply && server.getHandover().isRunning()) {
-            server.getHandover().recordCommand();
-            String redirect = hasPipelined || !unansweredCommands.isEmpty()
-                    ? null
-                    : findRedirect(Key.of(firstKey).getToken());
-            if (redirect != null) {
-                throw new CommandException(redirect);
-            }
+    void redirectIfStopping(Request request, int firstKeyIndex) {
+        if (!server.getHandover().isRunning() || !(handedOver || policy.canRedirect())) {
+            return;
+        }
+        server.getHandover().recordCommand();
+        hasPipelined |= !request.getConnection().hasSingleCommand();
+        int slot = KeyTokens.computeSlot(request.getBytes(firstKeyIndex));
+        // The last slot map gives this node no slot, or all of them if it has no peer.
+        NodeAddress target = server.getBackend().slotHints().getHistory().findNewNode(slot);
+        if (target != null && (handedOver || !hasPipelined)) {
+            handedOver = true;
+            throw new CommandException(formatRedirect(slot, target));
         }
     }
 
@@ -130,7 +134,7 @@ final class Redirector {
         }
         command.request = null;
         answeredCommands.add(unansweredCommands.removeFirst());
-        hasTrackedReply = true;
+
         hasPipelined |= hasUnseenCommands || !unansweredCommands.isEmpty();
         if (answeredCommands.size() > MAX_ANSWERED_COMMANDS) {
             recordDependency();
@@ -145,14 +149,13 @@ final class Redirector {
                 || reply instanceof Reply.Failure) {
             return reply;
         }
-        String redirect = findRedirect(command.tokens.getFirst());
-        return redirect == null ? reply : Reply.ofError(redirect);
+        int slot = KeyTokens.getSlot(command.tokens.getFirst());
+        NodeAddress target = policy.findRedirect(server.getBackend().slotHints().getHistory(), slot);
+        return target == null ? reply : Reply.ofError(formatRedirect(slot, target));
     }
 
-    private @Nullable String findRedirect(long token) {
-        int slot = KeyTokens.getSlot(token);
-        NodeAddress target = policy.findRedirect(server.getBackend().slotHints().getHistory(), slot);
-        return target == null ? null : "MOVED %d %s:%d".formatted(slot, target.host(), target.port());
+    private static String formatRedirect(int slot, NodeAddress target) {
+        return "MOVED %d %s:%d".formatted(slot, target.host(), target.port());
     }
 
     private void forgetAnsweredCommands() {

@@ -17,6 +17,7 @@ import dev.tessaline.server.transport.EventLoops;
 import dev.tessaline.server.transport.NettyEventLoop;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -97,7 +98,8 @@ final class ServerState {
     void handOverClients() throws InterruptedException {
         Backend current = backend;
         if (current != null) {
-            handover.run(() -> getControlLoop().execute(current.slotHints()::excludeLocalNode));
+            handover.run(() -> CompletableFuture.runAsync(current.slotHints()::excludeLocalNode, getControlLoop())
+                    .join());
         }
     }
 

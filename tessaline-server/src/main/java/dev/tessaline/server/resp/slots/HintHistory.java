@@ -1,13 +1,14 @@
 package dev.tessaline.server.resp.slots;
 
 import dev.tessaline.core.ring.KeyTokens;
+import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeId;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The slots that recent slot maps assigned to this node. Immutable. Bit 0 of a map mask stands for the newest map. */
-final class HintHistory {
+public final class HintHistory {
     static final HintHistory EMPTY = new HintHistory(new char[KeyTokens.SLOT_COUNT], List.of(), 0, null);
 
     private static final int MAP_COUNT = Character.SIZE;
@@ -49,9 +50,11 @@ final class HintHistory {
         return new HintHistory(mapMaskBySlot, evidenceBitsByMap, version, slotMap);
     }
 
-    @Nullable
-    SlotMap getRedirectMap() {
-        return redirectMap;
+    /** Returns the other node that serves {@code slot}, or null if it is this node's or redirects have not begun. */
+    public @Nullable NodeAddress findNewNode(int slot) {
+        return redirectMap != null && (mapMaskBySlot[slot] & 1) == 0
+                ? redirectMap.getNode(slot).address()
+                : null;
     }
 
     /** Returns the number of maps added so far. */

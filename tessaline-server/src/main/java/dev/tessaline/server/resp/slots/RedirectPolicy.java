@@ -46,20 +46,21 @@ public final class RedirectPolicy {
             adoptHistory(history);
             gatherEvidence(history, slot, history.getMapMask(slot));
         }
+        return canRedirect();
+    }
+
+    public boolean canRedirect() {
         return enabled && followsSlotMap;
     }
 
     /** Returns where to redirect a command on {@code slot}, or null to answer it here. */
     public @Nullable NodeAddress findRedirect(HintHistory history, int slot) {
-        if (!enabled || !followsSlotMap) {
+        if (!canRedirect()) {
             return null;
         }
         adoptHistory(history);
-        SlotMap redirectMap = history.getRedirectMap();
-        boolean moved = (history.getMapMask(slot) & 1) == 0;
-        return moved && redirectMap != null && selectForRedirect(slot)
-                ? redirectMap.getNode(slot).address()
-                : null;
+        NodeAddress target = history.findNewNode(slot);
+        return target != null && selectForRedirect(slot) ? target : null;
     }
 
     private void adoptHistory(HintHistory history) {
