@@ -34,7 +34,7 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} does not vote on all its ranges. `tessaline status` shows its moves."
+          summary: "{{ $labels.instance }} is not ready. Its /ready page names the cause."
 
       - alert: TessalineMoveBlocked
         expr: max_over_time(tessaline_ownership_blocked_moves[2m]) > 0
