@@ -32,14 +32,14 @@ class RedirectTest {
         TestClusterView cluster = new TestClusterView(3);
         server = new TestServer(RespSettings.DEFAULT);
         server.startServing(cluster);
-        List<String> formerKeys = findLocalKeys();
+        List<String> formerKeys = findLocalKeys(server);
         server.runOnControlLoop(() -> cluster.addMember(NodeState.NORMAL));
-        keptKeys = findLocalKeys().stream().filter(formerKeys::contains).toList();
+        keptKeys = findLocalKeys(server).stream().filter(formerKeys::contains).toList();
         movedKey = formerKeys.stream()
                 .filter(key -> !keptKeys.contains(key))
                 .findFirst()
                 .orElseThrow();
-        Client probe = connectClusterClient();
+        Client probe = connectClusterClient(server, keptKeys);
         for (int pollCount = 0; !probe.runInline("GET " + movedKey).startsWith("-MOVED "); pollCount++) {
             assertThat(pollCount).isLessThan(300);
             Thread.sleep(100);
@@ -53,7 +53,7 @@ class RedirectTest {
 
     @BeforeEach
     void connect() throws IOException {
-        client = connectClusterClient();
+        client = connectClusterClient(server, keptKeys);
     }
 
     @Test
@@ -96,16 +96,38 @@ class RedirectTest {
         assertThat(client.runInline("EXISTS " + movedKey)).startsWith("-MOVED ");
     }
 
-    private static Client connectClusterClient() throws IOException {
-        Client newClient = server.connect();
-        for (String key : keptKeys) {
+    @Test
+    void stoppingNodeRedirectsAllWritesOfAConnectionOrNone() throws Exception {
+        try (TestServer node = new TestServer(RespSettings.DEFAULT)) {
+            node.startServing(new TestClusterView(3));
+            List<String> keys = findLocalKeys(node);
+            Client sequential = connectClusterClient(node, keys);
+            Client pipelining = connectClusterClient(node, keys);
+            String write = "SET " + keys.getFirst() + " 1";
+
+            node.server.handOverClients();
+
+            for (String key : keys) {
+                assertThat(sequential.runInline("SET " + key + " 1")).startsWith("-MOVED ");
+            }
+            assertThat(sequential.runInline(write + "\r\n" + write)).startsWith("-MOVED ");
+            assertThat(sequential.readReply()).startsWith("-MOVED ");
+            assertThat(pipelining.runInline(write + "\r\n" + write) + pipelining.readReply())
+                    .isEqualTo("+OK+OK");
+            assertThat(node.connect().runInline(write)).isEqualTo("+OK");
+        }
+    }
+
+    private static Client connectClusterClient(TestServer node, List<String> localKeys) throws IOException {
+        Client newClient = node.connect();
+        for (String key : localKeys) {
             newClient.runInline("GET " + key);
         }
         return newClient;
     }
 
-    private static List<String> findLocalKeys() throws IOException {
-        String localLine = server.connect()
+    private static List<String> findLocalKeys(TestServer node) throws IOException {
+        String localLine = node.connect()
                 .runInline("CLUSTER NODES")
                 .lines()
                 .filter(line -> line.contains("myself"))
