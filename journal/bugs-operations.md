@@ -10,3 +10,4 @@
 | Eight clients that wrote 8 MiB values stopped a demo node (512m) with `OutOfDirectMemoryError`. With that fixed, 36 clients stopped three of six 128m nodes with a full heap. | Every peer connection accepted one frame of any size in each direction, so the total grew with peers times loops. A 64 MiB heap cannot hold the copies of one such value that a request and a repair make at once. | `LargeFrameBudget` bounds large frames per node and drops the excess. The JVM's limits have higher minimums, while queue limits still follow `--memory`. With 36 clients no node stopped at 128m, 512m or 2g; the excess got errors. |
 | The higher heap limit took the peak RSS of a 128m node during an import from 223 to 411 MiB. | The serial collector grows the old generation to its limit before a full collection. G1 reached 398 MiB. | `SoftHeapLimit` collects when the heap exceeds its share: 237-246 MiB when checked every 100 ms, and up to 258 MiB at 500 ms. |
 | A node started with a TLS key of another certificate, and then failed every handshake. | Loading PEM files does not compare them. | `TlsSelfTest` runs a handshake in memory at start-up. |
+| Found in review: a secret's file with a comment line made the comment a valid secret, and the output of `openssl rand -base64 50` made its last four characters one. | Each of two lines is a secret, and only three or more were refused. | Both shapes are refused. A minimum length was rejected, because it would prevent rotating away from a short password. |

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -19,6 +20,10 @@ public final class CredentialOptions {
 
     /** The old and the new secret of a rotation. */
     private static final int MAX_SECRETS_PER_FILE = 2;
+
+    /** OpenSSL wraps after 64 characters, and coreutils after 76. A hexadecimal first line is a whole secret. */
+    private static final Pattern WRAPPED_BASE64_PATTERN =
+            Pattern.compile("(?!\\p{XDigit}+\n)([\\p{Alnum}+/]{64}|[\\p{Alnum}+/]{76})\n([\\p{Alnum}+/=]{4})+");
 
     @Option(
             names = "--password",
@@ -119,6 +124,24 @@ public final class CredentialOptions {
                     "%s %s has %d lines; expected one secret, or one per line for the old and the new secret"
                             .formatted(flag, file, secrets.size()));
         }
+        if (secrets.size() == MAX_SECRETS_PER_FILE) {
+            checkLinesAreSecrets(flag, file, secrets);
+        }
         return secrets;
+    }
+
+    /** Rejects two {@code lines} of which one is easy to guess because it was not meant as a secret of its own. */
+    private static void checkLinesAreSecrets(String flag, Path file, List<String> lines) {
+        if (lines.stream().anyMatch(line -> line.startsWith("#") && line.contains(" "))) {
+            throw new ConfigurationException(
+                    "%s %s has a comment, but each line is accepted as a secret; delete the comment"
+                            .formatted(flag, file));
+        }
+        if (lines.getLast().length() < lines.getFirst().length()
+                && WRAPPED_BASE64_PATTERN.matcher(String.join("\n", lines)).matches()) {
+            throw new ConfigurationException(
+                    "%s %s looks like one Base64 value on two lines, but each line is accepted as a secret; pass an existing value in its environment variable, or create one with `openssl rand -hex 32`"
+                            .formatted(flag, file));
+        }
     }
 }

@@ -41,8 +41,22 @@ class ReloadableTest implements EventLog {
         assertThat(logLines).containsExactly("reloaded the secrets");
     }
 
+    @Test
+    void acceptsAHexadecimalSecretBeforeAShorterOne() throws IOException {
+        Files.writeString(file, "5e".repeat(32) + "\nprevious\n");
+        pollFile();
+
+        assertThat(credentials.get().passwords().client()).containsExactly("5e".repeat(32), "previous");
+    }
+
     @ParameterizedTest
-    @CsvSource({"'', is empty", "root, must differ", "'a\nb\nc', has 3 lines"})
+    @CsvSource({
+        "'', is empty",
+        "root, must differ",
+        "'a\nb\nc', has 3 lines",
+        "'# client password\nnew', has a comment",
+        "'qgIO8zRWSvrtcfHoZj4cR3Yb+6hxWk1ZPpN0/eL5mDa9TuJ7iKs2XvBnQyFwEdGl\nx8w=', one Base64 value"
+    })
     void keepsThePreviousValueWhileTheFileIsInvalid(String content, String expectedMessage) throws IOException {
         Files.writeString(file, content);
         pollFile();
