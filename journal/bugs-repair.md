@@ -10,3 +10,4 @@
 | The five-year scale scenario | After each replacement, more idle pairs of nodes polled each other over TCP instead of by datagram. | Ranges that got their cursors at different times stayed in separate segments until a write made the cursors equal, and a probe covers only one. | Segments are coalesced to their lowest cursor after a pull. |
 | Seeds 3877 and 65550 of 144,000 (`MOVES_FINISHED`) | At 5,000 B/s, moves were still running at the time limit. | A source's throttle served other nodes' background comparisons and transfers in one queue. | Requests carry a priority. Transfers get seven of every eight turns when both wait. |
 | Checking whether a backup can rely on cursors; then `PurgeRoundTest` | A live record never reached the other replicas, and their cursors said that it had. | A purge round finished while the fetched record was on its way. The receiver refused it as possibly deleted, and still moved its cursor. | A pull fails if it refuses a record that the bounds at its start admitted. |
+| Code review; then `RestoreTest` (`REVIVED_KEY`) | Repeating an interrupted restore brought back keys that clients had deleted. | Only nodes with the restore marker refuse to purge. Three owners lack it if they joined during the interruption, got the last request before the command died, or abandoned the restore first. | The marker holds the purged round of the empty cluster, and a node beyond it refuses the restore. Dropping the records below the purged round instead would lose those that were never loaded. |

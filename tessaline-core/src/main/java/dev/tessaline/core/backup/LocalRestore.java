@@ -41,6 +41,19 @@ public final class LocalRestore {
         return marker.getBackupId();
     }
 
+    /** Returns the {@code initialPurgedRound} of the unfinished restore, or 0 if there is none. */
+    public long getInitialPurgedRound() {
+        return getBackupId() == null ? 0 : marker.getInitialPurgedRound();
+    }
+
+    /** Returns the highest round whose tombstones this node may have erased. */
+    public long getPurgedRound() {
+        return context.copy().getBounds().getSnapshot().getIntervals(TokenRange.ALL).stream()
+                .mapToLong(interval -> interval.value().purgedRound())
+                .max()
+                .orElseThrow();
+    }
+
     /** Reports a restore that is unfinished and not making progress. */
     public Optional<Problem> findProblem(String nodeName) {
         return Optional.ofNullable(getBackupId())
@@ -61,11 +74,18 @@ public final class LocalRestore {
         context.copy().getStore().scanHeaders(TokenRange.ALL, null, 1, Callback.of(onPage, callback::onFailure));
     }
 
-    /** Allows loads of {@code backupId}. Every member must have begun before any loads. The call may be repeated. */
-    public void begin(String backupId, Completion onDurable) {
+    /**
+     * Allows loads of {@code backupId}. Every member must have begun before any loads. The call may be repeated.
+     *
+     * @param initialPurgedRound the highest {@link #getPurgedRound} of the members while the cluster was empty. Three owners
+     *     without a marker can purge beyond it, and a load would then restore the keys that clients have deleted.
+     */
+    public void begin(String backupId, long initialPurgedRound, Completion onDurable) {
         String otherId = getBackupId();
-        if (otherId == null || otherId.equals(backupId)) {
-            marker.set(backupId, onDurable);
+        if (getPurgedRound() > initialPurgedRound) {
+            onDurable.onComplete(new RepairException("this node has purged tombstones since the restore began"));
+        } else if (otherId == null || otherId.equals(backupId)) {
+            marker.set(backupId, initialPurgedRound, onDurable);
         } else {
             onDurable.onComplete(new RepairException("the restore of backup %s is unfinished".formatted(otherId)));
         }

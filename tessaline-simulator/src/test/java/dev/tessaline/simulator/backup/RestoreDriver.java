@@ -40,7 +40,7 @@ final class RestoreDriver {
     }
 
     void begin() {
-        cluster.getNodes().getRunningMembers().forEach(node -> getRestore(node).begin(BACKUP_ID, _ -> {}));
+        cluster.getNodes().getRunningMembers().forEach(node -> getRestore(node).begin(BACKUP_ID, 0, _ -> {}));
         cluster.runFor(Duration.ofSeconds(1));
     }
 
@@ -60,7 +60,7 @@ final class RestoreDriver {
         LocalRestore restore = getRestore(node);
         RangeSet ranges = node.getNode().getBackupService().getVotingRanges().subtract(restore.getLoadedRanges());
         runningCount++;
-        restore.begin(BACKUP_ID, _ -> loadRanges(restore, ranges.getRanges().iterator()));
+        restore.begin(BACKUP_ID, 0, _ -> loadRanges(restore, ranges.getRanges().iterator()));
     }
 
     private boolean isRestored() {

@@ -99,6 +99,20 @@ class RestoreTest {
     }
 
     @Test
+    void aKeyStaysDeletedIfNodesThatJoinedDuringAnInterruptionPurgedItsTombstone() {
+        beginRestore(1, 3);
+        List.of("a2", "b2", "c2").forEach(cluster::join);
+        cluster.awaitSettled();
+        records.forEach(record -> cluster.delete("a1", record.key().toString()));
+        cluster.runFor(Duration.ofMinutes(5));
+
+        cluster.getNodes().getRunningMembers().forEach(driver::startLoads);
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(records).extracting(record -> readKey(record.key())).containsOnlyNulls();
+    }
+
+    @Test
     void aReplicaRefusesAnOlderReportWhileItCommits() {
         beginRestore(1, 3);
         SimulatedNode node = cluster.getNode("a1");
@@ -134,7 +148,7 @@ class RestoreTest {
         beginRestore(1, 3);
         LocalRestore restore = RestoreDriver.getRestore(cluster.getNode("a1"));
         List<Exception> failures = new ArrayList<>();
-        restore.begin("other", failures::add);
+        restore.begin("other", 0, failures::add);
         restore.openRange("other", TokenRange.ALL).append(records.subList(0, 1), failures::add);
         RangeRestore lateLoad = restore.openRange(RestoreDriver.BACKUP_ID, TokenRange.ALL);
         restore.finish(RestoreDriver.BACKUP_ID, _ -> {});

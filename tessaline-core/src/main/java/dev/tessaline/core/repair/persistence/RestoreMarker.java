@@ -23,6 +23,7 @@ public final class RestoreMarker {
     private final MetadataStore metadata;
     private final Environment environment;
     private @Nullable String backupId;
+    private long initialPurgedRound;
     private Cancellable abandonTimer = () -> {};
     private boolean durable;
     private long epoch;
@@ -32,11 +33,20 @@ public final class RestoreMarker {
         this.metadata = metadata;
         this.environment = environment;
         byte[] stored = metadata.load(KEY).get(KEY);
-        this.backupId = stored == null ? null : new WireReader(stored).readString();
+        if (stored != null) {
+            var reader = new WireReader(stored);
+            this.backupId = reader.readString();
+            this.initialPurgedRound = reader.readVarLong();
+        }
     }
 
     public @Nullable String getBackupId() {
         return backupId;
+    }
+
+    /** Returns the highest purged round of the cluster when the restore began. Valid while there is a backup id. */
+    public long getInitialPurgedRound() {
+        return initialPurgedRound;
     }
 
     /** Returns a number that changes whenever the marker is cleared. */
@@ -62,12 +72,16 @@ public final class RestoreMarker {
         }
     }
 
-    public void set(String newBackupId, Completion onDurable) {
+    public void set(String newBackupId, long newInitialPurgedRound, Completion onDurable) {
         backupId = newBackupId;
+        initialPurgedRound = newInitialPurgedRound;
         recordActivity();
         long writeEpoch = epoch;
         var batch = new MetadataBatch();
-        batch.put(KEY, writer -> writer.writeString(newBackupId));
+        batch.put(KEY, writer -> {
+            writer.writeString(newBackupId);
+            writer.writeVarLong(newInitialPurgedRound);
+        });
         metadata.write(batch, failure -> {
             durable |= failure == null && epoch == writeEpoch;
             onDurable.onComplete(failure);

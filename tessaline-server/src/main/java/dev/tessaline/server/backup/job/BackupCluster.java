@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** The nodes that a job talks to, on their client ports. Failures are {@link ClientException}s. */
 public final class BackupCluster {
@@ -44,18 +43,17 @@ public final class BackupCluster {
     }
 
     /** Sends a request that has a summary as its reply. A node of another cluster may have taken over a member's address. */
-    ReplicaSummary fetchSummary(MemberList.Row member, BackupRequest.Kind kind, @Nullable String backupId)
-            throws IOException {
+    ReplicaSummary fetchSummary(MemberList.Row member, BackupRequest request) throws IOException {
         try (NodeClient client = connect(member)) {
-            ReplicaSummary summary = sendRequest(
-                    client, new BackupRequest(BackupRequest.Kind.INSPECT, null, null), ReplicaSummary.class);
+            ReplicaSummary summary =
+                    sendRequest(client, new BackupRequest(BackupRequest.Kind.INSPECT), ReplicaSummary.class);
             if (!summary.clusterId().equals(getClusterId())) {
                 throw new IOException(
                         "%s: a node of another cluster answers at %s".formatted(member.name(), member.address()));
             }
-            return kind == BackupRequest.Kind.INSPECT
+            return request.kind() == BackupRequest.Kind.INSPECT
                     ? summary
-                    : sendRequest(client, new BackupRequest(kind, backupId, null), ReplicaSummary.class);
+                    : sendRequest(client, request, ReplicaSummary.class);
         } catch (ClientException failure) {
             throw new IOException("%s: %s".formatted(member.name(), failure.getMessage()), failure);
         }
@@ -82,6 +80,6 @@ public final class BackupCluster {
     }
 
     private static MemberList fetchMembers(NodeClient client) {
-        return sendRequest(client, new BackupRequest(BackupRequest.Kind.LIST_MEMBERS, null, null), MemberList.class);
+        return sendRequest(client, new BackupRequest(BackupRequest.Kind.LIST_MEMBERS), MemberList.class);
     }
 }

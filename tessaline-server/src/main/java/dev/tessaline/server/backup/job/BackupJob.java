@@ -79,11 +79,12 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
     public void restoreCluster(BackupCluster cluster, Manifest backup) throws IOException, InterruptedException {
         checkRestorable(cluster, backup);
         verifyOnNodes(cluster, backup);
-        checkRestorable(cluster, backup);
-        sendToAllMembers(cluster, BackupRequest.Kind.BEGIN_RESTORE, backup);
-        new PhaseRunner(cluster, new LoadPhase(cluster, new TaskTemplate(Task.Kind.LOAD, location, backup)), progress)
-                .runUntilDone("restoring");
-        sendToAllMembers(cluster, BackupRequest.Kind.FINISH_RESTORE, backup);
+        long initialPurgedRound = checkRestorable(cluster, backup);
+        var beginRequest = new BackupRequest(BackupRequest.Kind.BEGIN_RESTORE, backup.id(), initialPurgedRound, null);
+        sendToAllMembers(cluster, beginRequest);
+        var phase = new LoadPhase(cluster, new TaskTemplate(Task.Kind.LOAD, location, backup), beginRequest);
+        new PhaseRunner(cluster, phase, progress).runUntilDone("restoring");
+        sendToAllMembers(cluster, new BackupRequest(BackupRequest.Kind.FINISH_RESTORE, backup.id(), 0, null));
     }
 
     /** Gives the keys of {@code backup} that match {@code pattern} the state that they have there. */
@@ -107,8 +108,9 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
         }
     }
 
-    private static void checkRestorable(BackupCluster cluster, Manifest backup) throws IOException {
-        Collection<ReplicaSummary> summaries = sendToAllMembers(cluster, BackupRequest.Kind.INSPECT, backup);
+    /** Returns the highest purged round of the cluster while it was empty. */
+    private static long checkRestorable(BackupCluster cluster, Manifest backup) throws IOException {
+        Collection<ReplicaSummary> summaries = sendToAllMembers(cluster, new BackupRequest(BackupRequest.Kind.INSPECT));
         List<String> restoringIds = summaries.stream()
                 .flatMap(summary -> Stream.ofNullable(summary.restoringId()))
                 .distinct()
@@ -120,19 +122,35 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
                                 .formatted(id));
             }
         }
-        if (restoringIds.isEmpty() && !summaries.stream().allMatch(ReplicaSummary::empty)) {
+        long purgedRound =
+                summaries.stream().mapToLong(ReplicaSummary::purgedRound).max().orElse(0);
+        if (summaries.stream().allMatch(ReplicaSummary::empty)) {
+            return purgedRound;
+        }
+        if (restoringIds.isEmpty()) {
             throw new JobException(
                     "the cluster is not empty, so nothing was restored (deleted keys count until they are purged); "
                             + "restore into a new cluster, or replace current values with --match PATTERN");
         }
+        long initialPurgedRound = summaries.stream()
+                .mapToLong(ReplicaSummary::initialPurgedRound)
+                .max()
+                .orElse(0);
+        if (purgedRound > initialPurgedRound) {
+            throw new JobException(
+                    "nodes that joined since this restore began, or that have finished or abandoned it, have purged tombstones, "
+                            + "so repeating it could restore keys that clients have deleted; nothing was loaded. If keys are missing, "
+                            + "restore into a new cluster, or replace current values with --match PATTERN");
+        }
+        return initialPurgedRound;
     }
 
-    private static Collection<ReplicaSummary> sendToAllMembers(
-            BackupCluster cluster, BackupRequest.Kind kind, Manifest backup) throws IOException {
+    private static Collection<ReplicaSummary> sendToAllMembers(BackupCluster cluster, BackupRequest request)
+            throws IOException {
         Queue<ReplicaSummary> summaries = new ConcurrentLinkedQueue<>();
         try {
             ConcurrentIo.forEach(
-                    cluster.refreshMembers(), member -> summaries.add(cluster.fetchSummary(member, kind, backup.id())));
+                    cluster.refreshMembers(), member -> summaries.add(cluster.fetchSummary(member, request)));
         } catch (IOException failure) {
             throw new IOException(
                     "%s%nA restore without --match needs every node; repeat it when all are up."

@@ -19,12 +19,14 @@ import java.util.stream.Stream;
 final class LoadPhase implements Phase {
     private final BackupCluster cluster;
     private final TaskTemplate template;
+    private final BackupRequest beginRequest;
     private final RangeSet[] restoredByRack = new RangeSet[Member.RACK_COUNT];
     private double loadedFraction;
 
-    LoadPhase(BackupCluster cluster, TaskTemplate template) {
+    LoadPhase(BackupCluster cluster, TaskTemplate template, BackupRequest beginRequest) {
         this.cluster = cluster;
         this.template = template;
+        this.beginRequest = beginRequest;
     }
 
     @Override
@@ -35,8 +37,7 @@ final class LoadPhase implements Phase {
 
     @Override
     public Phase.Assignment assignWork(MemberList.Row member) throws IOException {
-        ReplicaSummary summary = cluster.fetchSummary(
-                member, BackupRequest.Kind.BEGIN_RESTORE, template.manifest().id());
+        ReplicaSummary summary = cluster.fetchSummary(member, beginRequest);
         RangeSet votingRanges = RangeSet.of(summary.votingRanges());
         RangeSet missingRanges = votingRanges.subtract(RangeSet.of(summary.loadedRanges()));
         synchronized (this) {

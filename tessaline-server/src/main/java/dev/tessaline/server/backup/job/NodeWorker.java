@@ -72,7 +72,7 @@ final class NodeWorker {
 
     /** Returns the prefix of {@code range} that is done, or null if the task failed. It throws if the node is unresponsive. */
     private @Nullable TokenRange runTask(NodeClient client, TokenRange range) throws IOException {
-        var request = new BackupRequest(BackupRequest.Kind.RUN_TASK, null, phase.createTask(range));
+        var request = new BackupRequest(BackupRequest.Kind.RUN_TASK, null, 0, phase.createTask(range));
         long processedBytes = 0;
         long lastProgressNanos = System.nanoTime();
         while (System.nanoTime() - lastProgressNanos < PhaseRunner.PROGRESS_TIMEOUT.toNanos()) {

@@ -51,7 +51,7 @@ public final class BackupEndpoint implements Closeable {
                 if (!localProcess.isActive(FeatureLevel.LEVEL_2)) {
                     throw new IllegalArgumentException("a restore needs release 0.4.0 or later on every node");
                 }
-                yield summarizeAfter(completion -> restore.begin(backupId, completion));
+                yield summarizeAfter(completion -> restore.begin(backupId, request.initialPurgedRound(), completion));
             }
             case FINISH_RESTORE -> {
                 String backupId = requireBackupId(request);
@@ -103,6 +103,8 @@ public final class BackupEndpoint implements Closeable {
                 empty,
                 node.getBackupService().getVotingRanges().getRanges(),
                 restore.getBackupId(),
+                restore.getInitialPurgedRound(),
+                restore.getPurgedRound(),
                 restore.getLoadedRanges().getRanges(),
                 restore.getRestoredRanges().getRanges());
     }

@@ -6,10 +6,18 @@ import org.jspecify.annotations.Nullable;
  * The argument of {@code TESSALINE BACKUP}. It may hold S3 credentials, so it is never logged.
  *
  * @param backupId for BEGIN_RESTORE and FINISH_RESTORE
+ * @param initialPurgedRound for BEGIN_RESTORE
  * @param task for RUN_TASK
  */
 public record BackupRequest(
-        Kind kind, @Nullable String backupId, @Nullable Task task) {
+        Kind kind,
+        @Nullable String backupId,
+        long initialPurgedRound,
+        @Nullable Task task) {
+    public BackupRequest(Kind kind) {
+        this(kind, null, 0, null);
+    }
+
     /** What to do, and what the reply is. */
     public enum Kind {
         /** Replies with a {@link MemberList}. */

@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a node can do for a backup or restore; {@link LocalRestore} defines the ranges of a restore.
+ * What a node can do for a backup or restore; {@link LocalRestore} defines the ranges and rounds of a restore.
  *
  * @param taskSlotCount the tasks that it runs at a time
  * @param restoringId the backup of its unfinished restore
@@ -16,5 +16,7 @@ public record ReplicaSummary(
         boolean empty,
         List<TokenRange> votingRanges,
         @Nullable String restoringId,
+        long initialPurgedRound,
+        long purgedRound,
         List<TokenRange> loadedRanges,
         List<TokenRange> restoredRanges) {}
