@@ -15,7 +15,7 @@ reasoning; only the chosen designs were built.
 
 Pauses are measured on a thread of their own, since a late timer on an event loop may only mean work. The other numbers
 are differences of the existing metrics, so the request path is unchanged. The thresholds are estimates that no production
-fleet has tested.
+fleet has tested. Four saturated nodes on four cores, at a p99 of 154 ms, reported no problem in one run of 30 s.
 
 ## Cluster metrics without a poll per scrape
 
@@ -39,8 +39,11 @@ command and reported a cancellation, so a caller now waits for the next poll.
 An exact counter must follow expiry, range erasure and loaded tables, and survive crashes. RocksDB's estimate counts
 overwrites and tombstones, and misses the log. Sampling random slots fails with hash tags, which may put every key in one slot.
 `KeyCounter` visits every slot and extrapolates only inside it. With 30,000 keys under 1, 7 or 300 tags it is within 5% (simulated).
+On four real nodes it read 844,018 for 844,136 keys, 20 s after a bulk load ended, but only a fifth of that after 4 s.
 
 ## Blocked moves
 
 An aborted handoff waits in the queue and is offered again, and each change of cause restarted the timer. The protocol
-also reads that timer, so it stays, and aborts are counted beside it.
+also reads that timer, so it stays, and aborts are counted beside it. The first version took the age from the
+start of the move, which each abort also resets by recording a new entry. A test with a full disk passed all the same; one
+that drops the bulk lane showed the mistake.

@@ -55,9 +55,10 @@ final class RangeWork {
     boolean recoveryRequested;
     boolean recoveryRunning;
 
-    /** The handoffs of the range that were aborted since it was last idle, and the uptime at the latest. */
+    /** The handoffs of the range that were aborted since it was last idle, and the uptimes at the first and the latest. */
     int abortedHandoffCount;
 
+    long firstAbortNanos;
     long lastAbortNanos;
 
     private final Map<Timeout, Long> deadlinesNanos = new EnumMap<>(Timeout.class);
@@ -81,6 +82,7 @@ final class RangeWork {
         recoveryRequested = other.recoveryRequested;
         recoveryRunning = other.recoveryRunning;
         abortedHandoffCount = other.abortedHandoffCount;
+        firstAbortNanos = other.firstAbortNanos;
         lastAbortNanos = other.lastAbortNanos;
         deadlinesNanos.putAll(other.deadlinesNanos);
         wait = other.wait;
@@ -113,7 +115,9 @@ final class RangeWork {
     }
 
     void recordAbortedHandoff() {
-        abortedHandoffCount++;
+        if (abortedHandoffCount++ == 0) {
+            firstAbortNanos = nowNanos;
+        }
         lastAbortNanos = nowNanos;
     }
 

@@ -105,7 +105,7 @@ final class StatusReporter {
         for (LocalRange range : table.getActiveRanges()) {
             RangeWork.Wait wait = range.isIdle() ? null : range.getWork().getWait();
             if (wait != null) {
-                moves.add(describeWait(range.getTokens(), accountForAborts(range.getWork(), wait)));
+                moves.add(describeWait(range.getTokens(), accountForAborts(range, wait)));
             }
         }
         committer
@@ -122,17 +122,18 @@ final class StatusReporter {
     }
 
     /** Each retry passes through causes that are harmless by themselves, and restarts their timers. */
-    private RangeWork.Wait accountForAborts(RangeWork work, RangeWork.Wait wait) {
-        boolean failing = wait.kind() == MoveKind.HANDOFF_OUT
+    private RangeWork.Wait accountForAborts(LocalRange range, RangeWork.Wait wait) {
+        RangeWork work = range.getWork();
+        boolean failing = (wait.kind() == MoveKind.HANDOFF_OUT || wait.kind() == MoveKind.RECORD)
                 && work.abortedHandoffCount > 1
                 && context.getUptimeNanos() - work.lastAbortNanos < ABORT_MEMORY.toNanos();
         return failing
                 ? new RangeWork.Wait(
-                        wait.kind(),
+                        MoveKind.HANDOFF_OUT,
                         WaitCause.REPEATED_ABORTS,
-                        wait.peer(),
-                        wait.kindStartNanos(),
-                        wait.kindStartNanos())
+                        range.target,
+                        work.firstAbortNanos,
+                        work.firstAbortNanos)
                 : wait;
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.tessaline.core.health.Measure;
 import dev.tessaline.core.health.Problem;
+import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.node.status.ClusterStatus;
 import dev.tessaline.core.node.status.ProblemFinder;
@@ -25,7 +26,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
 class HealthTest {
+    private static final int DESCRIBE_COPY_TYPE = 112;
+
     private final SimulatedCluster cluster = SimulatedCluster.create(1, 6);
+
+    enum JoinFault {
+        FULL_DISK,
+        ABORTED_HANDOFFS,
+        /** A transfer counts as stalled only after a minute without progress. */
+        STALLED_TRANSFERS
+    }
 
     @Test
     void healthyJoinGivesNoAdvice() {
@@ -43,15 +53,22 @@ class HealthTest {
         assertThat(moveCount).isPositive();
     }
 
-    @Test
-    void joinWhoseHandoffsFailStaysBlockedAcrossRetries() {
+    @ParameterizedTest
+    @CsvSource({"FULL_DISK, 30", "ABORTED_HANDOFFS, 30", "STALLED_TRANSFERS, 80"})
+    void joinWhoseHandoffsFailStaysBlockedAcrossRetries(JoinFault fault, int detectionSeconds) {
         SimulatedNode joiner = cluster.join("a3");
         cluster.runUntil("a3 is a member", joiner::isMember);
-        cluster.getNetwork().drop(packet -> packet.lane() == Lane.BULK && packet.involvesHost(joiner.getHost()));
-        joiner.getDisk().setFull(true);
-        cluster.runFor(Duration.ofSeconds(30));
+        cluster.getNetwork()
+                .drop(packet -> packet.involvesHost(joiner.getHost())
+                        && packet.lane() == Lane.BULK
+                        && (fault != JoinFault.STALLED_TRANSFERS || packet.type() > DESCRIBE_COPY_TYPE));
+        joiner.getDisk().setFull(fault == JoinFault.FULL_DISK);
+        cluster.runFor(Duration.ofSeconds(detectionSeconds));
         for (int second = 0; second < 120; second++) {
-            assertThat(findProblems()).anyMatch(problem -> problem.cause().contains("blocked by a3"));
+            assertThat(findProblems())
+                    .as("second %d", second)
+                    .anyMatch(problem -> problem.kind() == ProblemKind.MOVE_BLOCKED
+                            && problem.cause().contains("a3"));
             cluster.runFor(Duration.ofSeconds(1));
         }
 
