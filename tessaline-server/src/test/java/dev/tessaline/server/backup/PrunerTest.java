@@ -96,6 +96,20 @@ class PrunerTest {
     }
 
     @Test
+    void backupsOfANewClusterDoNotDisplaceTheLastOneOfALostCluster() throws IOException {
+        createBackup(store, createRecords(0));
+        String lostId = createBackup(store, createRecords(1)).id();
+
+        assertThatThrownBy(() -> createBackup(store, "new", new TreeMap<>())).hasMessageContaining(lostId);
+        createBackup(store, "new", createRecords(2));
+        String newId = createBackup(store, "new", createRecords(3)).id();
+        keepLatest(store);
+
+        assertThat(new Repository(store).listBackups().completeIds()).containsExactly(lostId, newId);
+        assertThat(readBackup(store, lostId)).isEqualTo(createRecords(1));
+    }
+
+    @Test
     void filesOfOtherProgramsStay() throws IOException {
         createBackup(store, createRecords(0));
         List<String> names =

@@ -33,8 +33,14 @@ final class TestBackups {
     /** Splits the ring after each of {@code boundaries}. */
     static Manifest createBackup(ObjectStore store, NavigableMap<Key, VersionedValue> records, long... boundaries)
             throws IOException {
+        return createBackup(store, "cluster", records, boundaries);
+    }
+
+    static Manifest createBackup(
+            ObjectStore store, String clusterId, NavigableMap<Key, VersionedValue> records, long... boundaries)
+            throws IOException {
         var repository = new Repository(store);
-        Manifest started = repository.startBackup("cluster", Instant.EPOCH, false);
+        Manifest started = repository.startBackup(clusterId, Instant.EPOCH, false);
         List<PartWriter.Result> parts = new ArrayList<>();
         long firstToken = Long.MIN_VALUE;
         for (long lastToken : LongStream.concat(LongStream.of(boundaries).sorted(), LongStream.of(Long.MAX_VALUE))

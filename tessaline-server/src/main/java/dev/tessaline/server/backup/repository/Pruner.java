@@ -11,8 +11,11 @@ import dev.tessaline.server.backup.store.ConcurrentIo;
 import dev.tessaline.server.backup.store.ObjectStore;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -42,10 +45,20 @@ public final class Pruner {
         this.store = store;
     }
 
-    /** Returns the ids of the complete backups other than the latest {@code keepCount}. */
+    /**
+     * Returns the ids of the complete backups other than the latest {@code keepCount}, and other than the latest of each cluster,
+     * which may be all that remains of it.
+     */
     public List<String> findOldBackups(int keepCount) throws IOException {
         List<String> ids = Stage.MANIFEST.findIds(listStageFiles());
-        return ids.subList(0, Math.max(0, ids.size() - keepCount));
+        Map<String, String> latestIdsByCluster = new HashMap<>();
+        for (String id : ids) {
+            readClusterId(id).ifPresent(clusterId -> latestIdsByCluster.put(clusterId, id));
+        }
+        return ids.stream()
+                .limit(Math.max(0, ids.size() - keepCount))
+                .filter(id -> !latestIdsByCluster.containsValue(id))
+                .toList();
     }
 
     /** Deletes the backups {@code oldIds}, and returns the number of part and data files that it deleted. */
@@ -79,6 +92,14 @@ public final class Pruner {
             }
         }
         return deletedFileCount.get();
+    }
+
+    private Optional<String> readClusterId(String id) throws IOException {
+        try {
+            return Optional.of(Manifest.read(store, Stage.MANIFEST, id).clusterId());
+        } catch (DamagedFileException _) {
+            return Optional.empty();
+        }
     }
 
     /** A file that vanishes during a pass has a successor that the listing lacks, so the last pass must see no change. */

@@ -85,6 +85,7 @@ public final class Repository {
                         .map(PartWriter.Result::summary)
                         .sorted(Comparator.comparingLong(part -> part.tokens().first()))
                         .toList());
+        checkHidesNoLostCluster(manifest);
         manifest.write(store, Stage.COMMITTING);
         if (!store.hasFile(Stage.STARTED.getFileName(id))) {
             store.deleteFile(Stage.COMMITTING.getFileName(id));
@@ -99,6 +100,17 @@ public final class Repository {
     /** Leaves the files of an unfinished backup to the next pruning. */
     public void abandonBackup(String id) throws IOException {
         store.deleteFile(Stage.STARTED.getFileName(id));
+    }
+
+    /** A scheduled backup may run between the loss of a cluster and its restore, which takes the latest backup. */
+    private void checkHidesNoLostCluster(Manifest backup) throws IOException {
+        Manifest latest = backup.getKeyCount() == 0 ? findBase(listBackups()) : null;
+        if (latest != null && latest.getKeyCount() > 0 && !latest.clusterId().equals(backup.clusterId())) {
+            abandonBackup(backup.id());
+            throw new IOException(
+                    "this cluster is empty, and its backup would supersede backup %s of another cluster; restore that first, or use another location"
+                            .formatted(latest.id()));
+        }
     }
 
     /** A damaged manifest must not stop new backups, so it makes the next one a full backup. */
