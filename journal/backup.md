@@ -1,0 +1,83 @@
+# Backup and restore
+
+## Problem
+
+Export moved 44 MB/s through one process, which extrapolates to 16 days for 60 TB, and an import did not undo an overwrite by a
+later report.
+
+## Who drives
+
+| Option | Verdict |
+|---|---|
+| A node coordinates, and the command polls it | Not built. That node's death would end the job, or need an election. |
+| The command hands ranges to all nodes | Built. Nodes keep no job state, and a task ends 5 s after its last poll. The price is that the command must reach every client port. |
+
+## Reading a range
+
+A replica catches up with one peer, checks that the two formed a query quorum throughout, and then scans its own copy. The alternative,
+a quorum scan page by page, reads everything on two nodes. With repair's cursors, the catch-up reads only the peer's latest writes:
+after two backups of 10 GB, the node that we asked had compared no key. The simulator catches the removal of each rule within 500 seeds.
+
+Asking whether cursors can be trusted found a bug in repair ([bugs-repair.md](bugs-repair.md)).
+
+The catch-up first compared at the priority of transfers. At 5 KB/s that starved moves in about 2 of 10,000 seeds. Background priority
+fixed one of the two. In the other, the simulated client had piled up reads that never timed out, as the command's do.
+
+## Incremental backups
+
+| Option | Verdict |
+|---|---|
+| Records newer than the last backup | Wrong: a report can have any event time, and purged deletions leave no trace. |
+| The change log | It wraps within minutes. |
+| Content-addressed blocks, or the engine's table files | Hot keys are scattered by hash, so every block changes. Table files differ between replicas and change with compaction. |
+| A chain of deltas with deletion markers | Needs keys in the index, a merge on restore, and periodic full backups before pruning. |
+| Immutable files with fingerprints, and a bitmap per backup of the records in use | Built. A deleted key needs no marker, ranges may shift between backups, and a restore reads one file at a time. |
+
+With every hot key changed, that wrote 241 MB of 20,614 MB. With nothing changed, 0.2 MB of 5,295 MB. A restored cluster keeps the
+versions, so its first backup is incremental too.
+
+## Pruning
+
+Locks need timeouts, and so clocks. Instead, each side writes before it reads (`Pruner`). An interrupted backup cannot be told from
+a slow one, so pruning cancels only one that a later backup has overtaken. A backup that is killed between its last two writes leaves
+a file that pins its data; removing that safely would need a conditional write.
+
+A review pointed out that a nightly job would back up the empty successor of a lost cluster, and then prune the real backups. It now
+refuses the first, and keeps the last backup of each cluster.
+
+## Restoring into an empty cluster
+
+The plan was to load files as a join does. But a joiner does not vote, and these replicas do.
+
+| Option | Verdict |
+|---|---|
+| Ordinary writes | Everything passes through the log and compactions. The preload, which does that, reached 88-108 MB/s per node with no other load. |
+| Refuse clients until the restore ends | Not built. It is simpler, and no client would find a key absent that is about to arrive. But a fleet could not report for the whole restore, and an abandoned one would lock the cluster. |
+| Load table files into voting replicas | Built: 192 MB/s per node with no load, verifying included. It needs the three rules in `RangeRestore`. |
+
+## Undoing an overwrite
+
+`--match` uses the coordinator, so it needs no proof of its own. A report is stored just above the record that it replaces. If that record
+had an event time in the future, reports stay ignored until then. Lifting them over it would need a query for each `SETNEWER`, so we
+only warn; the limit on event times bounds the wait.
+
+## Pacing
+
+Three nodes of 2 cores with 5 GB each, at 33,750 requests/s; p99 without a backup was 4-6 ms.
+
+| Variant | MB/s per node | p99, ms |
+|---|---|---|
+| The pacing of moves: at least 150 MB/s, pages of 1 MiB | 109, 117, 131 | 52, 49, 23 |
+| At least 60 MB/s, a fifth of the increase, pages of 256 KiB, and the command at idle priority (not measured apart) | 52, 57, 57 | 25, 15, 14 |
+| The same into tmpfs with huge pages; a busier host, 7-9 ms | 53, 53, 42 | 38, 31, 130 |
+| The same onto the nodes' disk; 3.5 GB, 14-15 ms | 48, 49 | 46, 157 |
+| That with `O_DIRECT`; 11 ms | 49, 48 | 34, 31 |
+
+We kept the second, which runs at its minimum rate and still misses 1.5 times. At 57 MB/s the task threads took 0.37 cores, the scan threads
+0.27 and the control loop 0.07, on nodes that already used most of a core. We guessed that first touches of page cache pages were the
+cause, as in [beyond-the-log.md](beyond-the-log.md). Neither huge pages nor direct I/O brought the ratio under 2.9, so the latter was not kept.
+Untried: one task at a time while clients wait, idle priority for these threads, and a latency target relative to the node's usual one.
+
+On three machines, all SeaweedFS volumes were on one store machine by mistake. A backup with no client load ran at the same 52 MB/s per
+node, so those runs measure the store. Both filled it in their third backup, which failed with the store's error, so there is no restore
+at that size.
