@@ -2,6 +2,7 @@ package dev.tessaline.bench.audit;
 
 import dev.tessaline.bench.cluster.ClusterOptions;
 import dev.tessaline.bench.cluster.ClusterSettings;
+import dev.tessaline.bench.cluster.Commands;
 import dev.tessaline.bench.cluster.LoopbackHosts;
 import dev.tessaline.bench.faults.PrivateNetwork;
 import dev.tessaline.bench.faults.Testbed;
@@ -44,6 +45,12 @@ public final class AuditCommand implements Callable<Integer> {
     String memory = "128m";
 
     @Option(
+            names = "--launcher",
+            paramLabel = "FILE",
+            description = "The bin/tessaline that starts a scenario's nodes, such as one from bin/build-commit.")
+    String launcher = Commands.getLauncher();
+
+    @Option(
             names = "--bulk-keys",
             paramLabel = "COUNT",
             description = "Keys of 3 KiB to preload. Table loads need about 500 per MiB of a node's memory.")
@@ -77,6 +84,9 @@ public final class AuditCommand implements Callable<Integer> {
         if ((scenario == null) == hosts.isEmpty()) {
             throw new IllegalArgumentException("expected exactly one of --scenario and --host");
         }
+        if (scenario == AuditScenario.UPGRADE && launcher.equals(Commands.getLauncher())) {
+            throw new IllegalArgumentException("--scenario upgrade needs the --launcher of an earlier release");
+        }
         Arguments.checkRange("--bulk-keys", bulkKeyCount, BulkKeys.POPULAR_KEY_COUNT, Integer.MAX_VALUE);
         if (!PathUtils.isEmptyDirectory(Files.createDirectories(directory))) {
             throw new IllegalArgumentException("--directory must be empty, got " + directory);
@@ -98,7 +108,7 @@ public final class AuditCommand implements Callable<Integer> {
             recording.addViolation("the run ended early: " + exception.getMessage());
         }
         recording.writeCalls(directory.resolve("calls.jsonl.gz"));
-        long offsetMillis = scenario == null ? 0 : scenario.getMaxClockOffset().toMillis();
+        long offsetMillis = scenario == null ? 0 : scenario.getMaxTimeError().toMillis();
         Verdict.checkRecording(recording, clockToleranceMillis + offsetMillis);
         int violationCount = recording.getViolationCount();
         if (violationCount == 0) {
@@ -113,18 +123,19 @@ public final class AuditCommand implements Callable<Integer> {
                 directory.toAbsolutePath(),
                 memory,
                 List.of(),
-                List.of("--max-event-time-lead-ms=" + CommandMix.REQUIRED_LEAD.toMillis()),
-                "-XX:TieredStopAtLevel=1");
+                scenario == null ? List.of() : scenario.getStartArguments(),
+                "-XX:TieredStopAtLevel=1",
+                launcher);
     }
 
     private void recordRunningCluster(Recording recording) throws IOException, InterruptedException {
         List<NodeAddress> addresses = hosts.stream().map(NodeAddress::parse).toList();
         Traffic traffic = new Traffic(recording, () -> addresses);
-        traffic.startStandardClients(bulkKeyCount);
+        traffic.startStandardClients(bulkKeyCount, new CommandMix(recording));
         recording.logEvent("the load has started");
         AuditedCluster.sleepSeconds(durationSeconds);
         traffic.stopClients();
-        traffic.readBackKeys();
+        traffic.readBackKeys(recording);
     }
 
     private void recordScenario(Recording recording, AuditScenario chosen) throws IOException, InterruptedException {
@@ -132,7 +143,7 @@ public final class AuditCommand implements Callable<Integer> {
                 new Testbed(createClusterSettings(), new LoopbackHosts(0), CLUSTER_SIZE, chosen.getTestbedFeatures())) {
             AuditedCluster audit = new AuditedCluster(testbed, recording);
             Traffic traffic = new Traffic(recording, audit::getAddresses);
-            traffic.startStandardClients(bulkKeyCount);
+            traffic.startStandardClients(bulkKeyCount, new CommandMix(recording, chosen.getReportLead()));
             try {
                 audit.restoreCluster();
                 chosen.injectFaults(audit);
@@ -146,7 +157,7 @@ public final class AuditCommand implements Callable<Integer> {
                 audit.cluster.saveStatusFiles();
             }
             List<NodeAddress> survivors = audit.cluster.getAddressesExcept(audit.getRack(2));
-            new Traffic(recording, () -> survivors).readBackKeys();
+            new Traffic(recording, () -> survivors).readBackKeys(recording);
             if (chosen.isReplicaComparisonNeeded()) {
                 audit.compareReplicas(bulkKeyCount);
             }

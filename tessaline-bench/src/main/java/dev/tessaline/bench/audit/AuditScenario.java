@@ -3,6 +3,8 @@ package dev.tessaline.bench.audit;
 import dev.tessaline.bench.faults.TestbedFeature;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 
@@ -12,14 +14,19 @@ enum AuditScenario {
     RESTARTS,
     OVERLOAD,
     CLOCK_JUMPS,
+    WRONG_CLOCKS,
     DAMAGE,
     ROLLBACKS,
+    REBOOTS,
     CLONE,
     FULL_DISKS,
     PURGES,
     MOVES,
     TABLE_LOADS,
-    PARTITIONS;
+    PARTITIONS,
+    CONFLICTS,
+    BACKUPS,
+    UPGRADE;
 
     void injectFaults(AuditedCluster audit) throws IOException, InterruptedException {
         switch (this) {
@@ -27,30 +34,48 @@ enum AuditScenario {
             case RESTARTS -> ProcessScenarios.runRestarts(audit);
             case OVERLOAD -> ProcessScenarios.runOverload(audit);
             case CLOCK_JUMPS -> ProcessScenarios.runClockJumps(audit);
+            case WRONG_CLOCKS -> new WrongClockScenario(audit).injectFaults();
             case DAMAGE -> DiskScenarios.runDamage(audit);
             case ROLLBACKS -> DiskScenarios.runRollbacks(audit);
+            case REBOOTS -> new RebootScenario(audit).injectFaults();
             case CLONE -> DiskScenarios.runClone(audit);
             case FULL_DISKS -> DiskScenarios.runFullDisks(audit);
             case PURGES -> DiskScenarios.runPurges(audit);
             case MOVES -> TopologyScenarios.runMoves(audit);
             case TABLE_LOADS -> TableLoadScenario.runTableLoads(audit);
             case PARTITIONS -> TopologyScenarios.runPartitions(audit);
+            case CONFLICTS -> new ConflictScenario(audit).injectFaults();
+            case BACKUPS -> new BackupScenario(audit).injectFaults();
+            case UPGRADE -> new UpgradeScenario(audit).injectFaults();
         }
     }
 
     /** Quorum reads hide a record that a transfer lost on one replica. */
     boolean isReplicaComparisonNeeded() {
-        return this == MOVES || this == TABLE_LOADS;
+        return EnumSet.of(REBOOTS, MOVES, TABLE_LOADS, CONFLICTS, UPGRADE).contains(this);
     }
 
     Set<TestbedFeature> getTestbedFeatures() {
-        return getMaxClockOffset().isPositive()
+        return getMaxTimeError().isPositive()
                 ? Set.of(TestbedFeature.NETWORK, TestbedFeature.CLOCKS)
                 : Set.of(TestbedFeature.NETWORK);
     }
 
-    Duration getMaxClockOffset() {
+    /** The nodes have default settings, except where all clocks are hours off and would refuse the reports. */
+    List<String> getStartArguments() {
+        return this == CLOCK_JUMPS
+                ? List.of("--max-event-time-lead-ms=" + Duration.ofDays(1).toMillis())
+                : List.of();
+    }
+
+    Duration getReportLead() {
+        return CommandMix.DEFAULT_REPORT_LEAD.plus(getMaxTimeError());
+    }
+
+    /** Returns how far cluster time may be from the true time. */
+    Duration getMaxTimeError() {
         return switch (this) {
+            case WRONG_CLOCKS -> TimedKeys.TOLERANCE;
             case PURGES -> DiskScenarios.MAX_CLOCK_OFFSET;
             case CLOCK_JUMPS -> ProcessScenarios.MAX_CLOCK_JUMP;
             default -> Duration.ZERO;

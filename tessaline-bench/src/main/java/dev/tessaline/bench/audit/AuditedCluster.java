@@ -5,6 +5,8 @@ import dev.tessaline.bench.cluster.Commands;
 import dev.tessaline.bench.cluster.LocalCluster;
 import dev.tessaline.bench.cluster.NodeHttp;
 import dev.tessaline.bench.cluster.NodeProcess;
+import dev.tessaline.bench.cluster.Polling;
+import dev.tessaline.bench.faults.PrivateNetwork;
 import dev.tessaline.bench.faults.ReplicaAudit;
 import dev.tessaline.bench.faults.Testbed;
 import dev.tessaline.core.ring.NodeAddress;
@@ -70,6 +72,38 @@ final class AuditedCluster {
             node.checkNotCrashed();
         }
         NodeProcess.killAll(nodes);
+    }
+
+    /** Starts {@code nodes}, lets the clients use them, and waits until they listen. */
+    void startNodes(List<NodeProcess> nodes) throws IOException, InterruptedException {
+        recording.logEvent("start " + nodes);
+        for (NodeProcess node : nodes) {
+            node.start();
+        }
+        addresses = cluster.getAddresses();
+        for (NodeProcess node : nodes) {
+            node.waitUntilListening(TIMEOUT);
+        }
+    }
+
+    PrivateNetwork.Partition isolateNodes(List<NodeProcess> nodes) throws IOException, InterruptedException {
+        recording.logEvent("isolate " + nodes);
+        return testbed.getNetwork()
+                .createPartition(nodes, cluster.getNodesExcept(nodes), PrivateNetwork.Loss.BOTH_WAYS);
+    }
+
+    void waitUntilReceiving(NodeProcess joiner) throws IOException, InterruptedException {
+        Polling.waitUntil(
+                joiner + " receives records",
+                TIMEOUT,
+                () -> NodeHttp.fetchMetric(joiner.getAddress(), "streaming_received_records_total") > 0);
+    }
+
+    void waitUntilLogged(NodeProcess node, String text) throws IOException, InterruptedException {
+        String description = "%s logs '%s'".formatted(node, text);
+        Polling.waitUntil(
+                description, TIMEOUT, () -> Files.readString(node.getLogFile()).contains(text));
+        recording.logEvent(description);
     }
 
     void setClockOffset(NodeProcess node, Duration offset) throws IOException {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -11,8 +12,8 @@ import java.util.stream.Stream;
 
 /** Creates random pipelines. Each key prefix exercises one group of promises. Thread-safe. */
 final class CommandMix {
-    /** The limit on event times that the nodes need, also while their clocks are hours behind. */
-    static final Duration REQUIRED_LEAD = Duration.ofDays(1);
+    /** Within the default limit on event times, and longer than any call. */
+    static final Duration DEFAULT_REPORT_LEAD = Duration.ofMinutes(4);
 
     /** Keys that get a value before the first fault. Scans and exports are checked on these. */
     static final List<String> PRELOADED_KEYS =
@@ -28,13 +29,17 @@ final class CommandMix {
 
     private final Recording recording;
 
-    /** Later than every node's clock, so that a report with a new event time above it also replaces a SET or DEL. */
-    private final long futureMillis;
+    private final Duration reportLead;
+    private final AtomicLong lastEventTimeMillis = new AtomicLong();
 
     CommandMix(Recording recording) {
+        this(recording, DEFAULT_REPORT_LEAD);
+    }
+
+    /** {@code reportLead} must put an event time after cluster time, so that a new report also replaces a SET or DEL. */
+    CommandMix(Recording recording, Duration reportLead) {
         this.recording = recording;
-        this.futureMillis =
-                recording.getTimeMicros() / 1000 + Duration.ofHours(6).toMillis();
+        this.reportLead = reportLead;
     }
 
     static DataCommand createSet(List<String> keys) {
@@ -116,8 +121,13 @@ final class CommandMix {
 
     private DataCommand createMixedCommand(String key) {
         return chooseBelow(4) == 0
-                ? DataCommand.createReport(key, createUniqueValue(), futureMillis + recording.createId())
+                ? DataCommand.createReport(key, createUniqueValue(), createFutureEventTime())
                 : createPlainCommand(List.of(key));
+    }
+
+    private long createFutureEventTime() {
+        long futureMillis = recording.getTimeMicros() / 1000 + reportLead.toMillis();
+        return lastEventTimeMillis.updateAndGet(lastMillis -> Math.max(lastMillis + 1, futureMillis));
     }
 
     private DataCommand createExpiryCommand(String key, int maxLifetimeMillis) {

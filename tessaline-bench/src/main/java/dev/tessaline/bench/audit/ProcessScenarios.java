@@ -147,7 +147,7 @@ final class ProcessScenarios {
     }
 
     /** The rack that returns has missed writes, and only one of the racks that have them is up. */
-    private static void restartOneOfTwoRacks(AuditedCluster audit) throws IOException, InterruptedException {
+    static void restartOneOfTwoRacks(AuditedCluster audit) throws IOException, InterruptedException {
         audit.killNodes(audit.getRack(0));
         sleepSeconds(4);
         audit.killNodes(audit.getRack(1));

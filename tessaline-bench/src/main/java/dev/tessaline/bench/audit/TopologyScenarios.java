@@ -47,10 +47,7 @@ final class TopologyScenarios {
             audit.restoreCluster();
         });
         NodeProcess joiner = audit.joinNode(0);
-        Polling.waitUntil(
-                joiner + " receives records",
-                TIMEOUT,
-                () -> NodeHttp.fetchMetric(joiner.getAddress(), "streaming_received_records_total") > 0);
+        audit.waitUntilReceiving(joiner);
         audit.killNodes(audit.cluster.getNodes());
     }
 
@@ -103,8 +100,7 @@ final class TopologyScenarios {
         audit.cluster.retireNode(node);
     }
 
-    private static void healPartition(AuditedCluster audit, Partition partition)
-            throws IOException, InterruptedException {
+    static void healPartition(AuditedCluster audit, Partition partition) throws IOException, InterruptedException {
         audit.testbed.getNetwork().healPartition(partition);
         long startMicros = audit.recording.getTimeMicros();
         Polling.waitUntil("all running nodes have equal digests", AGREEMENT_TIMEOUT, () -> haveEqualDigests(audit));

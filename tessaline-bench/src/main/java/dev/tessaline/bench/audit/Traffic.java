@@ -38,7 +38,7 @@ final class Traffic {
     }
 
     /** Writes the preloaded keys, then starts the clients of the ordinary mix and a scanner. */
-    void startStandardClients(int bulkKeyCount) throws IOException, InterruptedException {
+    void startStandardClients(int bulkKeyCount, CommandMix mix) throws IOException, InterruptedException {
         runBatches(CommandMix.PRELOADED_KEYS, key -> CommandMix.createSet(List.of(key)));
         RetiredKeys.retireKeys(this);
         RacedKeys.raceAndDeleteKeys(this);
@@ -46,7 +46,6 @@ final class Traffic {
         runBatches(bulkKeys.getKeys(), bulkKeys::createFirstWrite);
         startClients(6, Duration.ofMillis(25), bulkKeys::createPipeline);
         startClients(2, Duration.ofMillis(25), () -> RetiredKeys.createPipeline(recording));
-        CommandMix mix = new CommandMix(recording);
         startClients(32, Duration.ofMillis(25), mix::createPipeline);
         startClients(2, Duration.ofMillis(150), mix::createChurnPipeline);
         KeyListings listings = new KeyListings(recording);
@@ -88,15 +87,19 @@ final class Traffic {
         }
     }
 
-    /** Repeats the reports of the {@link RacedKeys}, then reads every key that any command tried to write. */
-    void readBackKeys() throws IOException, InterruptedException {
-        RacedKeys.repeatHeldReports(this, recording);
-        List<String> keys = recording.getCalls().stream()
+    /** Repeats the reports of the {@link RacedKeys}, then reads every key that a command in {@code source} tried to write. */
+    void readBackKeys(Recording source) throws IOException, InterruptedException {
+        RacedKeys.repeatHeldReports(this, source);
+        List<String> keys = source.getCalls().stream()
                 .filter(call -> !call.isRead())
                 .map(call -> call.access().key())
                 .distinct()
                 .toList();
         recording.logEvent("read back %d keys".formatted(keys.size()));
+        readKeys(keys);
+    }
+
+    void readKeys(List<String> keys) throws IOException, InterruptedException {
         runBatches(keys, key -> DataCommand.createGet(List.of(key)));
     }
 
