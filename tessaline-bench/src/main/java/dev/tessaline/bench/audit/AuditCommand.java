@@ -110,6 +110,9 @@ public final class AuditCommand implements Callable<Integer> {
         recording.writeCalls(directory.resolve("calls.jsonl.gz"));
         long offsetMillis = scenario == null ? 0 : scenario.getMaxTimeError().toMillis();
         Verdict.checkRecording(recording, clockToleranceMillis + offsetMillis);
+        if (launcher.equals(Commands.getLauncher())) {
+            Verdict.checkRefusalCodes(recording);
+        }
         int violationCount = recording.getViolationCount();
         if (violationCount == 0) {
             ClusterOptions.deleteDataDirectories(createClusterSettings());

@@ -18,15 +18,23 @@ record Call(
     /** The only ERR that the workload can cause: an MGET of large values exceeds a small node's client buffers. */
     static final String REPLY_TOO_LARGE = "REPLY_TOO_LARGE";
 
-    /** TRYAGAIN and CLUSTERDOWN come from nodes of 0.3.0 during an upgrade. */
-    private static final Set<String> REFUSALS = Set.of("NOQUORUM", "OVERLOADED", "NOTREADY", "TRYAGAIN", "CLUSTERDOWN");
+    private static final Set<String> REFUSALS = Set.of("NOQUORUM", "OVERLOADED", "NOTREADY");
+
+    /** Refusals of release 0.3.0, after which stock clients resend a command and so reorder writes. */
+    private static final Set<String> RESENT_REFUSALS = Set.of("TRYAGAIN", "CLUSTERDOWN");
 
     boolean isSuccessful() {
         return result.equals(OK);
     }
 
+    boolean isResentByClients() {
+        return RESENT_REFUSALS.contains(result);
+    }
+
     boolean isRefused() {
-        return REFUSALS.contains(result) || (command.equals("MGET") && result.equals(REPLY_TOO_LARGE));
+        return REFUSALS.contains(result)
+                || isResentByClients()
+                || (command.equals("MGET") && result.equals(REPLY_TOO_LARGE));
     }
 
     boolean isUncertain() {

@@ -47,6 +47,13 @@ final class Verdict {
         }
     }
 
+    static void checkRefusalCodes(Recording recording) {
+        recording.getCalls().stream()
+                .filter(Call::isResentByClients)
+                .limit(MAX_PRINTED_VIOLATIONS)
+                .forEach(call -> recording.addViolation("a refusal that clients resend: " + call));
+    }
+
     private static List<Call> findViolations(Collection<List<Call>> histories, long maxSkewMillis) {
         return histories.parallelStream()
                 .flatMap(history -> OrderSearch.findViolation(history, maxSkewMillis).stream())
