@@ -36,9 +36,13 @@ the ranges that a scan finds occupied. A takeover discards a copy only once both
 
 Keeping the files was not enough. The purge bounds are metadata too, and a copy with initial bounds counts as older than every
 purge: recovery erased it before merging the survivor. `recoverLosesNothingIfTwoRacksLostOnlyMetadata` fails with `STALE_QUORUM`
-that way. The copy now gets its highest timestamp plus 1 s as its bound. The wall clock was tried first, but a wrong one would have
-spread into later versions. One case remains: if the purged deletion was the node's last write and the log was truncated since,
-recovery still prefers the survivor. It then loses only writes that repair had not delivered although all three replicas ran the purge.
+that way.
+
+| Bounds of such a copy | Result |
+|---|---|
+| The wall clock | A wrong clock spreads into later versions. |
+| Its highest timestamp plus 1 s | One record that was a year ahead postdated the later writes of other keys by a year. With no record as late as the last purge, recovery still erased the copy. |
+| An explicit `UNKNOWN` (chosen) | Recovery keeps all its records and takes the bounds from the other copies. `OperatorExitScenarioTest` has both cases. |
 
 Two such nodes still need `recover`. Letting them vote after asking both witnesses was rejected: if both had forgotten a handoff
 that the third never saw, the three would form a second quorum.

@@ -6,13 +6,8 @@ import dev.tessaline.core.ring.RangeSet;
  * The state of the data directory when it was opened.
  *
  * @param salvagedRanges if the condition is CORRUPT, ranges that contain every record that storage has kept; otherwise empty
- * @param maxSalvagedTimestampMicros at least 0 and the timestamp of every record in {@code salvagedRanges}
  * @param acknowledge tells storage, without blocking, that the consequences of {@code condition} and {@code freshness} are
  *     durable, so that the next opening may report INTACT and PROVED
  */
 public record DiskInspection(
-        DiskCondition condition,
-        DiskFreshness freshness,
-        RangeSet salvagedRanges,
-        long maxSalvagedTimestampMicros,
-        Runnable acknowledge) {}
+        DiskCondition condition, DiskFreshness freshness, RangeSet salvagedRanges, Runnable acknowledge) {}

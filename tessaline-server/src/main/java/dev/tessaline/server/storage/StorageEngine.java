@@ -39,7 +39,6 @@ public final class StorageEngine implements Closeable {
     private final DataDirectory directory;
     private final DiskProof proof;
     private final Databases databases;
-    private final long maxSalvagedTimestampMicros;
     private final StorageSession.Backend backend;
     private final AtomicBoolean closed = new AtomicBoolean();
     private final ScheduledExecutorService maintenanceThread = StorageThreads.createScheduler("storage-maintenance");
@@ -57,8 +56,6 @@ public final class StorageEngine implements Closeable {
         this.directory = directory;
         this.proof = proof;
         this.databases = databases;
-        maxSalvagedTimestampMicros =
-                databases.salvagedRanges().isEmpty() ? 0 : databases.records().findMaxTimestampMicros();
         unacknowledgedCondition = databases.condition();
         var health = new StorageHealth(directory, onCorruption);
         Path loadDirectory = directory.getSpace().callWithReserve(directory::resetLoadDirectory);
@@ -120,11 +117,7 @@ public final class StorageEngine implements Closeable {
 
     public DiskInspection getInspection() {
         return new DiskInspection(
-                databases.condition(),
-                proof.getFreshness(),
-                databases.salvagedRanges(),
-                maxSalvagedTimestampMicros,
-                this::acknowledgeCondition);
+                databases.condition(), proof.getFreshness(), databases.salvagedRanges(), this::acknowledgeCondition);
     }
 
     /** Returns a number that rises with every durable change, and falls only if the directory loses data. */

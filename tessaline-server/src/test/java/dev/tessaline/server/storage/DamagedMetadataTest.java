@@ -106,8 +106,6 @@ class DamagedMetadataTest {
                 RangeSet ranges = store.engine.getInspection().salvagedRanges();
                 assertThat(RECORDS)
                         .allMatch(record -> ranges.contains(record.key().getToken()));
-                assertThat(store.engine.getInspection().maxSalvagedTimestampMicros())
-                        .isEqualTo(RECORDS.getLast().value().version().timestampMicros());
                 assertThat(ranges.getRingFraction()).isLessThan(0.01);
             }
         }

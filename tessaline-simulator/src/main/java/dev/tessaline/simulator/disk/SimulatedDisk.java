@@ -38,7 +38,6 @@ public final class SimulatedDisk {
     private long meanLatencyNanos = DEFAULT_LATENCY.toNanos();
     private int changeLogCapacity = DEFAULT_CHANGE_LOG_CAPACITY;
     private RangeSet salvagedRanges = RangeSet.EMPTY;
-    private long maxSalvagedTimestampMicros;
     private boolean full;
     private double errorProbability;
     private long readRecordCount;
@@ -65,7 +64,7 @@ public final class SimulatedDisk {
     }
 
     public DiskInspection inspect() {
-        return new DiskInspection(condition, freshness, salvagedRanges, maxSalvagedTimestampMicros, () -> {
+        return new DiskInspection(condition, freshness, salvagedRanges, () -> {
             condition = DiskCondition.INTACT;
             freshness = DiskFreshness.PROVED;
             salvagedRanges = RangeSet.EMPTY;
@@ -125,9 +124,6 @@ public final class SimulatedDisk {
     public void corruptMetadata() {
         replaceImage(image, DiskCondition.CORRUPT);
         salvagedRanges = RangeSet.ALL;
-        maxSalvagedTimestampMicros = image.getRecords().values().stream()
-                .mapToLong(value -> value.version().withoutPendingErasure().timestampMicros())
-                .reduce(0, Math::max);
         MetadataBatch batch = new MetadataBatch();
         image.getMetadata("").keySet().forEach(batch::delete);
         image.writeMetadata(batch);

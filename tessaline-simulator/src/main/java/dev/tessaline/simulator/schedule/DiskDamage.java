@@ -51,7 +51,9 @@ final class DiskDamage {
     }
 
     boolean corruptDisk(SimulatedNode node) {
-        return damageDisk(node, "corrupt", SimulatedDisk::corrupt);
+        return context.random.drawBoolean(0.5)
+                ? damageDisk(node, "corrupt", SimulatedDisk::corrupt)
+                : damageDisk(node, "corrupt the metadata on", SimulatedDisk::corruptMetadata);
     }
 
     boolean restoreCopy(SimulatedNode node) {

@@ -9,10 +9,13 @@ import dev.tessaline.core.node.NodeAdmin;
 import dev.tessaline.core.ownership.persistence.Stage;
 import dev.tessaline.core.ownership.status.MoveKind;
 import dev.tessaline.core.ownership.status.MoveStatus;
+import dev.tessaline.core.ownership.status.OwnershipEvent;
+import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.simulator.client.WorkloadSettings;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
@@ -28,6 +31,8 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** States that need an operator: status must explain them, and a command must end them. */
 class OperatorExitScenarioTest {
@@ -95,6 +100,72 @@ class OperatorExitScenarioTest {
         scenario.assertReadable(scenario.ownerC, valueIds);
     }
 
+    /** No record on the two copies is as late as the purge, so their timestamps do not show that they took part in it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recoverKeepsALateReportOfRacksThatLostOnlyMetadata(boolean survivorRestarts) {
+        purgeKey();
+        NetworkRule withheldWrites = scenario.withholdWrites(scenario.ownerC);
+        var report =
+                new KeyedValue(Key.of("{%s}late".formatted(KEY)), new EventTimeWrite(1000, new byte[1]).toRecord(0));
+        for (SimulatedNode node : List.of(scenario.ownerA, scenario.ownerB)) {
+            node.getDisk().mergeRecord(report);
+            node.restartWithDisk(SimulatedDisk::corruptMetadata);
+        }
+        if (survivorRestarts) {
+            scenario.ownerC.restart();
+        }
+        cluster.runFor(LONG_WAIT);
+        withheldWrites.remove();
+
+        recoverAndSettle();
+
+        cluster.getLiveness().awaitReplicasConverged();
+        assertThat(List.of(scenario.ownerA, scenario.ownerB, scenario.ownerC))
+                .extracting(node -> node.getStoredValue(report.key()))
+                .containsOnly(report.value());
+    }
+
+    @Test
+    void futureRecordOnACopyWithoutMetadataDoesNotPostdateOtherKeys() {
+        long futureMillis = cluster.getSimulation().getTrueTimeMillis()
+                + Duration.ofDays(365).toMillis();
+        var frozen = new KeyedValue(
+                Key.of("{%s}frozen".formatted(KEY)), new EventTimeWrite(futureMillis, new byte[1]).toRecord(0));
+        for (SimulatedNode node : List.of(scenario.ownerA, scenario.ownerB)) {
+            node.getDisk().mergeRecord(frozen);
+            node.restartWithDisk(SimulatedDisk::corruptMetadata);
+        }
+        cluster.runFor(LONG_WAIT);
+        recoverAndSettle();
+        purgeKey();
+
+        scenario.writeKey(scenario.ownerA);
+
+        cluster.getLiveness().awaitReplicasConverged();
+        assertThat(scenario.ownerA.getStoredValue(Key.of(KEY)).version().timestampMicros() / 1000)
+                .isLessThan(cluster.getSimulation().getTrueTimeMillis() + 1000);
+    }
+
+    /** A takeover would fence the owner, and leave two replicas until all its ranges are copied. */
+    @Test
+    void leaverThatWaitedForItsSecondWitnessKeepsItsVote() {
+        scenario.ownerC.crash();
+        scenario.ownerA.restartWithDisk(SimulatedDisk::discardProof);
+        cluster.runUntil("the owner has loaded its ranges", scenario.ownerA::hasPublishedRanges);
+        cluster.leave(scenario.ownerA.getName());
+        cluster.runFor(LONG_WAIT.multipliedBy(2));
+
+        NetworkRule slowCatchUp = scenario.withholdWrites(scenario.ownerA);
+        scenario.ownerC.start();
+        scenario.awaitVoting(scenario.ownerC);
+        cluster.runFor(Duration.ofSeconds(3));
+        slowCatchUp.remove();
+        cluster.awaitSettled();
+
+        assertThat(scenario.countEvents(OwnershipEvent.TAKEOVER_STARTED)).isZero();
+    }
+
     @Test
     void ownerThatCannotCatchUpCanLeave() {
         scenario.withholdWrites(scenario.ownerA);
@@ -153,6 +224,12 @@ class OperatorExitScenarioTest {
         scenario.writeKey(scenario.ownerB);
         scenario.ownerA.getDisk().setFull(false);
         scenario.healAndVerify();
+    }
+
+    private void purgeKey() {
+        scenario.writeKey(scenario.ownerA);
+        cluster.delete(scenario.ownerA.getName(), KEY);
+        cluster.getLiveness().awaitTombstonesPurged();
     }
 
     private void recoverAndSettle() {

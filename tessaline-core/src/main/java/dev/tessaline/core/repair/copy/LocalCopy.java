@@ -54,6 +54,7 @@ public final class LocalCopy {
     private final Set<Writer> writers = new LinkedHashSet<>();
     private final List<RangeSet> pendingErasures = new ArrayList<>();
     private RangeSet rangesWithLoadedCursors;
+    private RangeSet salvagedRanges = RangeSet.EMPTY;
     private @Nullable FingerprintCache requestedWrites;
     private long mergeCount;
 
@@ -138,8 +139,7 @@ public final class LocalCopy {
             cursors.removeCursorsOfAllPeers((_, covered) -> covered);
             cursors.save(_ -> {});
             bounds.update(RangeSet.ALL, _ -> PurgeBounds.INITIAL);
-            bounds.update(
-                    disk.salvagedRanges(), _ -> PurgeBounds.createForSalvagedCopy(disk.maxSalvagedTimestampMicros()));
+            bounds.update(disk.salvagedRanges(), _ -> PurgeBounds.UNKNOWN);
             bounds.save(_ -> {});
             gaps.removeGaps(RangeSet.ALL);
             gaps.save(_ -> {});
@@ -197,6 +197,20 @@ public final class LocalCopy {
         return rangesWithLoadedCursors;
     }
 
+    /** Returns the ranges with records from a copy whose bounds were unknown. Their bounds may understate what they hold. */
+    public RangeSet getSalvagedRanges() {
+        return salvagedRanges;
+    }
+
+    /** Records that the intervals of {@code source} have merged every record of a copy with those bounds. */
+    public void inheritBounds(List<Interval<PurgeBounds>> source) {
+        for (var intervals : List.of(source, Intervals.select(bounds.getSnapshot(), Intervals.getRanges(source)))) {
+            salvagedRanges = salvagedRanges.union(
+                    Intervals.findRanges(intervals, interval -> interval.value().isUnknown()));
+        }
+        bounds.combine(source, PurgeBounds::inheritFrom);
+    }
+
     public long getMergeCount() {
         return mergeCount;
     }
@@ -206,6 +220,7 @@ public final class LocalCopy {
         pendingErasures.add(ranges);
         abortWriters(ranges);
         rangesWithLoadedCursors = rangesWithLoadedCursors.subtract(ranges);
+        salvagedRanges = salvagedRanges.subtract(ranges);
         cursors.removeCursorsOfAllPeers((_, covered) -> covered.intersect(ranges));
         bounds.update(ranges, _ -> PurgeBounds.INITIAL);
         Completion step = Completions.joinAll(3, failure -> {

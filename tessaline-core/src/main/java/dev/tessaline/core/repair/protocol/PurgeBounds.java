@@ -22,8 +22,11 @@ import dev.tessaline.core.wire.WireWriter;
 public record PurgeBounds(long promise, long replicatedRound, long purgedRound, boolean partial) implements Encodable {
     public static final PurgeBounds INITIAL = new PurgeBounds(0, 0, 0, false);
 
-    /** Each round exceeds the previous one by at least 1, so repeated rounds get ahead of the timestamps of their tombstones. */
-    private static final long MAX_ROUND_LEAD = 1_000_000;
+    /**
+     * The bounds of a copy that has lost its bounds but no record. Only a recovery reads it, and keeps all its records. No
+     * other copy is partial without a purged round.
+     */
+    public static final PurgeBounds UNKNOWN = new PurgeBounds(0, 0, 0, true);
 
     public PurgeBounds {
         if (purgedRound < 0 || purgedRound > replicatedRound || replicatedRound > promise) {
@@ -38,21 +41,16 @@ public record PurgeBounds(long promise, long replicatedRound, long purgedRound, 
         return new PurgeBounds(purgedRound, purgedRound, purgedRound, purgedRound > 0);
     }
 
-    /**
-     * Returns the bounds of a copy that has lost its bounds but no record. Only a recovery reads such a copy, and with a
-     * horizon below any earlier round it would erase the copy as outdated.
-     */
-    public static PurgeBounds createForSalvagedCopy(long maxTimestampMicros) {
-        long round = maxTimestampMicros + MAX_ROUND_LEAD;
-        return new PurgeBounds(round, round, 0, false);
-    }
-
     public static PurgeBounds decode(WireReader reader) {
         return new PurgeBounds(reader.readVarLong(), reader.readVarLong(), reader.readVarLong(), reader.readBoolean());
     }
 
+    public boolean isUnknown() {
+        return partial && purgedRound == 0;
+    }
+
     public PurgeBounds raisePromise(long round) {
-        return new PurgeBounds(Math.max(promise, round), replicatedRound, purgedRound, partial);
+        return new PurgeBounds(Math.max(promise, round), replicatedRound, purgedRound, partial && !isUnknown());
     }
 
     public PurgeBounds raiseReplicatedRound(long round) {
@@ -76,7 +74,7 @@ public record PurgeBounds(long promise, long replicatedRound, long purgedRound, 
 
     /** Returns whether this copy may hold a record whose tombstone the copy with the bounds {@code other} erased. */
     public boolean predatesPurgeOf(PurgeBounds other) {
-        return replicatedRound < other.purgedRound;
+        return replicatedRound < other.purgedRound && !isUnknown();
     }
 
     @Override

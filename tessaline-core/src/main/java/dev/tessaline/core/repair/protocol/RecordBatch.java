@@ -22,6 +22,9 @@ import java.util.zip.CRC32C;
 public final class RecordBatch implements Encodable {
     public static final RecordBatch EMPTY = new RecordBatch(List.of(), new long[0]);
 
+    /** Stands for the replicated round of a source with {@link PurgeBounds#UNKNOWN}. */
+    private static final long UNKNOWN_ROUND = Long.MAX_VALUE;
+
     private final List<KeyedValue> records;
     private final long[] sourceReplicatedRounds;
     private final long sizeBytes;
@@ -34,11 +37,10 @@ public final class RecordBatch implements Encodable {
 
     public static RecordBatch of(List<KeyedValue> records, IntervalSnapshot<PurgeBounds> boundsBeforeRead) {
         long[] replicatedRounds = new long[records.size()];
-        Arrays.setAll(
-                replicatedRounds,
-                index -> boundsBeforeRead
-                        .get(records.get(index).key().getToken())
-                        .replicatedRound());
+        Arrays.setAll(replicatedRounds, index -> {
+            PurgeBounds bounds = boundsBeforeRead.get(records.get(index).key().getToken());
+            return bounds.isUnknown() ? UNKNOWN_ROUND : bounds.replicatedRound();
+        });
         return new RecordBatch(records, replicatedRounds);
     }
 
@@ -81,13 +83,16 @@ public final class RecordBatch implements Encodable {
         return admissible;
     }
 
-    /** Returns whether the bounds {@code after} refuse a record that the bounds {@code before} admitted. */
+    /** Returns whether a purge between the bounds {@code before} and {@code after} may have outdated an admissible record. */
     public boolean isOvertakenByPurge(IntervalSnapshot<PurgeBounds> before, IntervalSnapshot<PurgeBounds> after) {
         return !before.equals(after)
                 && IntStream.range(0, records.size()).anyMatch(index -> {
                     long token = records.get(index).key().getToken();
-                    return isAdmissible(index, before.get(token).purgedRound())
-                            && !isAdmissible(index, after.get(token).purgedRound());
+                    long roundBefore = before.get(token).purgedRound();
+                    long roundAfter = after.get(token).purgedRound();
+                    return sourceReplicatedRounds[index] == UNKNOWN_ROUND
+                            ? roundAfter > roundBefore
+                            : isAdmissible(index, roundBefore) && !isAdmissible(index, roundAfter);
                 });
     }
 

@@ -88,7 +88,7 @@ final class SnapshotAttempt implements RangePull.Listener {
     public void onPulled(RangeSet ranges) {
         context.copy().getCursors().putCursor(session.getPeer(), ranges, description.head());
         context.copy().getCursors().inheritCursors(description.cursors(), ranges);
-        context.copy().getBounds().combine(Intervals.select(sourceBounds, ranges), PurgeBounds::inheritFrom);
+        context.copy().inheritBounds(Intervals.select(sourceBounds, ranges));
         listener.onMerged(ranges);
         finishRanges(ranges);
     }
@@ -159,8 +159,10 @@ final class SnapshotAttempt implements RangePull.Listener {
 
     /** Returns the source's states wherever the local copy may hold keys whose tombstones the source has erased. */
     private List<Interval<CopyState>> findOutdatedIntervals() {
-        return findIntervals((local, source) ->
-                local.predatesPurgeOf(source.bounds()) && !source.bounds().partial());
+        return findIntervals(
+                session.getRanges().subtract(context.copy().getSalvagedRanges()),
+                (local, source) -> local.predatesPurgeOf(source.bounds())
+                        && !source.bounds().partial());
     }
 
     /**
@@ -168,8 +170,9 @@ final class SnapshotAttempt implements RangePull.Listener {
      * the loss of the newer copies. Keeping the purged round would refuse every record that the operator restored.
      */
     private void forgetLostPurges() {
-        RangeSet ranges = Intervals.getRanges(
-                findIntervals((local, source) -> source.bounds().predatesPurgeOf(local)
+        RangeSet ranges = Intervals.getRanges(findIntervals(
+                session.getRanges(),
+                (local, source) -> source.bounds().predatesPurgeOf(local)
                         && (local.partial() || source.replica().voting())));
         context.copy()
                 .getBounds()
@@ -178,10 +181,11 @@ final class SnapshotAttempt implements RangePull.Listener {
                         _ -> PurgeBounds.INITIAL);
     }
 
-    private List<Interval<CopyState>> findIntervals(BiPredicate<PurgeBounds, CopyState> predicate) {
+    private List<Interval<CopyState>> findIntervals(
+            RangeSet searchedRanges, BiPredicate<PurgeBounds, CopyState> predicate) {
         List<Interval<CopyState>> matches = new ArrayList<>();
         for (Interval<CopyState> source : description.states()) {
-            RangeSet ranges = session.getRanges().intersect(RangeSet.of(source.range()));
+            RangeSet ranges = searchedRanges.intersect(RangeSet.of(source.range()));
             for (Interval<PurgeBounds> local :
                     Intervals.select(context.copy().getBounds().getSnapshot(), ranges)) {
                 if (predicate.test(local.value(), source.value())) {

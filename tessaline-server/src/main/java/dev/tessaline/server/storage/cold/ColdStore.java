@@ -124,10 +124,6 @@ public final class ColdStore implements Closeable {
         return erasurePosition;
     }
 
-    public long getMaxTimestampMicros() {
-        return versions.getMaxTimestampMicros();
-    }
-
     /** Returns false if no record was ever written to this store. */
     public boolean mayHoldRecords() {
         return !versions.isEmpty();

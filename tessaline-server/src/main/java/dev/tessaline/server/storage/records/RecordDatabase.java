@@ -4,7 +4,6 @@ import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.Page;
-import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.storage.cold.ColdStore;
 import dev.tessaline.server.storage.cold.Lookup;
@@ -13,13 +12,10 @@ import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.directory.ResourceScope;
 import dev.tessaline.server.storage.format.KeyState;
 import dev.tessaline.server.storage.format.LogEntry;
-import dev.tessaline.server.storage.log.FrameHeader;
 import dev.tessaline.server.storage.log.RingLog;
 import dev.tessaline.server.storage.memory.StorageSettings;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.Objects;
-import java.util.concurrent.atomic.LongAccumulator;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the node's records: from the log if it has the key, and otherwise from the cold store. Thread-safe. */
@@ -82,23 +78,6 @@ public record RecordDatabase(HotStore hot, ColdStore cold) implements Closeable 
     public <T> Page<T> scan(ScanKind<T> kind, TokenRange range, @Nullable Key afterKey, int maxWeight)
             throws IOException {
         return new MergingScan<>(this, kind, range, afterKey, maxWeight).readPage();
-    }
-
-    /** Returns the highest timestamp in the log or ever in the cold store, and at least 0. No checkpoint may be running. */
-    public long findMaxTimestampMicros() {
-        var maximum = new LongAccumulator(Math::max, Math.max(0, cold.getMaxTimestampMicros()));
-        RingLog log = hot.getLog();
-        for (long position = log.getHead(); position < getPosition(); ) {
-            FrameHeader frame = Objects.requireNonNull(log.readHeader(position));
-            hot.visitEntries(frame, (_, entry) -> {
-                if (entry.isRecord()) {
-                    RecordHeader header = Objects.requireNonNull(entry.decodeHeader(entry.decodeKey()));
-                    maximum.accumulate(header.version().withoutPendingErasure().timestampMicros());
-                }
-            });
-            position = log.getNextPosition(frame);
-        }
-        return maximum.get();
     }
 
     /** Applies the visible range erasures to the cold store, which they then no longer hide. For the checkpoint thread. */
