@@ -21,6 +21,7 @@ import java.util.stream.Stream;
  */
 final class DisasterRecovery {
     private static final Duration RECOVER_INTERVAL = Duration.ofSeconds(15);
+    private static final double METADATA_DAMAGE_PROBABILITY = 0.3;
     private static final String NEW_KEY = "after-recovery";
 
     private final FaultContext context;
@@ -81,6 +82,11 @@ final class DisasterRecovery {
             node.getDisk().wipe();
             return;
         }
+        if (hasSparedRack && context.random.drawBoolean(METADATA_DAMAGE_PROBABILITY)) {
+            context.log("disaster: corrupt the metadata of " + node);
+            node.getDisk().corruptMetadata();
+            return;
+        }
         DiskDamage.Snapshot snapshot = hasSparedRack ? disks.drawSnapshot(node) : null;
         context.log("disaster: restore the copy of %s to the disk of %s"
                 .formatted(snapshot == null ? "now" : snapshot.time(), node));
@@ -97,15 +103,21 @@ final class DisasterRecovery {
     }
 
     /** A value that expires during the recovery becomes a tombstone of its own version, whose purge may have begun. */
-    private static boolean holdsRecord(SimulatedNode node, Key key, VersionedValue value) {
+    private boolean holdsRecord(SimulatedNode node, Key key, VersionedValue value) {
         boolean expired = value.expiresAtMillis() != VersionedValue.NO_EXPIRY
                 && value.expiresAtMillis() <= node.getHost().getWallTimeMicros() / 1000;
         VersionedValue stored = node.getStoredValue(key);
         return value.equals(stored)
                 || ((expired || value.isTombstone())
-                        && (stored == null || stored.isTombstone())
-                        && !value.version().hasReportHistory())
+                        && !value.version().hasReportHistory()
+                        && !hasValueOnAnyMember(key))
                 || (expired && VersionedValue.createTombstone(value.version()).equals(stored));
+    }
+
+    private boolean hasValueOnAnyMember(Key key) {
+        return context.nodes.getRunningMembers().stream()
+                .map(node -> node.getStoredValue(key))
+                .anyMatch(stored -> stored != null && !stored.isTombstone());
     }
 
     private void checkRecordSurvives(Key key, VersionedValue value) {
