@@ -3,11 +3,13 @@ package dev.tessaline.bench.audit;
 import static dev.tessaline.bench.audit.AuditedCluster.TIMEOUT;
 import static dev.tessaline.bench.audit.AuditedCluster.sleepSeconds;
 
+import dev.tessaline.bench.cluster.AdminCommand;
 import dev.tessaline.bench.cluster.NodeProcess;
 import dev.tessaline.bench.faults.PrivateNetwork.Loss;
 import dev.tessaline.bench.faults.PrivateNetwork.Partition;
 import java.io.IOException;
 import java.util.List;
+import org.apache.commons.io.function.IOConsumer;
 
 /** Starts nodes without a proof of their disks, as after a reboot, while other replicas are down or cut off. */
 final class RebootScenario {
@@ -21,24 +23,38 @@ final class RebootScenario {
     }
 
     void injectFaults() throws IOException, InterruptedException {
-        confirmCurrentDisks();
+        takeOverFromRebootedOwner();
+        rebootBesideDeadRack();
+        rebootBesideWipedRack();
         rollBackRackBesideJoiner();
-        takeOverFromRestoredOwner();
     }
 
-    private void confirmCurrentDisks() throws IOException, InterruptedException {
-        List<NodeProcess> rebooted = audit.getRack(0);
-        List<NodeProcess> running = audit.cluster.getNodesExcept(audit.getRack(2));
+    private void rebootBesideDeadRack() throws IOException, InterruptedException {
         killAllAfterSecondRackMissedWrites();
-        for (NodeProcess node : rebooted) {
-            node.deleteDiskProof();
-        }
-        audit.startNodes(running);
+        audit.startNodes(audit.getRack(1));
+        rebootNodes(audit.getRack(0));
+        confirmFirstRack(audit.cluster.getNodesExcept(audit.getRack(2)));
+    }
+
+    /** The rebuild and the restart wait for each other. */
+    private void rebootBesideWipedRack() throws IOException, InterruptedException {
+        audit.killNodes(audit.getRack(1));
+        IOConsumer.forEach(audit.getRack(1), NodeProcess::deleteData);
+        rebootNodes(audit.getRack(0));
+        audit.startNodes(audit.getRack(1));
+        confirmFirstRack(audit.cluster.getNodes());
+    }
+
+    private void confirmFirstRack(List<NodeProcess> running) throws IOException, InterruptedException {
+        NodeProcess contact = running.getLast();
         audit.expectRefused("a rebooted rack has one witness", running);
-        for (NodeProcess node : rebooted) {
-            audit.cluster
-                    .startCommand(audit.getRack(1).getFirst(), "confirm-disk", node.getName())
-                    .awaitSuccess(TIMEOUT);
+        AdminCommand status = audit.cluster.startCommand(contact, "status");
+        status.awaitExit(TIMEOUT);
+        if (!status.readOutput().contains("tessaline confirm-disk")) {
+            audit.recording.addViolation("status does not give the command confirm-disk: see " + status.logFile());
+        }
+        for (NodeProcess node : audit.getRack(0)) {
+            audit.cluster.startCommand(contact, "confirm-disk", node.getName()).awaitSuccess(TIMEOUT);
         }
         for (NodeProcess node : running) {
             node.waitUntilReady(TIMEOUT);
@@ -69,24 +85,21 @@ final class RebootScenario {
     }
 
     /** The joiner reaches both witnesses and the owner only one. A witness rack reboots during the takeover. */
-    private void takeOverFromRestoredOwner() throws IOException, InterruptedException {
-        NodeProcess owner = audit.getRack(1).getFirst();
-        audit.testbed.takeDiskSnapshot(owner);
-        sleepSeconds(3);
-        audit.killNodes(audit.cluster.getNodes());
-        audit.testbed.restoreDiskSnapshotWithoutProof(owner);
-        Partition partition =
-                audit.testbed.getNetwork().createPartition(List.of(owner), audit.getRack(2), Loss.BOTH_WAYS);
-        audit.startNodes(audit.cluster.getNodes());
-        NodeProcess joiner = audit.joinNode(1);
-        audit.waitUntilLogged(joiner, "started to rebuild");
-        audit.killNodes(audit.getRack(0));
-        for (NodeProcess node : audit.getRack(0)) {
-            node.deleteDiskProof();
-        }
-        audit.startNodes(audit.getRack(0));
+    private void takeOverFromRebootedOwner() throws IOException, InterruptedException {
+        List<NodeProcess> owners = audit.getRack(1);
+        Partition partition = audit.testbed.getNetwork().createPartition(owners, audit.getRack(2), Loss.BOTH_WAYS);
+        rebootNodes(owners);
+        audit.waitUntilLogged(audit.joinNode(1), "started to rebuild");
+        rebootNodes(audit.getRack(0));
         sleepSeconds(10);
         audit.testbed.getNetwork().healPartition(partition);
+        audit.restoreCluster();
+    }
+
+    private void rebootNodes(List<NodeProcess> nodes) throws IOException, InterruptedException {
+        audit.killNodes(nodes);
+        IOConsumer.forEach(nodes, NodeProcess::deleteDiskProof);
+        audit.startNodes(nodes);
     }
 
     private void killAllAfterSecondRackMissedWrites() throws IOException, InterruptedException {
