@@ -122,7 +122,8 @@ public final class SimulatedDisk {
 
     /** Discards all metadata but no record, and reports corruption at the next opening. */
     public void corruptMetadata() {
-        replaceImage(image, DiskCondition.CORRUPT);
+        // A new image, as after a wipe: the node cannot know its earlier generations.
+        replaceImage(image.copy(), DiskCondition.CORRUPT);
         salvagedRanges = RangeSet.ALL;
         MetadataBatch batch = new MetadataBatch();
         image.getMetadata("").keySet().forEach(batch::delete);
