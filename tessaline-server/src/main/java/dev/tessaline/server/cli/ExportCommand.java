@@ -4,6 +4,7 @@ import dev.tessaline.server.config.TextFiles;
 import dev.tessaline.server.jsonlines.Exporter;
 import dev.tessaline.server.jsonlines.TransferProgress;
 import dev.tessaline.server.jsonlines.TransferSettings;
+import dev.tessaline.server.storage.directory.DurableFiles;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -51,5 +52,6 @@ final class ExportCommand extends JsonLinesCommand {
             output.getFD().sync();
         }
         Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.syncParentDirectory(file);
     }
 }
