@@ -24,7 +24,7 @@ need no hedge, and a slow disk delays nothing as long as two are fast.
 - Healthy replicas are chosen by rack (the local one and the next), not by measured latency. That balances load by
   construction and keeps each node's queries on few connections.
 
-`CoordinatorTest` checks in simulated time that the first read after a freeze takes 4-10 ms, that the next one does not
+`RoutingTest` checks in simulated time that the first read after a freeze takes 4-10 ms, that the next one does not
 wait, and that a local disk with 500 ms per write delays no request beyond 25 ms. The figures on real processes are in
 [performance.md](../docs/performance.md).
 

@@ -40,7 +40,7 @@ ZGC stays: the goal for p99.9 is 25 ms. Its heap is shared memory, which gets no
 
 When no owner had answered within the hedge delay, a round also asked the next node of each rack. So a disk stall of 20 ms sent
 every waiting store, with its value, to nodes that could only refuse it. That walk now starts after 150 ms. Our first version took
-one step per 150 ms, which the audit showed to time out behind many dead joiners. `CoordinatorTest` counts the messages; we could
+one step per 150 ms, which the audit showed to time out behind many dead joiners. `RoutingTest` counts the messages; we could
 not measure a gain in latency, since the host's own variation was a factor of two.
 
 ## Tried and dropped

@@ -46,8 +46,8 @@ Counts are from the final pass for 0.3.0, and in the second row from the final p
 | `NOQUORUM`, `TRYAGAIN` and `CLUSTERDOWN` mean not applied | 608,314 refused writes, none with a visible effect |
 | P4: a restarted node is not its earlier self | The generation rose in 150 of 150 comparisons. A wiped, copied or rolled-back node stayed unready with one witness. |
 | P5: one token map within 30 s of healing | At most 399 ms in five partitions, at 6 nodes |
-| S2: no flapping in pauses of 2 s | No DOWN verdict in six pauses per run; a pause of 25 s caused one |
-| S3: five join while two leave | `moves`: every call served, and equal digests afterwards |
+| No flapping in pauses of 2 s | No DOWN verdict in six pauses per run; a pause of 25 s caused one |
+| Five join while two leave | `moves`: every call served, and equal digests afterwards |
 | Served with a node or rack down, paused, cut off, restarting, rebuilding or full | 2,921,097 of 2,921,097 calls in 68 windows |
 | A table load equals a merge; replicas converge; a former owner keeps no copy | 1,505,563 keys had exactly three equal copies after `moves` and `table-loads` |
 | Pipeline order on one key; multi-key commands are atomic per key | Constraints of every search, also for writes of 256 KiB, which need admission |
@@ -65,8 +65,8 @@ Only the authors' tests cover the other promises. Of those, the audit ran the ra
 
 | Promise | Check |
 |---|---|
-| P1: which disks hold a write when it is acknowledged; S3: no write skips a new owner | The simulator's random schedules |
-| S1, and P5, S2 and S3 at scale; liveness never moves data; the datagram limit | `ThousandNodeTest`, `FailureDetectionTest`, [scaling.md](../docs/scaling.md) |
+| P1: which disks hold a write when it is acknowledged; no write skips a new owner | The simulator's random schedules |
+| Gossip traffic, P5, pauses and concurrent moves at scale; liveness never moves data; the datagram limit | `ThousandNodeTest`, `FailureDetectionTest`, [scaling.md](../docs/scaling.md) |
 | A first report survives a tombstone that is being erased | `DeletedKeyScenariosTest` |
 | Catch-up costs what was missed; a cursor from before a load is refused | `CatchUpTest` |
 | `recover` keeps the newest surviving record | `RandomDisasterTest` |
@@ -84,8 +84,8 @@ of 21 and 22 are also in 0.2.0.
 |---|---|---|---|
 | 16 | One pipeline of 200 small reports ended every node. | An outdated report marks the value that a `SET` wrote, which rewrites it. A commit group was bounded by its requests' size, and held all those values. | A commit appends after each 2 MiB of rewritten values. `DiskFaultTest`, `overload` |
 | 17 | On a nearly full disk a flush never returned. | The `SstFileManager` was shared by all openings. Probably its recovery thread outlived the failed database, and the next failure waited for that thread; only the Java stack was seen. | One manager per opening. `DiskFaultTest` |
-| 18 | `NOQUORUM` with all three owners up, behind 29 dead nodes that the token map named. | The walk took one step per resend, about six before the deadline. | After the first resend delay without an owner's reply, it takes one per retry. `CoordinatorTest` |
-| 19 | A read returned a report whose history only one replica kept. | Below its purge floor, a replica confirmed the write-back because it had a later tombstone, but did not mark that. | It refuses, and the read starts again. `CoordinatorTest` |
+| 18 | `NOQUORUM` with all three owners up, behind 29 dead nodes that the token map named. | The walk took one step per resend, about six before the deadline. | After the first resend delay without an owner's reply, it takes one per retry. `RoutingTest` |
+| 19 | A read returned a report whose history only one replica kept. | Below its purge floor, a replica confirmed the write-back because it had a later tombstone, but did not mark that. | It refuses, and the read starts again. `WriteOrderTest` |
 | 20 | After an upgrade, a node's purge rounds could be refused forever. | 0.2.0 seals a marked tombstone, and a newer replica refuses every round that lists it. | Rounds skip it. `PurgeRoundTest` |
 | 21 | In `moves`, 3 of 49,070 calls got `TRYAGAIN`, at the node that served an export. | Inferred from the limits: an export has up to 4,096 reads in progress, and a congested loop admits 2,048. | Batches of 128 instead of 512. Five exports took 16.3 to 18.8 s before and 16.6 to 22.1 s after, on other machines. Only `moves` tests it. |
 | 22 | At 5,000 bytes/s, replicas still differed after 30 simulated minutes. | A slice of a comparison spent its time waiting for the throttle, and ended before it had streamed the differences. | A slice lasts four times its longest wait. Switched on in the same state of that seed, the record reached all replicas in 28 s. `RandomScheduleTest` keeps the seed. |
@@ -108,7 +108,7 @@ Read without a finding:
 
 This auditor's mistakes:
 
-- The first fix of finding 19 made every outdated report below the floor read the key's value. `CoordinatorTest` now forbids that.
+- The first fix of finding 19 made every outdated report below the floor read the key's value. `WriteOrderTest` now forbids that.
 - The first control of finding 16 passed, because 100 MiB per node fitted in the heap.
 - The fix of finding 22 changed what its seed does, so the seed's passing proved nothing until the fix was switched on mid-run.
 

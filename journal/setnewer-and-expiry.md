@@ -1,6 +1,6 @@
 # SETNEWER, expiry and SCAN on an ABD register
 
-These three were decided by counterexample, not by measurement. `CoordinatorTest` has a case for each rule.
+These three were decided by counterexample, not by measurement. `WriteOrderTest` and `CoordinatorTest` have a case for each rule.
 
 ## SETNEWER
 

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tessaline.bench.cluster.NodeProcess;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import redis.clients.jedis.Jedis;
 
@@ -34,7 +35,7 @@ final class BackupData {
     }
 
     static Jedis connect(NodeProcess node) {
-        return new Jedis(node.getAddress().host(), node.getAddress().port(), 30_000);
+        return JedisConnections.openConnection(node, Duration.ofSeconds(30));
     }
 
     static void sendReport(Jedis jedis, String key, long eventTimeMillis, String value) {

@@ -203,7 +203,7 @@ class OverloadIT {
     }
 
     private static Jedis connect(NodeProcess target) {
-        Jedis client = new Jedis(target.getAddress().host(), target.getAddress().port(), (int) TIMEOUT.toMillis());
+        Jedis client = JedisConnections.openConnection(target, TIMEOUT);
         client.ping();
         return client;
     }

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import redis.clients.jedis.Jedis;
 
 /** Wrong wall clocks and wrong event times on real processes. Needs libfaketime. */
 @Tag("external")
@@ -111,7 +110,7 @@ class WrongClockIT {
     }
 
     private static String runCommand(NodeProcess node, String name, Object... arguments) {
-        try (var client = new Jedis(node.getAddress().host(), node.getAddress().port(), 30_000)) {
+        try (var client = JedisConnections.openConnection(node, Duration.ofSeconds(30))) {
             Object reply = client.sendCommand(
                     () -> name.getBytes(UTF_8),
                     Stream.of(arguments).map(Object::toString).toArray(String[]::new));

@@ -1,5 +1,6 @@
 package dev.tessaline.bench.storage;
 
+import static dev.tessaline.bench.operations.JedisConnections.openConnection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.bench.cluster.ClusterSettings;
@@ -40,7 +41,7 @@ class DamagedMetadataIT {
         cluster = LocalCluster.start(ClusterSettings.createSmall(directory), 3);
         victims = cluster.getNodes().subList(0, 2);
         cluster.getNode(2).kill();
-        try (Jedis client = connect()) {
+        try (Jedis client = openConnection(victims.getFirst())) {
             KEYS.forEach(key -> client.set(key, key));
         }
         NodeProcess.killAll(victims);
@@ -91,15 +92,9 @@ class DamagedMetadataIT {
 
     private void checkEveryKeyExists() throws Exception {
         cluster.waitUntilSettled(TIMEOUT);
-        try (Jedis client = connect()) {
+        try (Jedis client = openConnection(victims.getFirst())) {
             assertThat(KEYS).allSatisfy(key -> assertThat(client.get(key)).isEqualTo(key));
         }
-    }
-
-    private Jedis connect() {
-        return new Jedis(
-                victims.getFirst().getAddress().host(),
-                victims.getFirst().getAddress().port());
     }
 
     private static Path findMetadataLog(NodeProcess node) throws IOException {

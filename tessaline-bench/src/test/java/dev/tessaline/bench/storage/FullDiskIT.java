@@ -1,5 +1,6 @@
 package dev.tessaline.bench.storage;
 
+import static dev.tessaline.bench.operations.JedisConnections.openConnection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -133,20 +134,16 @@ class FullDiskIT {
     }
 
     private void writeKeys(String value) {
-        try (Jedis client = connect()) {
+        try (Jedis client = openConnection(observer)) {
             KEYS.forEach(key -> client.set(key, value));
         }
     }
 
     private void checkEveryKeyIsCurrent() throws Exception {
         cluster.waitUntilSettled(TIMEOUT);
-        try (Jedis client = connect()) {
+        try (Jedis client = openConnection(observer)) {
             assertThat(KEYS).allSatisfy(key -> assertThat(client.get(key)).isEqualTo("new"));
         }
         assertThat(fullNode.getLogFile()).content().contains("is full").doesNotContain("No space left");
-    }
-
-    private Jedis connect() {
-        return new Jedis(observer.getAddress().host(), observer.getAddress().port());
     }
 }

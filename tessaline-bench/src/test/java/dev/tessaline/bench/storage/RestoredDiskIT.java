@@ -1,5 +1,6 @@
 package dev.tessaline.bench.storage;
 
+import static dev.tessaline.bench.operations.JedisConnections.openConnection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -132,18 +133,14 @@ class RestoredDiskIT {
     }
 
     private static void writeKeys(NodeProcess node, String value) {
-        try (Jedis client = connect(node)) {
+        try (Jedis client = openConnection(node, TIMEOUT)) {
             Stream.of(KEYS).forEach(key -> client.set(key, value));
         }
     }
 
     private static List<String> readKeys(NodeProcess node) {
-        try (Jedis client = connect(node)) {
+        try (Jedis client = openConnection(node, TIMEOUT)) {
             return client.mget(KEYS);
         }
-    }
-
-    private static Jedis connect(NodeProcess node) {
-        return new Jedis(node.getAddress().host(), node.getAddress().port(), (int) TIMEOUT.toMillis());
     }
 }

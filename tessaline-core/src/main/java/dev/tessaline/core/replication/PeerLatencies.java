@@ -43,11 +43,6 @@ final class PeerLatencies {
         return Math.clamp(HEDGE_DELAY_ROUND_TRIPS * meanRoundTripNanos, minHedgeDelayNanos, maxHedgeDelayNanos);
     }
 
-    /** Returns whether round trips take a sizable part of the request timeout. */
-    boolean isCongested() {
-        return meanRoundTripNanos > maxHedgeDelayNanos / 2;
-    }
-
     /** Returns for how much longer {@code node} should be avoided, or 0. */
     long getPenaltyNanos(NodeId node) {
         return getRemainingNanos(penalties.get(node)) + getRemainingNanos(lagPenalties.get(node));

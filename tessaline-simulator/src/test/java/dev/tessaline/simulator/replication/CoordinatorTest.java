@@ -8,24 +8,17 @@ import dev.tessaline.core.ownership.descriptor.ProcessRef;
 import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
-import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.ReplicationSettings;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.RequestException.Kind;
 import dev.tessaline.core.replication.ScanPage;
 import dev.tessaline.core.replication.WriteResult;
-import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.Key;
-import dev.tessaline.core.store.KeyedValue;
-import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
-import dev.tessaline.core.store.WriteKind;
 import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.environment.Packet;
-import dev.tessaline.simulator.environment.SimulatedHost;
-import dev.tessaline.simulator.environment.SimulatedNetwork;
 import dev.tessaline.simulator.replication.StaticCluster.TestNode;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -35,115 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class CoordinatorTest {
-    private static final int QUERY_TYPE = 80;
-    private static final int STORE_TYPE = ReplicaRequest.Store.TYPE;
-    private static final Key KEY = Key.of("vehicle:1");
-    private static final long START_MILLIS = SimulatedHost.START_WALL_TIME_MICROS / 1000;
-
-    private final StaticCluster cluster = new StaticCluster(18);
-    private final SimulatedNetwork network = cluster.simulation.getNetwork();
-    private final TestNode first = cluster.nodes.get(0);
-    private final TestNode second = cluster.nodes.get(1);
-    private final TestNode third = cluster.nodes.get(2);
-    private final TestNode outsider = cluster.nodes.get(3);
-
-    @Test
-    void findsOwnersThatTheTokenMapDoesNotName() {
-        for (int index = 0; index < 30; index++) {
-            Key key = Key.of("key" + index);
-            cluster.awaitResult(outsider.set(key, "value" + index));
-            assertThat(cluster.awaitResult(cluster.nodes.getLast().get(key))).isEqualTo("value" + index);
-        }
-    }
-
-    @Test
-    void remembersTheOwnersOfARangeThatHasNotMovedYet() {
-        List<Key> keys =
-                IntStream.range(0, 30).mapToObj(index -> Key.of("key" + index)).toList();
-        keys.forEach(key -> cluster.awaitResult(outsider.set(key, "value")));
-        cluster.simulation.runFor(Duration.ofSeconds(5));
-        NetworkRule misroutedQueries = dropRequestsToNonOwners(QUERY_TYPE);
-
-        assertThat(keys).allMatch(key -> cluster.awaitResult(outsider.get(key)).equals("value"));
-
-        assertThat(misroutedQueries.getMatchCount()).isZero();
-    }
-
-    @Test
-    void aShortStallOfAllOwnersSendsNoStoreToOtherNodes() {
-        NetworkRule misroutedStores = dropRequestsToNonOwners(STORE_TYPE);
-        cluster.awaitResult(outsider.get(KEY));
-        NetworkRule stores = network.hold(packet -> packet.type() == STORE_TYPE);
-        CompletableFuture<?> write = outsider.set(KEY, "value");
-        cluster.simulation.runFor(Duration.ofMillis(100));
-        stores.release();
-
-        cluster.awaitResult(write);
-
-        assertThat(misroutedStores.getMatchCount()).isZero();
-    }
-
-    @Test
-    void findsOwnersBehindManySilentNodes() {
-        StaticCluster large = new StaticCluster(33);
-        large.nodes.stream().skip(4).forEach(node -> node.host.crash());
-
-        for (int index = 0; index < 60; index++) {
-            assertThat(large.awaitResult(large.nodes.get(3).get(Key.of("key" + index))))
-                    .isNull();
-        }
-    }
-
-    @Test
-    void laterWriteWinsDespiteASlowerClock() {
-        first.host.setClockSkew(Duration.ofHours(1));
-        cluster.awaitResult(first.set(KEY, "old"));
-        cluster.awaitResult(second.set(KEY, "new"));
-        assertThat(cluster.awaitResult(third.get(KEY))).isEqualTo("new");
-    }
-
-    @Test
-    void hedgesOnceAndThenAvoidsASilentReplica() {
-        cluster.awaitResult(first.set(KEY, "value"));
-        cluster.simulation.runFor(Duration.ofMillis(50));
-        second.host.pause(Duration.ofSeconds(2));
-        Duration hedgeDelay = ReplicationSettings.DEFAULT.minHedgeDelay();
-        assertThat(cluster.awaitCompletion(first.get(KEY))).isBetween(hedgeDelay, Duration.ofMillis(10));
-        assertThat(cluster.awaitCompletion(first.get(KEY))).isLessThan(hedgeDelay);
-    }
-
-    @Test
-    void doesNotWaitForItsOwnSlowDisk() {
-        first.host.getDisk().setLatency(Duration.ofMillis(500));
-        for (int index = 0; index < 20; index++) {
-            assertThat(cluster.awaitCompletion(first.set(KEY, "value" + index))).isLessThan(Duration.ofMillis(25));
-            CompletableFuture<String> read = first.get(KEY);
-            assertThat(cluster.awaitCompletion(read)).isLessThan(Duration.ofMillis(25));
-            assertThat(read).isCompletedWithValue("value" + index);
-        }
-    }
-
-    @Test
-    void queriesAvoidAReplicaForAsLongAsItsStoresLag() {
-        List<Packet> queries = new ArrayList<>();
-        network.addSendListener(packet -> {
-            if (packet.type() == QUERY_TYPE) {
-                queries.add(packet);
-            }
-        });
-        network.drop(
-                packet -> packet.type() == STORE_TYPE && packet.destination().equals(second.host));
-        cluster.awaitResult(first.set(KEY, "value"));
-        cluster.simulation.runFor(Duration.ofMillis(50));
-
-        cluster.awaitResult(first.get(KEY));
-        cluster.simulation.runFor(Duration.ofSeconds(2));
-        cluster.awaitResult(first.get(KEY));
-
-        assertThat(queries).extracting(Packet::destination).containsExactly(second.host, third.host, second.host);
-    }
-
+class CoordinatorTest extends CoordinatorFixture {
     @Test
     void writeWithoutQueryQuorumIsNotApplied() {
         NetworkRule partition = network.partition(List.of(first.host));
@@ -324,78 +209,6 @@ class CoordinatorTest {
     }
 
     @Test
-    void setNewerKeepsTheLatestEventWithoutAQuery() {
-        NetworkRule noQueries = network.drop(packet -> packet.type() == QUERY_TYPE);
-        cluster.awaitResult(first.setNewer(KEY, 2000, "later"));
-        cluster.awaitResult(second.setNewer(KEY, 1000, "earlier"));
-        assertThat(noQueries.getMatchCount()).isZero();
-        noQueries.remove();
-        assertThat(cluster.awaitResult(third.get(KEY))).isEqualTo("later");
-    }
-
-    @Test
-    void setAndDeleteOverrideAnyReportAndItsRetries() {
-        long futureMillis = START_MILLIS + 60_000;
-        cluster.awaitResult(first.setNewer(KEY, futureMillis, "report"));
-        cluster.awaitResult(second.set(KEY, "manual"));
-        cluster.awaitResult(third.setNewer(KEY, futureMillis, "report"));
-        assertThat(cluster.awaitResult(first.get(KEY))).isEqualTo("manual");
-        cluster.awaitResult(second.delete(KEY));
-        cluster.awaitResult(third.setNewer(KEY, futureMillis, "report"));
-        assertThat(cluster.awaitResult(first.get(KEY))).isNull();
-        cluster.awaitResult(third.setNewer(KEY, futureMillis + 1, "next"));
-        assertThat(cluster.awaitResult(first.get(KEY))).isEqualTo("next");
-    }
-
-    @Test
-    void reportsBelowThePurgedRoundStayOrderedWithOneReplicaDown() {
-        raisePurgeFence(SimulatedHost.START_WALL_TIME_MICROS);
-        third.host.crash();
-        for (long eventTimeMillis : new long[] {2000, 3000, 1000}) {
-            cluster.awaitResult(first.setNewer(KEY, eventTimeMillis, "at" + eventTimeMillis));
-        }
-        assertThat(cluster.awaitResult(second.get(KEY))).isEqualTo("at3000");
-    }
-
-    @Test
-    void aReadReturnsNoReportWhoseHistoryOnlyOneReplicaKeeps() {
-        third.host.crash();
-        first.host.getDisk().mergeRecord(new KeyedValue(KEY, new EventTimeWrite(2000, new byte[] {1}).toRecord(0)));
-        NetworkRule writeBacks = network.hold(packet -> packet.type() == STORE_TYPE);
-        CompletableFuture<String> read = first.get(KEY);
-        cluster.simulation.runFor(Duration.ofMillis(50));
-        assertThat(writeBacks.getMatchCount()).isPositive();
-        var version = new Version(SimulatedHost.START_WALL_TIME_MICROS, WriteKind.PLAIN.createWriteId(0));
-        second.host.getDisk().mergeRecord(new KeyedValue(KEY, VersionedValue.createTombstone(version)));
-        raisePurgeFence(version.timestampMicros() - 1);
-
-        writeBacks.release();
-
-        assertThat(cluster.awaitResult(read)).isNull();
-    }
-
-    @Test
-    void anOutdatedReportBelowThePurgedRoundNeedsNoQuery() {
-        cluster.awaitResult(first.set(KEY, "value"));
-        raisePurgeFence(SimulatedHost.START_WALL_TIME_MICROS);
-        network.drop(packet -> packet.type() == QUERY_TYPE);
-
-        assertThat(cluster.awaitResult(first.setNewer(KEY, 2000, "outdated"))).isNotNull();
-    }
-
-    @Test
-    void storeDelayedPastAPurgeIsRefused() {
-        NetworkRule delayed = network.hold(packet -> packet.type() == STORE_TYPE);
-        assertThat(cluster.awaitFailure(outsider.set(KEY, "late"))).isEqualTo(Kind.UNCERTAIN);
-        raisePurgeFence(first.host.getWallTimeMicros() + 1_000_000_000);
-        delayed.release();
-        cluster.simulation.runFor(Duration.ofSeconds(1));
-        assertThat(cluster.awaitResult(first.get(KEY))).isNull();
-        assertThat(cluster.awaitResult(first.set(KEY, "new")).version().timestampMicros())
-                .isGreaterThan(first.purgedRound);
-    }
-
-    @Test
     void scanMergesReplicasAndSkipsDeletedAndExpiredKeys() {
         List<Key> expected = new ArrayList<>();
         for (int index = 0; index < 60; index++) {
@@ -435,17 +248,5 @@ class CoordinatorTest {
             pages.add(page.keys());
         }
         return pages;
-    }
-
-    private NetworkRule dropRequestsToNonOwners(int type) {
-        List<SimulatedHost> owners = List.of(first.host, second.host, third.host);
-        return network.drop(packet -> packet.type() == type && !owners.contains(packet.destination()));
-    }
-
-    private void raisePurgeFence(long timestampMicros) {
-        for (TestNode node : cluster.nodes) {
-            node.replicatedRound = timestampMicros;
-            node.purgedRound = timestampMicros;
-        }
     }
 }

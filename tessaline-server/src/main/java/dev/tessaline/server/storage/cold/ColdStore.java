@@ -5,7 +5,6 @@ import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.Page;
 import dev.tessaline.core.store.Version;
-import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.storage.directory.ResourceScope;
 import dev.tessaline.server.storage.format.ColdFamily;
 import dev.tessaline.server.storage.format.LogChange;
@@ -34,7 +33,6 @@ import org.rocksdb.WriteOptions;
  */
 public final class ColdStore implements Closeable {
     private static final byte[] CHECKPOINT_KEY = {};
-    private static final List<ColdFamily> SIDE_FAMILIES = List.of(ColdFamily.PURGE_CANDIDATES, ColdFamily.LARGE_VALUES);
     /** A crash between two families then leaves no record without its value, and no purge candidate without its record. */
     private static final List<ColdFamily> INGESTION_ORDER =
             List.of(ColdFamily.LARGE_VALUES, ColdFamily.RECORDS, ColdFamily.PURGE_CANDIDATES);
@@ -160,12 +158,7 @@ public final class ColdStore implements Closeable {
         database.write((rocks, families) -> {
             try (var batch = new WriteBatch();
                     WriteOptions options = new WriteOptions().setDisableWAL(true)) {
-                for (LogChange change : changes) {
-                    switch (change) {
-                        case LogChange.OfKey keyChange -> addKeyChange(rocks, batch, families, keyChange);
-                        case LogChange.OfRange(TokenRange range) -> addRangeErasure(batch, families, range);
-                    }
-                }
+                new RowBatch(rocks, families, batch, versions).addChanges(changes);
                 byte[] row = new CheckpointRow(
                                 checkpoint,
                                 versions.getMaxTimestampMicros(),
@@ -323,35 +316,5 @@ public final class ColdStore implements Closeable {
         }
         getPacer().adjustRate(unflushedBytes, maxFileCount / ColdOptions.LEVEL_0_COMPACTION_FILE_COUNT);
         unflushedBytes = 0;
-    }
-
-    private void addKeyChange(
-            RocksDB rocks, WriteBatch batch, List<ColumnFamilyHandle> families, LogChange.OfKey change)
-            throws RocksDBException {
-        byte[] rowKey = RowCodec.encodeKey(change.key());
-        if (change.replacesSideRows()) {
-            for (ColdFamily family : SIDE_FAMILIES) {
-                if (rocks.keyMayExist(family.getHandle(families), rowKey, null)) {
-                    batch.delete(family.getHandle(families), rowKey);
-                }
-            }
-        }
-        VersionedValue value = change.value();
-        if (value == null) {
-            batch.delete(rowKey);
-            return;
-        }
-        versions.addVersion(value.version());
-        RowCodec.encodeRows(value, (family, row) -> batch.put(family.getHandle(families), rowKey, row));
-    }
-
-    private static void addRangeErasure(WriteBatch batch, List<ColumnFamilyHandle> families, TokenRange range)
-            throws RocksDBException {
-        for (ColdFamily family : List.of(ColdFamily.RECORDS, ColdFamily.PURGE_CANDIDATES, ColdFamily.LARGE_VALUES)) {
-            batch.deleteRange(
-                    family.getHandle(families),
-                    RowCodec.encodeLowerBound(range, null),
-                    RowCodec.encodeUpperBound(range));
-        }
     }
 }

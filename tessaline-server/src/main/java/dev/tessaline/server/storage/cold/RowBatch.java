@@ -1,0 +1,53 @@
+package dev.tessaline.server.storage.cold;
+
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.server.storage.format.ColdFamily;
+import dev.tessaline.server.storage.format.LogChange;
+import dev.tessaline.server.storage.format.RowCodec;
+import java.util.List;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+
+/** Translates changes of the log into row operations in {@code batch}, and adds their versions to {@code versions}. */
+record RowBatch(RocksDB rocks, List<ColumnFamilyHandle> families, WriteBatch batch, VersionSummary versions) {
+    private static final List<ColdFamily> SIDE_FAMILIES = List.of(ColdFamily.PURGE_CANDIDATES, ColdFamily.LARGE_VALUES);
+
+    void addChanges(List<LogChange> changes) throws RocksDBException {
+        for (LogChange change : changes) {
+            switch (change) {
+                case LogChange.OfKey keyChange -> addKeyChange(keyChange);
+                case LogChange.OfRange(TokenRange range) -> addRangeErasure(range);
+            }
+        }
+    }
+
+    private void addKeyChange(LogChange.OfKey change) throws RocksDBException {
+        byte[] rowKey = RowCodec.encodeKey(change.key());
+        if (change.replacesSideRows()) {
+            for (ColdFamily family : SIDE_FAMILIES) {
+                if (rocks.keyMayExist(family.getHandle(families), rowKey, null)) {
+                    batch.delete(family.getHandle(families), rowKey);
+                }
+            }
+        }
+        VersionedValue value = change.value();
+        if (value == null) {
+            batch.delete(rowKey);
+            return;
+        }
+        versions.addVersion(value.version());
+        RowCodec.encodeRows(value, (family, row) -> batch.put(family.getHandle(families), rowKey, row));
+    }
+
+    private void addRangeErasure(TokenRange range) throws RocksDBException {
+        for (ColdFamily family : List.of(ColdFamily.RECORDS, ColdFamily.PURGE_CANDIDATES, ColdFamily.LARGE_VALUES)) {
+            batch.deleteRange(
+                    family.getHandle(families),
+                    RowCodec.encodeLowerBound(range, null),
+                    RowCodec.encodeUpperBound(range));
+        }
+    }
+}
