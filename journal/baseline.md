@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit 820b05adea77319860b4aaabff327087378653d5: the first version that ran the main job, before
+The baseline is commit 820b05adea77319860b4aaabff327087378653d5: the first version that ran the main job, before
 any speed work, with every record in RocksDB. In a plain checkout of it:
 
     bin/tessaline bench fleet --threads 8 --concurrency 1024 --warm-up 15 --duration 10 --search --trial 4 --no-read-back
