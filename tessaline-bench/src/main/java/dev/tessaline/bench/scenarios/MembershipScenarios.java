@@ -3,6 +3,7 @@ package dev.tessaline.bench.scenarios;
 import dev.tessaline.bench.cluster.AdminCommand;
 import dev.tessaline.bench.cluster.LocalCluster;
 import dev.tessaline.bench.cluster.NodeProcess;
+import dev.tessaline.bench.cluster.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -65,6 +66,24 @@ final class MembershipScenarios {
         node.deleteData();
         load.restartAndSettle();
         load.expectNoFailures("node replaced");
+    }
+
+    /** Kills the command and a node of the first rack as that rack starts to move, and then runs the command again. */
+    void rebalanceWithInterruption() throws IOException, InterruptedException {
+        NodeProcess node = cluster.getNode(0);
+        load.avoidNodes(List.of(node));
+        AdminCommand interrupted = cluster.startCommand(cluster.getNode(1), "rebalance");
+        Polling.waitUntil(
+                "rebalance reports moves or ends",
+                timeout,
+                () -> !interrupted.process().isAlive()
+                        || interrupted.readOutput().contains("ranges remaining"));
+        interrupted.process().destroyForcibly();
+        node.kill();
+        cluster.startStoppedNodes();
+        cluster.startCommand(cluster.getNode(1), "rebalance").awaitSuccess(timeout);
+        cluster.waitUntilSettled(timeout);
+        load.expectNoFailures("rebalance");
     }
 
     /** Returns a node that reports the killed node as DOWN. */

@@ -19,7 +19,8 @@ public enum Scenario {
     ISOLATE_NODE,
     SLOW_DISK,
     ROLLING_RESTART,
-    UPGRADE;
+    UPGRADE,
+    REBALANCE;
 
     /** Returns the command-line spelling. */
     @Override

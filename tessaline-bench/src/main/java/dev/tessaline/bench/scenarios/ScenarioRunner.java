@@ -53,6 +53,7 @@ public final class ScenarioRunner {
             case OLD_DISK -> crashes.returnWithOldDisk();
             case REMOVE_NODE -> membership.removeDeadNode();
             case REPLACE_NODE -> membership.replaceDeadNode();
+            case REBALANCE -> membership.rebalanceWithInterruption();
             case PAUSE_NODE -> degradations.pauseNode();
             case ISOLATE_NODE -> degradations.isolateNode();
             case SLOW_DISK -> degradations.slowDisk();

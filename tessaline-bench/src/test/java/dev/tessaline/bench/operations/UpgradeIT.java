@@ -38,10 +38,11 @@ class UpgradeIT {
     }
 
     @Test
-    void rollingUpgradeUnderLoadFailsNoRequest() throws Exception {
+    void rollingUpgradeAndRebalanceUnderLoadFailNoRequest() throws Exception {
         List<String> command = new ArrayList<>(List.of(Commands.getLauncher()));
-        String arguments = "bench scenario upgrade kill-node --nodes 4 --hold 2 --keys 3000 --rate 300 --threads 1"
-                + " --delete-fraction 0.1 --quiet-period 10 --memory 256m --node-java-options=-XX:TieredStopAtLevel=1";
+        String arguments =
+                "bench scenario upgrade kill-node rebalance --nodes 4 --hold 2 --keys 3000 --rate 300 --threads 1"
+                        + " --delete-fraction 0.1 --quiet-period 10 --memory 256m --node-java-options=-XX:TieredStopAtLevel=1";
         Collections.addAll(command, arguments.split(" ", -1));
         Collections.addAll(command, "--launcher", oldLauncher, "--directory", directory.toString());
 
@@ -50,6 +51,7 @@ class UpgradeIT {
             assertThat(directory.resolve(name + ".log"))
                     .content()
                     .containsOnlyOnce("feature level 2, which is now active")
+                    .contains("claimed token sets")
                     .doesNotContain("rejected peer");
         }
     }

@@ -13,6 +13,7 @@ import dev.tessaline.core.ring.MembershipControl;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.NodeState;
+import dev.tessaline.core.ring.NodeTokens;
 import dev.tessaline.core.ring.TokenMap;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.Environment;
@@ -28,6 +29,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -149,6 +151,15 @@ public final class MembershipService implements ClusterView, MembershipControl {
         publishDurably(id, NodeState.REMOVED, getProtocols().gossiper()::publishRemoval, onDurable);
     }
 
+    /** Publishes new tokens of the local node, which must not have departed, once they are durable. */
+    public void publishTokens(NodeTokens tokens, Completion onDurable) {
+        saveAndPublish(
+                getProtocols().localId(),
+                member -> member.withTokens(tokens),
+                getProtocols().gossiper()::publishMember,
+                onDurable);
+    }
+
     private void publishDurably(NodeId id, NodeState state, Consumer<Member> publisher, Completion onDurable) {
         Member member = table.getEntry(id).member();
         if (member.state().isDeparted()) {
@@ -159,10 +170,15 @@ public final class MembershipService implements ClusterView, MembershipControl {
                                     .formatted(member.name(), member.state(), state)));
             return;
         }
-        store.saveNow(List.of(member.withState(state)), failure -> {
+        saveAndPublish(id, current -> current.withState(state), publisher, onDurable);
+    }
+
+    private void saveAndPublish(
+            NodeId id, UnaryOperator<Member> change, Consumer<Member> publisher, Completion onDurable) {
+        store.saveNow(List.of(change.apply(table.getEntry(id).member())), failure -> {
             Member current = table.getEntry(id).member();
             if (failure == null && !current.state().isDeparted()) {
-                publisher.accept(current.withState(state));
+                publisher.accept(change.apply(current));
                 publishView();
             } else {
                 store.saveLater(current);

@@ -1,5 +1,6 @@
 package dev.tessaline.core.node;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.node.identity.Candidate;
 import dev.tessaline.core.node.identity.ClusterRoster;
@@ -9,7 +10,9 @@ import dev.tessaline.core.ring.ClusterIdentity;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeState;
+import dev.tessaline.core.ring.TokenAllocator;
 import dev.tessaline.core.ring.TokenMap;
+import dev.tessaline.core.ring.TokenSetAllocator;
 import dev.tessaline.core.runtime.Callback;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -112,10 +115,18 @@ final class ClusterCreation {
         ClusterIdentity cluster = new ClusterIdentity(
                 context.environment().random().nextLong(1, Long.MAX_VALUE), listRackNames(candidates));
         List<Member> founders = new ArrayList<>();
-        TokenMap tokenMap = TokenMap.EMPTY;
+        boolean grouped = context.localProcess().getSupportedLevel().isAtLeast(FeatureLevel.LEVEL_2);
+        int tokensPerSet =
+                candidates.stream().mapToInt(Candidate::tokenCount).max().orElseThrow();
         for (Candidate candidate : candidates) {
-            founders.add(candidate.createMember(cluster, tokenMap, 0, NodeState.NORMAL));
-            tokenMap = tokenMap.withMember(founders.getLast());
+            int rack = cluster.rackNames().indexOf(candidate.rackName());
+            founders.add(candidate.createMember(
+                    cluster,
+                    0,
+                    NodeState.NORMAL,
+                    id -> grouped
+                            ? new TokenSetAllocator(founders, rack, tokensPerSet).chooseSets(candidate.weight())
+                            : TokenAllocator.chooseTokens(TokenMap.of(founders), id, rack, candidate.tokenCount())));
         }
         return new ClusterRoster(cluster, founders, true);
     }

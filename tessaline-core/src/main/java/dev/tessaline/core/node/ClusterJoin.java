@@ -1,9 +1,12 @@
 package dev.tessaline.core.node;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.node.identity.ClusterRoster;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeState;
+import dev.tessaline.core.ring.TokenAllocator;
 import dev.tessaline.core.ring.TokenMap;
+import dev.tessaline.core.ring.TokenSetAllocator;
 import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.core.wire.WireReader;
 import java.util.Comparator;
@@ -117,13 +120,29 @@ final class ClusterJoin implements Discovery.Listener {
         } else {
             long departedCount =
                     sameName.stream().filter(member -> member.rack() == rack).count();
-            listener.scheduleJoin(() -> joinAsNewMember(roster, departedCount));
+            listener.scheduleJoin(() -> joinAsNewMember(roster, rack, departedCount));
         }
     }
 
-    private void joinAsNewMember(ClusterRoster roster, long departedCount) {
+    private void joinAsNewMember(ClusterRoster roster, int rack, long departedCount) {
+        NodeSettings settings = context.settings();
+        TokenSetAllocator allocator = new TokenSetAllocator(roster.members(), rack, settings.tokenCount());
+        boolean grouped = allocator.isRackGrouped() && context.localProcess().isActive(FeatureLevel.LEVEL_2);
+        if (!grouped && settings.weight() != 1) {
+            lifecycle.rejectSettings(
+                    "--weight must be 1 until rack %s has replica groups, got %d; run 'tessaline rebalance' first"
+                            .formatted(settings.rackName(), settings.weight()));
+            return;
+        }
         Member member = context.createCandidate(false)
-                .createMember(roster.cluster(), TokenMap.of(roster.members()), departedCount, NodeState.JOINING);
+                .createMember(
+                        roster.cluster(),
+                        departedCount,
+                        NodeState.JOINING,
+                        id -> grouped
+                                ? allocator.chooseSets(settings.weight())
+                                : TokenAllocator.chooseTokens(
+                                        TokenMap.of(roster.members()), id, rack, settings.tokenCount()));
         // The seed's roster may be outdated, so other members are asked whether this node existed before.
         lifecycle.startBlankMember(roster, member.withProcess(member.address(), 0, member.processId()));
     }

@@ -36,6 +36,7 @@ record ControlContext(
                 settings.address(),
                 localProcess.getProcessId(),
                 settings.tokenCount(),
+                settings.weight(),
                 seed);
     }
 

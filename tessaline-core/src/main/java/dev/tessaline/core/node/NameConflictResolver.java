@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class NameConflictResolver {
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
-    private static final Comparator<Member> RANK = Comparator.comparing(NameConflictResolver::isStaying)
+    private static final Comparator<Member> RANK = Comparator.comparing(
+                    (Member member) -> member.state().isStaying())
             .thenComparing(member -> member.state() == NodeState.NORMAL)
             .thenComparing(Member::id);
 
@@ -36,17 +37,13 @@ final class NameConflictResolver {
         return members.stream()
                 .filter(other ->
                         other.name().equals(member.name()) && !other.id().equals(member.id()))
-                .filter(other -> isStaying(other) && RANK.compare(other, member) > 0)
+                .filter(other -> other.state().isStaying() && RANK.compare(other, member) > 0)
                 .max(RANK)
                 .orElse(null);
     }
 
     static String describeConflict(Member winner) {
         return "name %s belongs to another member, at %s".formatted(winner.name(), winner.address());
-    }
-
-    private static boolean isStaying(Member member) {
-        return member.state() == NodeState.JOINING || member.state() == NodeState.NORMAL;
     }
 
     void start() {
@@ -57,7 +54,7 @@ final class NameConflictResolver {
     /** A winner that is DOWN may never return, so this node stays until it does. */
     private void leaveIfOutranked() {
         Member local = membership.getMember(context.localProcess().getNodeId());
-        if (publishing || local == null || !isStaying(local)) {
+        if (publishing || local == null || !local.state().isStaying()) {
             return;
         }
         Member winner = findWinner(membership.getMembers(), local);

@@ -8,6 +8,7 @@ import dev.tessaline.core.node.status.InitProgress;
 import dev.tessaline.core.node.status.KeyLocation;
 import dev.tessaline.core.node.status.KeyLocation.ReplicaLocation;
 import dev.tessaline.core.node.status.PlannedMove;
+import dev.tessaline.core.node.status.RebalanceShare;
 import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
@@ -42,6 +43,7 @@ public final class NodeAdmin {
     private final ClusterCreation creation;
     private final DiskConfirmation diskConfirmation;
     private final StatusCollector statusCollector;
+    private final Rebalancer rebalancer;
 
     NodeAdmin(ControlContext context, NodeLifecycle lifecycle, NodeServices services) {
         this.context = context;
@@ -49,6 +51,7 @@ public final class NodeAdmin {
         this.services = services;
         this.membership = services.getMembership();
         this.diskConfirmation = new DiskConfirmation(context, lifecycle, services.getOwnership());
+        this.rebalancer = new Rebalancer(context);
         this.creation = new ClusterCreation(context, lifecycle.getDiscovery());
         this.statusCollector = new StatusCollector(context, services, lifecycle.getClusterName(), lifecycle::isStarted);
         context.rpc()
@@ -144,6 +147,22 @@ public final class NodeAdmin {
         }
         throw new AdminException(
                 "node %s is %s, so it has no join or leave to cancel".formatted(local.name(), local.state()));
+    }
+
+    /** Reports what a rebalance would move, or nothing if every node has its final tokens. */
+    public void planRebalance(Consumer<List<RebalanceShare>> callback) throws AdminException {
+        checkStarted();
+        getStatus(status -> callback.accept(rebalancer.planRebalance(status)));
+    }
+
+    /** Starts the rebalance of one rack. The caller repeats the call until {@link #planRebalance} omits that rack. */
+    public void startRebalance(String rackName) throws AdminException {
+        checkStarted();
+        List<String> rackNames = lifecycle.getCluster().rackNames();
+        if (!rackNames.contains(rackName)) {
+            throw new AdminException("the rack must be one of %s, got '%.64s'".formatted(rackNames, rackName));
+        }
+        rebalancer.startRebalance(membership.getMembers(), rackNames.indexOf(rackName));
     }
 
     /** States that the running process of member {@code name} has a disk that was not restored or cloned. */
@@ -246,7 +265,7 @@ public final class NodeAdmin {
         if (membership.getMembers().stream()
                 .noneMatch(member -> member.rack() == departing.rack()
                         && !member.id().equals(departing.id())
-                        && (member.state() == NodeState.NORMAL || member.state() == NodeState.JOINING))) {
+                        && member.state().isStaying())) {
             throw new AdminException("node %s is the last node of rack %s; add another node to that rack first"
                     .formatted(departing.name(), getRackName(departing)));
         }

@@ -220,6 +220,7 @@ final class NodeLifecycle implements ClusterJoin.Lifecycle {
             membership.addListener(this::stopIfDeparted);
             new FeatureLevelTracker(context, membership).start();
             new NameConflictResolver(context, membership).start();
+            new TokenSetClaimer(context, membership).start();
             context.getLoop()
                     .scheduleRepeatedly(PROGRESS_PERSIST_INTERVAL, () -> peerProgress.persistChanges(membership));
             started = true;

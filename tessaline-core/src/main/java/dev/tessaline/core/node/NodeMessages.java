@@ -54,6 +54,9 @@ final class NodeMessages {
     static final RpcMethod<HealthRequest, HealthReply> GET_HEALTH =
             new RpcMethod<>(160, Lane.DATAGRAM, HealthRequest::decode, HealthReply::decode);
 
+    /** Asks a member to claim the token sets that it should hold if its rack has no vacancy. */
+    static final RpcMethod<Empty, Empty> REBALANCE = new RpcMethod<>(170, Lane.DATAGRAM, Empty::decode, Empty::decode);
+
     private NodeMessages() {}
 
     /** Describes the sender if it is blank. A cluster name that is not set is encoded as no field. */

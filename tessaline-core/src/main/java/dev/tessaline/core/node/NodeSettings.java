@@ -11,6 +11,7 @@ import java.util.function.Supplier;
  *
  * @param address the client address that the node advertises
  * @param seedSource the first contacts of a blank node, which change with the DNS records of their names
+ * @param weight the number of token sets that the node takes
  */
 public record NodeSettings(
         String name,
@@ -19,9 +20,10 @@ public record NodeSettings(
         NodeAddress address,
         Supplier<List<NodeAddress>> seedSource,
         int tokenCount,
+        int weight,
         ProtocolSettings protocol) {
     public NodeSettings {
-        Candidate.checkArguments(name, rackName, tokenCount);
+        Candidate.checkArguments(name, rackName, tokenCount, weight);
     }
 
     /** Returns the present seeds. One of them may be this node under another address. */

@@ -5,6 +5,7 @@ import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.MembershipControl;
 import dev.tessaline.core.ring.NodeState;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Publishes NORMAL when a join is complete, and LEFT when a leave is. Confined to the control loop. */
@@ -36,12 +37,16 @@ final class LifecyclePublisher {
         }
 
         if (state == NodeState.JOINING
-                && table.getActiveRanges().stream().allMatch(range -> range.isVoting() || !range.isLocalTarget())) {
-            publishTransition(state, NodeState.NORMAL);
+                && table.getActiveRanges().stream().allMatch(range -> range.isVoting() || !range.isLocalTarget())
+                && !context.clusterView()
+                        .getTokenMap()
+                        .hasLostTokens(context.process().node())) {
+            // The loser of a token set has no ranges to wait for until it has claimed another.
+            publishTransition(NodeState.NORMAL);
         } else if (state == NodeState.LEAVING
                 && table.getRanges().stream().allMatch(range -> range.isIdle() && range.getStage() == Stage.NONE)) {
             // A range stays active while it has a copy, an open claim or no successor, or has this node as its target.
-            publishTransition(state, NodeState.LEFT);
+            publishTransition(NodeState.LEFT);
         }
     }
 
@@ -50,11 +55,12 @@ final class LifecyclePublisher {
         return local != null && local.processId() == context.process().processId() ? local.state() : null;
     }
 
-    private void publishTransition(NodeState from, NodeState to) {
+    private void publishTransition(NodeState to) {
         stateBeingPublished = to;
+        Member checkedMember = context.clusterView().getMember(context.process().node());
         committer.runAfterCommit(() -> {
-            // An operator may have cancelled the join or the leave during the commit.
-            if (getPublishedState() == from) {
+            // An operator may have cancelled the join or the leave during the commit, or the tokens may have changed.
+            if (Objects.equals(context.clusterView().getMember(context.process().node()), checkedMember)) {
                 membershipControl.publishState(to, this::finishPublishing);
             } else {
                 finishPublishing(null);

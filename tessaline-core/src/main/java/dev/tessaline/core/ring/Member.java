@@ -19,7 +19,7 @@ public record Member(
         int rack,
         NodeAddress address,
         NodeState state,
-        TokenChoices tokens,
+        NodeTokens tokens,
         long generation,
         long version,
         long processId)
@@ -50,7 +50,7 @@ public record Member(
                 reader.readByte(),
                 NodeAddress.decode(reader),
                 reader.readEnum(NodeState.values()),
-                TokenChoices.decode(reader),
+                NodeTokens.decode(reader),
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readLong());
@@ -58,8 +58,13 @@ public record Member(
 
     /** Returns the next version of this member, in {@code newState}. A departed member keeps no tokens. */
     public Member withState(NodeState newState) {
-        TokenChoices newTokens = newState.isDeparted() ? TokenChoices.NONE : tokens;
+        NodeTokens newTokens = newState.isDeparted() ? TokenChoices.NONE : tokens;
         return new Member(id, name, rack, address, newState, newTokens, generation, version + 1, processId);
+    }
+
+    /** Returns the next version of this member, with {@code newTokens}. */
+    public Member withTokens(NodeTokens newTokens) {
+        return new Member(id, name, rack, address, state, newTokens, generation, version + 1, processId);
     }
 
     /** Returns the first version of this member in {@code newGeneration}. */

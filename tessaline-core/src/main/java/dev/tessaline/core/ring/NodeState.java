@@ -8,6 +8,10 @@ public enum NodeState {
     LEFT,
     REMOVED;
 
+    public boolean isStaying() {
+        return this == JOINING || this == NORMAL;
+    }
+
     public boolean isDeparted() {
         return this == LEFT || this == REMOVED;
     }

@@ -3,8 +3,10 @@ package dev.tessaline.core.ring;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -18,13 +20,15 @@ import java.util.function.ObjIntConsumer;
  *
  * <p>With n tokens the ring has n + 1 segments: segment i ends at token i, and segment n runs from the last token to
  * the end of the ring and belongs to the same node as segment 0. The tokens of all members are stored whatever their
- * state, and walks skip nodes by state, so a change of state shares the token arrays of its predecessor.
+ * state, and walks skip nodes by state, so the start of a leave shares the token arrays of its predecessor. Nodes are
+ * indexed by {@link Placement#PRECEDENCE}, so a walk meets the winner of a token set first.
  */
 final class RackRing {
     static final RackRing EMPTY = new RackRing(List.of(), SortedTokens.EMPTY, 0);
 
     private final List<Placement> placements;
     private final NodeId[] nodeIds;
+    private final Map<NodeId, Integer> nodeIndexes = new HashMap<>();
     private final SortedTokens tokens;
     private final boolean[] targetFlags;
     private final double[] ownerships;
@@ -33,6 +37,7 @@ final class RackRing {
     private RackRing(List<Placement> placements, SortedTokens tokens, long digest) {
         this.placements = placements;
         this.nodeIds = placements.stream().map(Placement::id).toArray(NodeId[]::new);
+        placements.forEach(placement -> nodeIndexes.put(placement.id(), nodeIndexes.size()));
         this.tokens = tokens;
         this.digest = digest;
         this.targetFlags = flagNodesExcept(NodeState.LEAVING);
@@ -77,7 +82,8 @@ final class RackRing {
                 newDigest += placement.computeHash();
             }
         }
-        List<Placement> newPlacements = List.copyOf(updated.values());
+        List<Placement> newPlacements =
+                updated.values().stream().sorted(Placement.PRECEDENCE).toList();
         return new RackRing(newPlacements, updateTokens(newPlacements), newDigest);
     }
 
@@ -105,7 +111,9 @@ final class RackRing {
         for (int newIndex = 0; newIndex < newPlacements.size(); newIndex++) {
             Placement placement = newPlacements.get(newIndex);
             int oldIndex = findNodeIndex(placement.id());
-            if (oldIndex >= 0 && placements.get(oldIndex).choices().equals(placement.choices())) {
+            if (oldIndex >= 0
+                    && placements.get(oldIndex).tokens().equals(placement.tokens())
+                    && placements.get(oldIndex).isJoining() == placement.isJoining()) {
                 newNodeIndexes[oldIndex] = newIndex;
             } else {
                 additions.put(newIndex, placement.computeTokens());
@@ -174,6 +182,13 @@ final class RackRing {
     boolean isTarget(NodeId id) {
         int nodeIndex = findNodeIndex(id);
         return nodeIndex >= 0 && targetFlags[nodeIndex];
+    }
+
+    boolean hasLostTokens(NodeId id) {
+        int nodeIndex = findNodeIndex(id);
+        return nodeIndex >= 0
+                && Arrays.stream(placements.get(nodeIndex).computeTokens())
+                        .anyMatch(token -> !getTarget(token).equals(id));
     }
 
     /** Returns the ranges that {@code id} is the target of, or would be if it were not LEAVING. They may overlap. */
@@ -269,6 +284,6 @@ final class RackRing {
     }
 
     private int findNodeIndex(NodeId id) {
-        return Arrays.binarySearch(nodeIds, id);
+        return nodeIndexes.getOrDefault(id, -1);
     }
 }

@@ -3,7 +3,7 @@ package dev.tessaline.core.ring;
 import java.util.Arrays;
 
 /**
- * Chooses a new node's tokens so that the nodes of its rack own equal shares of the ring.
+ * Chooses a new node's tokens in a rack without replica groups, so that its nodes own equal shares of the ring.
  *
  * <p>Tokens are chosen one at a time. Each candidate would take part of a segment from one node, its donor. A candidate
  * is good if it keeps the new node on course for an equal share, if its donor is fuller than the mean, and if it splits a
@@ -55,7 +55,7 @@ public final class TokenAllocator {
         int bestChoice = 0;
         double lowestCost = Double.POSITIVE_INFINITY;
         for (int choice = 0; choice < TokenChoices.CANDIDATE_COUNT; choice++) {
-            long token = Placement.computeToken(id, chosenCount, choice);
+            long token = TokenChoices.computeCandidate(id, chosenCount, choice);
             int segment = rackTokens.findCeilingIndex(token);
             double gain = computeGain(token, segment);
             double donorError = ownerships[rackTokens.getNodeIndex(segment)] - expectedDonorFraction;
@@ -70,7 +70,7 @@ public final class TokenAllocator {
                 bestChoice = choice;
             }
         }
-        addToken(Placement.computeToken(id, chosenCount, bestChoice));
+        addToken(TokenChoices.computeCandidate(id, chosenCount, bestChoice));
         return bestChoice;
     }
 

@@ -1,14 +1,17 @@
 package dev.tessaline.core.ring;
 
-import dev.tessaline.core.wire.Encodable;
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** For each token of a node, which of 16 hashed candidates it uses: four bits per token. Immutable. */
-public final class TokenChoices implements Encodable {
+/**
+ * The independent tokens of a node in a rack without replica groups: for each token, which of 16 hashed candidates it
+ * uses, in four bits. Immutable.
+ */
+public final class TokenChoices implements NodeTokens {
     public static final int MAX_TOKEN_COUNT = 256;
     public static final int CANDIDATE_COUNT = 16;
     public static final TokenChoices NONE = new TokenChoices(0, new byte[0]);
@@ -33,21 +36,33 @@ public final class TokenChoices implements Encodable {
         return new TokenChoices(choices.length, packed);
     }
 
-    public static TokenChoices decode(WireReader reader) {
-        int tokenCount = reader.readVarInt(MAX_TOKEN_COUNT);
+    static TokenChoices decodeBody(WireReader reader, int tokenCount) {
         return new TokenChoices(tokenCount, reader.readRaw((tokenCount + 1) / 2));
     }
 
-    /** Returns the token that {@code choice} selects as token {@code tokenIndex} of node {@code id}. */
+    /** Returns one candidate for a token. Stored data depends on this function, so it must never change. */
     public static long computeCandidate(NodeId id, int tokenIndex, int choice) {
-        return Placement.computeToken(id, tokenIndex, choice);
+        return Hashing.xxh3_64().hashLongLongToLong(id.value(), (long) tokenIndex * CANDIDATE_COUNT + choice);
     }
 
+    @Override
     public int getTokenCount() {
         return tokenCount;
     }
 
-    public int getChoice(int tokenIndex) {
+    @Override
+    public int getWeight() {
+        return 1;
+    }
+
+    @Override
+    public long[] computeTokens(NodeId id) {
+        long[] tokens = new long[tokenCount];
+        Arrays.setAll(tokens, index -> computeCandidate(id, index, getChoice(index)));
+        return tokens;
+    }
+
+    private int getChoice(int tokenIndex) {
         return (packed[tokenIndex / 2] >> (tokenIndex % 2 * 4)) & 0xF;
     }
 

@@ -10,10 +10,11 @@ import java.util.function.BiConsumer;
 
 /**
  * Says which node should own each token in each rack. Immutable, and a pure function of the members' ids, racks,
- * states and token choices, whatever the order in which they became known.
+ * states and tokens, whatever the order in which they became known.
  *
  * <p>The <b>target</b> of a token in a rack is the first JOINING or NORMAL node at or after the token, clockwise. If
- * the whole rack is LEAVING, it is the first LEAVING node. Departed members are not in the map.
+ * the whole rack is LEAVING, it is the first LEAVING node. Departed members are not in the map. Of the nodes
+ * with equal tokens, a NORMAL one precedes a JOINING one, and then the lowest id is first.
  */
 public final class TokenMap {
     public static final TokenMap EMPTY = new TokenMap(new RackRing[] {RackRing.EMPTY, RackRing.EMPTY, RackRing.EMPTY});
@@ -84,6 +85,11 @@ public final class TokenMap {
         return RangeSet.of(Arrays.stream(racks)
                 .flatMap(ring -> ring.getTokenRanges(id).stream())
                 .toList());
+    }
+
+    /** Returns whether another node is the target of one of the tokens of {@code id}. */
+    public boolean hasLostTokens(NodeId id) {
+        return Arrays.stream(racks).anyMatch(ring -> ring.hasLostTokens(id));
     }
 
     /** Returns the fraction of the ring whose target is {@code id}. The fractions of one rack add up to 1. */

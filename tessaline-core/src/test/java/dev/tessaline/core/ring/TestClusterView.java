@@ -30,7 +30,7 @@ public final class TestClusterView implements ClusterView {
     public Member addMember(String name, NodeAddress address, NodeState state, int tokenCount) {
         NodeId id = new NodeId(members.size() + 1L);
         int rack = members.size() % Member.RACK_COUNT;
-        TokenChoices tokens = TokenAllocator.chooseTokens(tokenMap, id, rack, tokenCount);
+        TokenSets tokens = new TokenSetAllocator(members, rack, tokenCount).chooseSets(1);
         members.add(new Member(id, name, rack, address, state, tokens, 1, 1, 1));
         tokenMap = tokenMap.withMember(members.getLast());
         listeners.forEach(Runnable::run);

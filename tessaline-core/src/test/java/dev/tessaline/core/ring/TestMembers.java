@@ -8,7 +8,7 @@ import java.util.random.RandomGenerator;
 public final class TestMembers {
     private TestMembers() {}
 
-    public static Member createMember(long id, int rack, NodeState state, TokenChoices tokens) {
+    public static Member createMember(long id, int rack, NodeState state, NodeTokens tokens) {
         String name = "n" + Long.toHexString(id);
         return new Member(new NodeId(id), name, rack, new NodeAddress(name, 7379), state, tokens, 1, 0, id);
     }

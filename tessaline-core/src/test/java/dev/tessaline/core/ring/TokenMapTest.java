@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.within;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -87,7 +88,11 @@ class TokenMapTest {
         int[] choices = random.ints(random.nextInt(1, 9), 0, TokenChoices.CANDIDATE_COUNT)
                 .toArray();
         NodeState state = List.of(NodeState.values()).get(random.nextInt(NodeState.values().length));
-        return TestMembers.createMember(random.nextInt(1, 8), rack, state, TokenChoices.of(choices));
+        NodeTokens tokens = random.nextBoolean()
+                ? TokenChoices.of(choices)
+                : new TokenSets(
+                        4, random.ints(random.nextInt(1, 3), 0, 4).boxed().toList());
+        return TestMembers.createMember(random.nextInt(1, 8), rack, state, tokens);
     }
 
     private static long[] listBoundaryTokens(Member member) {
@@ -132,13 +137,20 @@ class TokenMapTest {
     }
 
     private static List<Member> walkClockwise(Collection<Member> members, long token) {
-        Map<Long, Member> membersByDistance = new TreeMap<>(Long::compareUnsigned);
-        for (Member member : members) {
+        Map<Long, List<Member>> membersByDistance = new TreeMap<>(Long::compareUnsigned);
+        Comparator<Member> precedence = Comparator.comparing((Member member) -> member.state() == NodeState.JOINING)
+                .thenComparing(Member::id);
+        for (Member member : members.stream().sorted(precedence).toList()) {
             for (long memberToken : Placement.of(member).computeTokens()) {
-                membersByDistance.put(memberToken - token, member);
+                membersByDistance
+                        .computeIfAbsent(memberToken - token, _ -> new ArrayList<>())
+                        .add(member);
             }
         }
-        return membersByDistance.values().stream().distinct().toList();
+        return membersByDistance.values().stream()
+                .flatMap(List::stream)
+                .distinct()
+                .toList();
     }
 
     private static NodeId findFirstExcept(List<Member> clockwise, NodeState skippedState) {

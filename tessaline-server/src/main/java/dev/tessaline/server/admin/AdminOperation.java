@@ -14,6 +14,9 @@ public enum AdminOperation {
     /** Takes a node name. */
     REMOVE(1),
     CANCEL(0),
+    PLAN_REBALANCE(0),
+    /** Takes a rack name. */
+    REBALANCE(1),
     /** Takes a request of {@code tessaline backup}, which may hold S3 credentials. */
     BACKUP(1),
     /** Takes a node name. */

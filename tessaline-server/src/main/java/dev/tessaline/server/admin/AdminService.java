@@ -91,6 +91,12 @@ public final class AdminService implements AdminHandler {
             case PLAN_REMOVE -> result -> result.complete(admin.planRemoval(text));
             case REMOVE -> result -> admin.removeMember(text, createCompletion(result));
             case CANCEL -> result -> admin.cancelMove(createCompletion(result));
+            case PLAN_REBALANCE -> result -> admin.planRebalance(result::complete);
+            case REBALANCE ->
+                result -> {
+                    admin.startRebalance(text);
+                    result.complete(Map.of());
+                };
             case BACKUP -> {
                 CompletionStage<?> reply = backupEndpoint.apply(text);
                 yield result -> reply.whenComplete((document, failure) -> {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tessaline.core.node.status.InitProgress;
 import dev.tessaline.core.node.status.PlannedMove;
+import dev.tessaline.core.node.status.RebalanceShare;
 import dev.tessaline.server.admin.AdminOperation;
 import dev.tessaline.server.admin.Json;
 import dev.tessaline.server.admin.StatusDocument;
@@ -42,6 +43,10 @@ record AdminClient(NodeClient client) {
 
     InitProgress advanceInitialization(int expectedCount) {
         return Json.decodeDocument(executeOperation(AdminOperation.INIT, expectedCount), InitProgress.class);
+    }
+
+    List<RebalanceShare> fetchRebalancePlan() {
+        return List.of(Json.decodeDocument(executeOperation(AdminOperation.PLAN_REBALANCE), RebalanceShare[].class));
     }
 
     List<PlannedMove> fetchPlan(AdminOperation operation, Object... arguments) {

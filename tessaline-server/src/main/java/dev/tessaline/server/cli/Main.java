@@ -38,6 +38,7 @@ public final class Main {
             LeaveCommand.class,
             RemoveCommand.class,
             CancelCommand.class,
+            RebalanceCommand.class,
             ConfirmDiskCommand.class,
             RecoverCommand.class,
             GetCommand.class,

@@ -3,6 +3,7 @@ package dev.tessaline.server.config;
 import dev.tessaline.core.node.identity.ClusterName;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.TokenChoices;
+import dev.tessaline.core.ring.TokenSets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -78,6 +79,14 @@ public final class NodeOptions {
             description = "Ring tokens that this node takes when it joins. Default: ${DEFAULT-VALUE}.")
     private int tokenCount;
 
+    @Option(
+            names = "--weight",
+            paramLabel = "N",
+            defaultValue = "1",
+            description =
+                    "The node's share of its rack's data, relative to the other nodes, taken when it first joins.")
+    private int weight;
+
     // Saves distributing secrets on an isolated test network. It is off because anyone who reaches the ports could then
     // read, write and remove nodes. See journal/operator-interface.md.
     @Option(
@@ -107,6 +116,7 @@ public final class NodeOptions {
     public void validateSettings(Map<String, String> environment) {
         addressOptions.validateSettings();
         checkRange("--tokens", tokenCount, 1, TokenChoices.MAX_TOKEN_COUNT);
+        checkRange("--weight", weight, 1, TokenSets.MAX_WEIGHT);
         checkRange("--data-loops", getDataLoopCount(), 1, MAX_DATA_LOOP_COUNT);
         checkRange("--max-warm-up-ms", getMaxWarmUpDuration().toMillis(), 0, MAX_WARM_UP_MILLIS);
         tuningOptions.validateSettings();
@@ -198,6 +208,10 @@ public final class NodeOptions {
     public Duration getMaxWarmUpDuration() {
         return Duration.ofMillis(Objects.requireNonNullElse(
                 warmUpMillis, memoryBytes > SMALL_NODE_MAX_BYTES ? DEFAULT_WARM_UP_MILLIS : 0));
+    }
+
+    public int getWeight() {
+        return weight;
     }
 
     public int getTokenCount() {

@@ -210,6 +210,7 @@ final class NodeRuntime {
                 options.getAddressOptions().getAdvertisedAddress(),
                 network.createSeedSource(options.getAddressOptions().getSeeds()),
                 options.getTokenCount(),
+                options.getWeight(),
                 options.getTuningOptions().createProtocolSettings(options.getMemoryBytes()));
         return new Node(
                 settings,

@@ -8,6 +8,7 @@ import dev.tessaline.simulator.environment.Packet;
 import dev.tessaline.simulator.environment.SimulatedHost;
 import dev.tessaline.simulator.node.NodeObserver;
 import dev.tessaline.simulator.node.SimulatedNode;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,6 +23,8 @@ public final class MixedReleases implements NodeObserver {
     private static final Set<Integer> LEVEL_1_MESSAGE_TYPES = Set.of(
             1, 2, 3, 4, 5, 6, 7, 16, 17, 18, 19, 20, 21, 22, 32, 48, 49, 80, 81, 82, 83, 112, 113, 114, 115, 116, 117,
             118);
+
+    private static final Duration LEVEL_RAISE_DURATION = Duration.ofSeconds(5);
 
     private final List<SimulatedNode> founders;
     private final Set<SimulatedNode> upgradedNodes = new HashSet<>();
@@ -39,6 +42,14 @@ public final class MixedReleases implements NodeObserver {
         cluster.getNodes().addObserver(releases);
         cluster.getNetwork().drop(MixedReleases::isUnknownToOldRelease);
         return releases;
+    }
+
+    /** Initializes {@code cluster} with old nodes and upgrades them all, which leaves them with independent tokens. */
+    public static void initializeUpgradedCluster(SimulatedCluster cluster, int founderCount) {
+        MixedReleases releases = initializeCluster(cluster, founderCount);
+        releases.founders.forEach(releases::upgradeNode);
+        cluster.runFor(LEVEL_RAISE_DURATION);
+        cluster.awaitSettled();
     }
 
     public static boolean runsOldRelease(SimulatedHost host) {

@@ -34,6 +34,7 @@ public final class SimulatedNode {
     private @Nullable Node node;
     private NodeId lastId = NodeId.NONE;
     private NodeListener.@Nullable StopReason stopReason;
+    private int weight = 1;
     private boolean retired;
     private boolean rangesPublished;
 
@@ -60,11 +61,12 @@ public final class SimulatedNode {
         node = new Node(
                 new NodeSettings(
                         memberName,
-                        getName().substring(0, 1),
+                        getRackName(),
                         clusterName,
                         host.getAddress(),
                         () -> initialSeeds,
                         settings.tokenCount(),
+                        weight,
                         settings.protocol()),
                 process.getLocalProcess(),
                 createContext(process.getControlLoop()),
@@ -85,6 +87,10 @@ public final class SimulatedNode {
 
     public String getMemberName() {
         return memberName;
+    }
+
+    public void setWeight(int newWeight) {
+        weight = newWeight;
     }
 
     public void setClusterName(String name) {
@@ -224,6 +230,10 @@ public final class SimulatedNode {
     public boolean hasActiveDuplicate() {
         return registry.getActiveNodes(getRack()).stream()
                 .anyMatch(other -> !other.equals(this) && other.memberName.equals(memberName));
+    }
+
+    public String getRackName() {
+        return getName().substring(0, 1);
     }
 
     public int getRack() {

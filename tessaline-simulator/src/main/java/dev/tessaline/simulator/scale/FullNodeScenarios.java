@@ -41,16 +41,17 @@ final class FullNodeScenarios {
     }
 
     static SimulatedCluster createCluster(long seed, int nodeCount, int tokenCount) {
+        return SimulatedCluster.create(seed, nodeCount, createSettings(tokenCount));
+    }
+
+    static ClusterSettings createSettings(int tokenCount) {
         ProtocolSettings defaults = ClusterSettings.DEFAULT.protocol();
         ProtocolSettings protocol = new ProtocolSettings(
                 SharedTokenMaps.addTo(defaults.membership()),
                 defaults.ownership(),
                 defaults.replication(),
                 defaults.repair());
-        return SimulatedCluster.create(
-                seed,
-                nodeCount,
-                ClusterSettings.DEFAULT.withTokenCount(tokenCount).withProtocol(protocol));
+        return ClusterSettings.DEFAULT.withTokenCount(tokenCount).withProtocol(protocol);
     }
 
     /** Puts records directly on their replicas' disks, so that moves have something to stream. */
@@ -113,13 +114,13 @@ final class FullNodeScenarios {
                 measureCounter("streaming_sent_bytes", 0));
     }
 
-    List<Measurement> runJoinsAndLeaves(int joinCount, int leaveCount) {
+    List<Measurement> runJoinsAndLeaves(int joinCount, int leaveCount, int joinRackCount) {
         TokenMap oldMap = getTokenMap();
         List<SimulatedNode> leavers = listNodes().reversed().subList(0, leaveCount);
         Workload workload = cluster.startWorkload(WORKLOAD);
         Duration moveTime = measureSettling(() -> {
             for (int index = 0; index < joinCount; index++) {
-                cluster.join(cluster.getNodes().createName(index % Member.RACK_COUNT));
+                cluster.join(cluster.getNodes().createName(index % joinRackCount));
             }
             leavers.forEach(node -> cluster.leave(node.getName()));
         });

@@ -1,5 +1,6 @@
 package dev.tessaline.simulator.scale;
 
+import dev.tessaline.core.ring.Member;
 import dev.tessaline.simulator.scale.HostFaults.LinkFault;
 import dev.tessaline.simulator.scale.PartitionScenarios.Shape;
 import java.time.Duration;
@@ -31,8 +32,14 @@ enum ScaleScenario {
     FULL_PAUSES,
     FULL_JOIN_5_LEAVE_2,
     FULL_JOIN_50_LEAVE_20,
+    FULL_JOIN_10_IN_ONE_RACK,
     FULL_RACK_RESTART,
     FIVE_YEARS,
+    GROUPS,
+    GROUPS_WITH_8_PEERS,
+    GROUPS_WITH_32_PEERS,
+    GROUPS_JOIN_50_LEAVE_20,
+    GROUPS_FIVE_YEARS,
     TOKENS_256,
     TOKENS_64,
     TOKENS_16,
@@ -70,10 +77,21 @@ enum ScaleScenario {
             case FULL_IDLE -> new FullNodeScenarios(seed, nodeCount).runIdle();
             case FULL_MONITORING -> new FullNodeScenarios(seed, nodeCount).runMonitoring();
             case FULL_PAUSES -> new FullNodeScenarios(seed, nodeCount).runPauses();
-            case FULL_JOIN_5_LEAVE_2 -> new FullNodeScenarios(seed, nodeCount).runJoinsAndLeaves(5, 2);
-            case FULL_JOIN_50_LEAVE_20 -> new FullNodeScenarios(seed, nodeCount).runJoinsAndLeaves(50, 20);
+            case FULL_JOIN_5_LEAVE_2 ->
+                new FullNodeScenarios(seed, nodeCount).runJoinsAndLeaves(5, 2, Member.RACK_COUNT);
+            case FULL_JOIN_50_LEAVE_20 ->
+                new FullNodeScenarios(seed, nodeCount).runJoinsAndLeaves(50, 20, Member.RACK_COUNT);
+            case FULL_JOIN_10_IN_ONE_RACK -> new FullNodeScenarios(seed, nodeCount).runJoinsAndLeaves(10, 0, 1);
             case FULL_RACK_RESTART -> new FullNodeScenarios(seed, nodeCount).runRackRestart();
             case FIVE_YEARS -> new FiveYearScenario(seed, nodeCount).run();
+            case GROUPS ->
+                new TokenPlacementScenario(TokenStrategy.createGrouped(2, nodeCount), seed, nodeCount).runWithLimits();
+            case GROUPS_WITH_8_PEERS ->
+                new TokenPlacementScenario(TokenStrategy.createGrouped(8, nodeCount), seed, nodeCount).run();
+            case GROUPS_WITH_32_PEERS ->
+                new TokenPlacementScenario(TokenStrategy.createGrouped(32, nodeCount), seed, nodeCount).run();
+            case GROUPS_JOIN_50_LEAVE_20 -> new GroupChurnScenario(seed, nodeCount).runJoinsAndLeaves(50, 20);
+            case GROUPS_FIVE_YEARS -> new GroupChurnScenario(seed, nodeCount).runFiveYears();
             case TOKENS_256 -> new TokenPlacementScenario(TokenStrategy.createBalanced(256), seed, nodeCount).run();
             case TOKENS_64 -> new TokenPlacementScenario(TokenStrategy.createBalanced(64), seed, nodeCount).run();
             case TOKENS_16 -> new TokenPlacementScenario(TokenStrategy.createBalanced(16), seed, nodeCount).run();

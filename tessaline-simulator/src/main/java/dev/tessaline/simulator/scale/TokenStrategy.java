@@ -2,9 +2,11 @@ package dev.tessaline.simulator.scale;
 
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.NodeTokens;
 import dev.tessaline.core.ring.TokenAllocator;
 import dev.tessaline.core.ring.TokenChoices;
 import dev.tessaline.core.ring.TokenMap;
+import dev.tessaline.core.ring.TokenSets;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -13,10 +15,31 @@ import java.util.Set;
 import java.util.function.LongToDoubleFunction;
 import java.util.stream.IntStream;
 
-/** How a joining node chooses its tokens. Servers use only {@link TokenAllocator}; see journal/token-allocation.md. */
+/** How a joining node chooses its tokens. journal/replica-groups.md and token-allocation.md compare these. */
 @FunctionalInterface
 interface TokenStrategy {
-    TokenChoices chooseTokens(TokenMap map, NodeId id, int rack);
+    NodeTokens chooseTokens(TokenMap map, NodeId id, int rack);
+
+    /**
+     * Gives each node {@code peerCount / 2} token sets; servers give it one. The sets of that many nodes per rack form a
+     * square, of which the racks take rows, columns and diagonals. Nodes that do not fill a square all take rows.
+     */
+    static TokenStrategy createGrouped(int peerCount, int nodeCount) {
+        int side = peerCount / 2;
+        return (map, _, rack) -> {
+            int square = map.getNodeCount(rack) / side;
+            int line = map.getNodeCount(rack) % side;
+            int direction = (square + 1) * side <= nodeCount / Member.RACK_COUNT ? rack : 0;
+            IntStream cells = IntStream.range(0, side).map(step -> switch (direction) {
+                case 0 -> line * side + step;
+                case 1 -> step * side + line;
+                default -> step * side + (line + step) % side;
+            });
+            return new TokenSets(
+                    TokenChoices.MAX_TOKEN_COUNT / side,
+                    cells.mapToObj(cell -> square * side * side + cell).toList());
+        };
+    }
 
     static TokenStrategy createBalanced(int tokenCount) {
         return (map, id, rack) -> TokenAllocator.chooseTokens(map, id, rack, tokenCount);

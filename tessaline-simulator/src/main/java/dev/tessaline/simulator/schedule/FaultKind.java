@@ -43,8 +43,12 @@ public enum FaultKind {
     JOIN_ALL_RACKS(1),
     /** Joins two nodes with one name to different racks, on the two sides of a partition. */
     JOIN_NAME_TWICE(2),
+    /** Joins two nodes to one rack at once, so that their claims of token sets conflict. */
+    JOIN_RACK_TWICE(2),
     LEAVE(4),
     CANCEL_MOVE(2),
+    /** Converts a rack to replica groups, or fills its vacancies. */
+    REBALANCE(4),
     REMOVE_DEAD_NODE(2),
     /** Cuts a running node off until it is DOWN, and removes it. */
     REMOVE_LIVE_NODE(3);

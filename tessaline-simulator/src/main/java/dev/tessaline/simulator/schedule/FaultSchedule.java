@@ -152,8 +152,10 @@ final class FaultSchedule implements NodeObserver {
             case JOIN -> injected = operator.joinRack(context.random.drawInt(0, Member.RACK_COUNT - 1));
             case JOIN_ALL_RACKS -> injected = operator.joinAllRacks();
             case JOIN_NAME_TWICE -> injected = operator.joinNameTwice(node.getRack());
+            case JOIN_RACK_TWICE -> injected = operator.joinRackTwice(node.getRack());
             case LEAVE -> injected = operator.startLeave(node);
             case CANCEL_MOVE -> injected = operator.cancelMove();
+            case REBALANCE -> injected = operator.rebalanceRack(node);
             case REMOVE_DEAD_NODE -> injected = operator.removeDeadNode(node);
             case REMOVE_LIVE_NODE -> injected = operator.removeLiveNode(node);
         }

@@ -112,7 +112,7 @@ record RunParameters(
         Set<FaultKind> kinds = EnumSet.of(random.drawElement(allowedKinds));
         kinds.addAll(random.drawSubset(allowedKinds, random.drawElement(List.of(0.15, 0.4, 1.0))));
         if (random.drawBoolean(0.6)) {
-            kinds.addAll(List.of(FaultKind.JOIN, FaultKind.JOIN_ALL_RACKS, FaultKind.LEAVE));
+            kinds.addAll(List.of(FaultKind.JOIN, FaultKind.JOIN_ALL_RACKS, FaultKind.LEAVE, FaultKind.REBALANCE));
         }
         if (profile == RunProfile.UNLIMITED_DAMAGE) {
             kinds.add(FaultKind.WIPE_DISK);

@@ -15,8 +15,14 @@ enum RunProfile {
             FaultKind.ROLL_BACK_DISK,
             FaultKind.ROLL_BACK_BESIDE_LAGGING_RACK,
             FaultKind.START_CLONE))),
-    /** Joins and leaves without faults. */
-    MOVES_ONLY(EnumSet.of(FaultKind.JOIN, FaultKind.JOIN_ALL_RACKS, FaultKind.LEAVE, FaultKind.CANCEL_MOVE)),
+    /** Joins, leaves and rebalances without faults. */
+    MOVES_ONLY(EnumSet.of(
+            FaultKind.JOIN,
+            FaultKind.JOIN_ALL_RACKS,
+            FaultKind.JOIN_RACK_TWICE,
+            FaultKind.LEAVE,
+            FaultKind.CANCEL_MOVE,
+            FaultKind.REBALANCE)),
     /** Faults in {@link #FAULTY_RACK} only, without moves. Requests to that rack's nodes may fail. */
     ONE_FAULTY_RACK(EnumSet.of(
             FaultKind.PARTITION_NODE,

@@ -4,6 +4,7 @@ import dev.tessaline.simulator.check.Check;
 import dev.tessaline.simulator.check.CheckFailure;
 import dev.tessaline.simulator.client.BackupClient;
 import dev.tessaline.simulator.client.Workload;
+import dev.tessaline.simulator.cluster.MixedReleases;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.environment.Packet;
 import dev.tessaline.simulator.node.SimulatedNode;
@@ -19,6 +20,7 @@ public final class SeedRun {
     private static final int WATCHED_TOKEN_COUNT = 4;
     private static final double UPGRADE_PROBABILITY = 0.15;
     private static final double CONTESTED_CREATION_PROBABILITY = 0.3;
+    private static final double UPGRADED_CLUSTER_PROBABILITY = 0.3;
     private static final int SEEDS_PER_BACKUP_RUN = 4;
     private static final double DISASTER_PROBABILITY = 0.1;
     private static final Duration UNLIMITED_DAMAGE_FINAL_DURATION = Duration.ofSeconds(15);
@@ -70,6 +72,9 @@ public final class SeedRun {
                 && context.random.drawBoolean(CONTESTED_CREATION_PROBABILITY)) {
             new ContestedCreation(context).createCluster();
             counts.put("contested creations", 1L);
+        } else if (context.random.drawBoolean(UPGRADED_CLUSTER_PROBABILITY)) {
+            MixedReleases.initializeUpgradedCluster(cluster, context.parameters.founderCount());
+            counts.put("upgraded clusters without replica groups", 1L);
         } else {
             cluster.initialize(context.parameters.founderCount());
             cluster.awaitSettled();

@@ -2,6 +2,8 @@ package dev.tessaline.simulator.schedule;
 
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeState;
+import dev.tessaline.core.ring.TokenSetAllocator;
+import dev.tessaline.core.ring.TokenSets;
 import dev.tessaline.simulator.node.NodeRegistry;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
@@ -13,6 +15,7 @@ import java.util.Set;
 /** Gives operator commands during faults. A command may be refused, or lost in a crash; methods return false then. */
 final class SimulatedOperator {
     private static final int MAX_RACK_SIZE = 4;
+    private static final int MAX_WEIGHT = 3;
     private static final Duration REMOVAL_RETRY_INTERVAL = Duration.ofMillis(500);
     private static final Duration SEED_WAIT_DURATION = Duration.ofSeconds(4);
     private static final Duration CONVICTION_DURATION = Duration.ofSeconds(8);
@@ -47,6 +50,28 @@ final class SimulatedOperator {
         return joined;
     }
 
+    /** Starts two joiners in one rack, which claim the same token set, and often partitions them from each other. */
+    boolean joinRackTwice(int rack) {
+        if (isFull(rack)) {
+            return false;
+        }
+        List<SimulatedNode> side = new ArrayList<>(networkFaults.drawNodes());
+        SimulatedNode first = createNode(rack);
+        SimulatedNode second = createNode(rack);
+        if (nodes.getActiveNodes().stream()
+                .filter(node -> !node.equals(first) && !node.equals(second))
+                .allMatch(node -> isKnownGrouped(node, rack))) {
+            second.setWeight(context.random.drawInt(1, MAX_WEIGHT));
+        }
+        if (context.parameters.profile().isSevere() && context.random.drawBoolean(0.5)) {
+            side.add(second);
+            networkFaults.partitionNodes(side, SEED_WAIT_DURATION.plus(context.drawFaultDuration()));
+        }
+        first.start();
+        second.start();
+        return true;
+    }
+
     boolean joinNameTwice(int firstRack) {
         int secondRack = (firstRack + context.random.drawInt(1, Member.RACK_COUNT - 1)) % Member.RACK_COUNT;
         if (isFull(firstRack) || isFull(secondRack)) {
@@ -67,6 +92,12 @@ final class SimulatedOperator {
 
     boolean startLeave(SimulatedNode node) {
         return runDepartureCommand(node, "leave", admin -> admin.startLeave(_ -> {}));
+    }
+
+    /** Unlike the command line, this does not wait for other racks or for nodes that are DOWN. */
+    boolean rebalanceRack(SimulatedNode node) {
+        String rackName = context.random.drawElement(nodes.getActiveNodes()).getRackName();
+        return context.tryCommand(node, "rebalance rack " + rackName, admin -> admin.startRebalance(rackName));
     }
 
     boolean cancelMove() {
@@ -118,6 +149,13 @@ final class SimulatedOperator {
             }
         }
         context.scheduler.schedule(CONVICTION_DURATION, this::superviseCluster);
+    }
+
+    /** A joiner with a weight is rejected by a seed for which this is false. */
+    private static boolean isKnownGrouped(SimulatedNode node, int rack) {
+        return node.isMember()
+                && node.getMember().tokens() instanceof TokenSets
+                && new TokenSetAllocator(node.getView().getMembers(), rack, 1).isRackGrouped();
     }
 
     private boolean isFull(int rack) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.Message;
 import dev.tessaline.core.messaging.MessageDispatcher;
@@ -145,6 +146,7 @@ class MessageFuzzTest {
             cluster.getNode("b1").getNode().getHealthMonitor().start(() -> 0);
             runStep(this::sendSummaryRequest);
             runStep(() -> cluster.join("b2"));
+            runStep(() -> cluster.getNodes().getRunningMembers().forEach(this::requestRebalance));
             runStep(() -> cluster.getNode("c1").crash());
             runStep(() -> cluster.getNode("c1").start());
             runStep(() -> cluster.getNodes().getRunningMembers().forEach(this::confirmDisk));
@@ -208,6 +210,13 @@ class MessageFuzzTest {
         private void requestRecovery(SimulatedNode node) {
             assertThatCode(() -> node.getAdmin().recoverUnavailableRanges(_ -> {}))
                     .doesNotThrowAnyException();
+        }
+
+        private void requestRebalance(SimulatedNode node) {
+            if (node.getHost().getProcess().getLocalProcess().isActive(FeatureLevel.LEVEL_2)) {
+                assertThatCode(() -> node.getAdmin().startRebalance(node.getRackName()))
+                        .doesNotThrowAnyException();
+            }
         }
 
         private void requestLeave(SimulatedNode node) {

@@ -3,6 +3,7 @@ package dev.tessaline.simulator.scale;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.messaging.Lane;
+import dev.tessaline.simulator.cluster.MixedReleases;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.environment.Packet;
@@ -14,7 +15,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class RestartAdmissionTest {
-    private final SimulatedCluster cluster = FullNodeScenarios.createCluster(1, 120, 24);
+    private final SimulatedCluster cluster = createClusterWithManyPeers();
     private final SimulatedNode node = cluster.getNode("a5");
 
     @Test
@@ -34,6 +35,12 @@ class RestartAdmissionTest {
         cluster.getSimulation().runUntil("the node is ready", Duration.ofSeconds(1), node::isReady);
 
         assertThat(contactedHosts).hasSizeGreaterThan(40);
+    }
+
+    private static SimulatedCluster createClusterWithManyPeers() {
+        SimulatedCluster cluster = new SimulatedCluster(1, FullNodeScenarios.createSettings(24));
+        MixedReleases.initializeUpgradedCluster(cluster, 120);
+        return cluster;
     }
 
     private boolean isControlRequest(Packet packet) {

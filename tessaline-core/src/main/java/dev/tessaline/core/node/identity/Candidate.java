@@ -6,39 +6,46 @@ import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.NodeState;
-import dev.tessaline.core.ring.TokenAllocator;
+import dev.tessaline.core.ring.NodeTokens;
 import dev.tessaline.core.ring.TokenChoices;
-import dev.tessaline.core.ring.TokenMap;
+import dev.tessaline.core.ring.TokenSets;
 import dev.tessaline.core.runtime.Arguments;
 import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
+import java.util.function.Function;
 
 /**
  * A blank process that cluster creation may name as a founder.
  *
  * @param seed whether other blank processes contact this one, so that it knows further candidates
  */
-public record Candidate(String name, String rackName, NodeAddress address, long processId, int tokenCount, boolean seed)
+public record Candidate(
+        String name, String rackName, NodeAddress address, long processId, int tokenCount, int weight, boolean seed)
         implements Encodable {
+    /** Precedes a weight other than 1, where release 0.3.0 expects a token count and rejects this one. */
+    private static final int WEIGHT_TAG = 0;
+
     public Candidate {
-        checkArguments(name, rackName, tokenCount);
+        checkArguments(name, rackName, tokenCount, weight);
     }
 
-    public static void checkArguments(String name, String rackName, int tokenCount) {
+    public static void checkArguments(String name, String rackName, int tokenCount, int weight) {
         Member.checkName("name", name);
         Member.checkName("rack", rackName);
         Arguments.checkRange("tokens", tokenCount, 1, TokenChoices.MAX_TOKEN_COUNT);
+        Arguments.checkRange("weight", weight, 1, TokenSets.MAX_WEIGHT);
     }
 
     public static Candidate decode(WireReader reader) {
-        return new Candidate(
-                reader.readString(),
-                reader.readString(),
-                NodeAddress.decode(reader),
-                reader.readLong(),
-                reader.readVarInt(),
-                reader.readBoolean());
+        String name = reader.readString();
+        String rackName = reader.readString();
+        NodeAddress address = NodeAddress.decode(reader);
+        long processId = reader.readLong();
+        int header = reader.readVarInt();
+        int weight = header == WEIGHT_TAG ? reader.readVarInt() : 1;
+        int tokenCount = header == WEIGHT_TAG ? reader.readVarInt() : header;
+        return new Candidate(name, rackName, address, processId, tokenCount, weight, reader.readBoolean());
     }
 
     /**
@@ -46,7 +53,8 @@ public record Candidate(String name, String rackName, NodeAddress address, long 
      * the number of departed members with both. So a process replaces another of its name and rack even if it has not
      * heard of it, and no id is ever in two racks, which quorums rely on.
      */
-    public Member createMember(ClusterIdentity cluster, TokenMap tokenMap, long departedCount, NodeState state) {
+    public Member createMember(
+            ClusterIdentity cluster, long departedCount, NodeState state, Function<NodeId, NodeTokens> tokenChooser) {
         int rack = cluster.rackNames().indexOf(rackName);
         NodeId id = new NodeId(Hashing.xxh3_64()
                 .hashStream()
@@ -55,8 +63,8 @@ public record Candidate(String name, String rackName, NodeAddress address, long 
                 .putLong(departedCount)
                 .putInt(rack)
                 .getAsLong());
-        TokenChoices tokens = TokenAllocator.chooseTokens(tokenMap, id, rack, tokenCount);
-        return new Member(id, name, rack, address, state, tokens, 1, 0, processId);
+
+        return new Member(id, name, rack, address, state, tokenChooser.apply(id), 1, 0, processId);
     }
 
     @Override
@@ -65,6 +73,10 @@ public record Candidate(String name, String rackName, NodeAddress address, long 
         writer.writeString(rackName);
         address.encode(writer);
         writer.writeLong(processId);
+        if (weight != 1) {
+            writer.writeVarInt(WEIGHT_TAG);
+            writer.writeVarInt(weight);
+        }
         writer.writeVarInt(tokenCount);
         writer.writeBoolean(seed);
     }

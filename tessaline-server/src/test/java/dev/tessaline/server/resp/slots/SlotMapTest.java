@@ -18,7 +18,7 @@ class SlotMapTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3, 0.999", "4, 0.999", "7, 0.999", "30, 0.99", "99, 0.9", "399, 0.7", "999, 0.3"})
+    @CsvSource({"3, 0.999", "4, 0.999", "7, 0.999", "30, 0.99", "99, 0.99", "399, 0.95", "400, 0.95", "999, 0.9"})
     void spreadsSlotsEvenlyOverTheirReplicas(int nodeCount, double minReplicaShare) {
         TestClusterView cluster = new TestClusterView(nodeCount);
         SlotMap slotMap = computeSlotMap(cluster);

@@ -1,0 +1,23 @@
+package dev.tessaline.core.ring;
+
+import dev.tessaline.core.wire.Encodable;
+import dev.tessaline.core.wire.WireReader;
+
+/**
+ * The gossiped description of a node's tokens. The encoding starts with a varint: the token count of {@link
+ * TokenChoices}, or {@link TokenSets#FORMAT_TAG}.
+ */
+public sealed interface NodeTokens extends Encodable permits TokenChoices, TokenSets {
+    static NodeTokens decode(WireReader reader) {
+        int header = reader.readVarInt(TokenSets.FORMAT_TAG);
+        return header == TokenSets.FORMAT_TAG ? TokenSets.decodeBody(reader) : TokenChoices.decodeBody(reader, header);
+    }
+
+    int getTokenCount();
+
+    /** Returns the size of the node's fair share, relative to the other nodes of its rack. */
+    int getWeight();
+
+    /** Returns the tokens of node {@code id} at which a range can end, in any order. */
+    long[] computeTokens(NodeId id);
+}

@@ -1,0 +1,58 @@
+package dev.tessaline.core.ring;
+
+import dev.tessaline.core.runtime.Arguments;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.core.wire.WireWriter;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The sets of the {@link TokenLayout} that a node claims, one per unit of weight. The holders of one index, one in each
+ * rack, are a replica group. A format of feature level 2.
+ */
+public record TokenSets(int tokensPerSet, List<Integer> indexes) implements NodeTokens {
+    public static final int MAX_WEIGHT = 16;
+    static final int FORMAT_TAG = TokenChoices.MAX_TOKEN_COUNT + 1;
+
+    public TokenSets {
+        Arguments.checkRange("tokensPerSet", tokensPerSet, 1, TokenChoices.MAX_TOKEN_COUNT);
+        Arguments.checkRange("weight", indexes.size(), 1, MAX_WEIGHT);
+        indexes.forEach(index -> Arguments.checkRange("token set index", index, 0, TokenLayout.MAX_SET_COUNT - 1));
+        indexes = indexes.stream().distinct().sorted().toList();
+    }
+
+    static TokenSets decodeBody(WireReader reader) {
+        return new TokenSets(reader.readVarInt(), reader.readList(WireReader::readVarInt));
+    }
+
+    @Override
+    public int getWeight() {
+        return indexes.size();
+    }
+
+    @Override
+    public int getTokenCount() {
+        return tokensPerSet * getWeight();
+    }
+
+    @Override
+    public long[] computeTokens(NodeId id) {
+        TokenLayout layout = TokenLayout.getInstance(tokensPerSet);
+        return indexes.stream()
+                .flatMapToLong(index -> Arrays.stream(layout.computeRunEnds(index)))
+                .toArray();
+    }
+
+    @Override
+    public void encode(WireWriter writer) {
+        writer.writeVarInt(FORMAT_TAG);
+        writer.writeVarInt(tokensPerSet);
+        writer.writeVarInt(indexes.size());
+        indexes.forEach(writer::writeVarInt);
+    }
+
+    @Override
+    public String toString() {
+        return "token sets " + indexes;
+    }
+}

@@ -1,0 +1,118 @@
+package dev.tessaline.simulator.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tessaline.core.node.AdminException;
+import dev.tessaline.core.node.status.RebalanceShare;
+import dev.tessaline.core.ring.NodeState;
+import dev.tessaline.core.ring.TokenChoices;
+import dev.tessaline.core.ring.TokenSets;
+import dev.tessaline.simulator.cluster.MixedReleases;
+import dev.tessaline.simulator.cluster.SimulatedCluster;
+import dev.tessaline.simulator.disk.SimulatedDisk;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ReplicaGroupTest {
+    private final SimulatedCluster cluster = new SimulatedCluster(1, ClusterSettings.DEFAULT);
+
+    @Test
+    void concurrentJoinersFillTheVacancyAndThenTheNextSets() {
+        createGroupedCluster(9);
+        cluster.getNode("a2").crash();
+        cluster.remove("a1", "a2");
+        cluster.awaitSettled();
+
+        List<SimulatedNode> joiners =
+                Stream.of("a4", "a5", "a6").map(cluster::join).toList();
+        cluster.runUntil("a join has finished", () -> joiners.stream().anyMatch(ReplicaGroupTest::isNormal));
+        assertThat(listSets("a4", "a5", "a6")).containsExactlyInAnyOrder(1, 3, 4);
+
+        cluster.getNode("a3").restartWithDisk(SimulatedDisk::wipe);
+        cluster.verifyFinalState();
+        assertThat(listSets("a3", "b3", "c3")).containsExactly(2, 2, 2);
+    }
+
+    @Test
+    void joinersOnBothSidesOfAPartitionEndWithDistinctSets() {
+        createGroupedCluster(6);
+        int valueId = cluster.set("a1", "vehicle").getValueId();
+        SimulatedNode isolated = cluster.getNodes().addNode("a3");
+        isolated.setWeight(2);
+        cluster.partition("a3", "c1");
+        isolated.start();
+        SimulatedNode other = cluster.join("a4");
+        cluster.runUntil("both have joined", () -> isolated.isMember() && other.isMember());
+        assertThat(listSets("a3", "a4")).containsExactly(2, 3, 2);
+
+        cluster.getNetwork().heal();
+        cluster.awaitSettled();
+
+        assertThat(listSets("a3", "a4")).containsExactlyInAnyOrder(2, 3, 4);
+        assertThat(cluster.get("a3", "vehicle").getValueId()).isEqualTo(valueId);
+    }
+
+    @Test
+    void upgradedClusterKeepsIndependentTokensAndRejectsAWeight() {
+        MixedReleases.initializeUpgradedCluster(cluster, 3);
+        SimulatedNode joiner = cluster.join("a2");
+        SimulatedNode weighted = cluster.getNodes().addNode("b2");
+        weighted.setWeight(2);
+        weighted.start();
+
+        cluster.verifyFinalState();
+
+        assertThat(joiner.getMember().tokens()).isInstanceOf(TokenChoices.class);
+        assertThat(weighted.getStopMessage()).contains("--weight must be 1", "rebalance");
+    }
+
+    @Test
+    void rackFinishesItsConversionAfterACrashOfAllNodes() throws AdminException {
+        MixedReleases.initializeUpgradedCluster(cluster, 9);
+        int valueId = cluster.set("a1", "vehicle").getValueId();
+        assertThat(listUnbalancedRacks()).containsExactly("a", "b", "c");
+        cluster.getNode("a3").crash();
+
+        cluster.getNode("b1").getAdmin().startRebalance("a");
+        cluster.runUntil(
+                "a1 has token sets", () -> cluster.getNode("a1").getMember().tokens() instanceof TokenSets);
+        cluster.getNodes().getAllNodes().forEach(SimulatedNode::restart);
+        cluster.awaitSettled();
+
+        assertThat(listSets("a1", "a2", "a3")).containsExactlyInAnyOrder(0, 1, 2);
+        assertThat(listUnbalancedRacks()).containsExactly("b", "c");
+        assertThat(cluster.get("a3", "vehicle").getValueId()).isEqualTo(valueId);
+    }
+
+    @Test
+    void rebalanceIsRefusedWhileAMemberRunsTheOldRelease() {
+        MixedReleases.initializeCluster(cluster, 3).upgradeNode(cluster.getNode("a1"));
+        cluster.awaitSettled();
+
+        assertThatThrownBy(() -> cluster.getNode("a1").getAdmin().startRebalance("a"))
+                .hasMessageContaining("upgrade every member");
+    }
+
+    private void createGroupedCluster(int nodeCount) {
+        cluster.initialize(nodeCount);
+        cluster.awaitSettled();
+    }
+
+    private static boolean isNormal(SimulatedNode node) {
+        return node.isMember() && node.getMember().state() == NodeState.NORMAL;
+    }
+
+    private List<Integer> listSets(String... names) {
+        return Stream.of(names)
+                .flatMap(name -> ((TokenSets) cluster.getNode(name).getMember().tokens()).indexes().stream())
+                .toList();
+    }
+
+    private List<String> listUnbalancedRacks() {
+        List<RebalanceShare> plan = cluster.runCommand(
+                "plan", callback -> cluster.getNode("b1").getAdmin().planRebalance(callback::onSuccess));
+        return plan.stream().map(RebalanceShare::rackName).distinct().toList();
+    }
+}
