@@ -214,6 +214,7 @@ final class OwnershipScenario {
     /** Matches the gossip and heartbeats that {@code node} sends or receives. */
     static Predicate<Packet> matchGossip(SimulatedNode node) {
         return packet -> packet.involvesHost(node.getHost())
+                && packet.lane() == Lane.DATAGRAM
                 && packet.requestType() >= FIRST_GOSSIP_MESSAGE_TYPE
                 && packet.requestType() <= LAST_LIVENESS_MESSAGE_TYPE;
     }
