@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * never change. Instances only memoize that function, and any thread may use them.
  *
  * <p>Set 0 divides the ring into equal arcs of whole hash slots. Each later set takes an equal share in as many arcs,
- * each from the start of an arc of the fullest set. So sets 0 to n are balanced for every n, a slot has one
+ * each from the start of an arc of the fullest donor. So sets 0 to n are balanced for every n, a slot has one
  * owner, and an arc's previous owner is the next node clockwise, where requests look for it during a join. Of the
  * donor's arcs it cuts the one that best evens out what each set would inherit from another.
  *
@@ -27,17 +27,25 @@ final class TokenLayout {
     static final int MAX_SET_COUNT = KeyTokens.SLOT_COUNT;
 
     /** Bounds the successors of a vacant set. Fewer would each get more data, and more would add peers to its group. */
-    private static final int MAX_ARC_COUNT = 64;
+    private static final int MAX_ARC_COUNT = 80;
 
-    /** The sets whose successors are evened out. Beyond them arcs are single slots, which seldom share a successor. */
-    private static final int TRACKED_SET_COUNT = 256;
+    /** A node whose set the other racks do not hold has two peers per donor. */
+    private static final int MAX_DONOR_COUNT = 64;
+
+    /** Favours the cut of a long arc, which would pass whole to one successor. */
+    private static final int ARC_LENGTH_WEIGHT = 2;
+
+    /** The sets whose successors are evened out. It bounds the table of {@link #inheritedSlotCounts}. */
+    private static final int TRACKED_SET_COUNT = 512;
 
     private static final Map<Integer, TokenLayout> INSTANCES = new ConcurrentHashMap<>();
 
+    private static final Comparator<Share> FULLEST_FIRST =
+            Comparator.<Share>comparingInt(share -> -share.slotCount).thenComparingLong(Share::computeTieBreaker);
+
     private final int arcCount;
     private final List<Share> shares = new ArrayList<>();
-    private final Queue<Share> fullestShares = new PriorityQueue<>(
-            Comparator.<Share>comparingInt(share -> -share.slotCount).thenComparingLong(Share::computeTieBreaker));
+    private final Queue<Share> fullestShares = new PriorityQueue<>(FULLEST_FIRST);
 
     /** Element [a][b] is the number of slots that pass to set b if set a is vacant. */
     private final short[][] inheritedSlotCounts = new short[TRACKED_SET_COUNT][TRACKED_SET_COUNT];
@@ -70,14 +78,19 @@ final class TokenLayout {
 
     private Share takeNextShare() {
         Share share = new Share(shares.size());
+        Queue<Share> donors = new PriorityQueue<>(FULLEST_FIRST);
+        while (donors.size() < MAX_DONOR_COUNT && !fullestShares.isEmpty()) {
+            donors.add(fullestShares.remove());
+        }
         int fairSlotCount = KeyTokens.SLOT_COUNT / (shares.size() + 1);
         while (share.arcs.size() < arcCount && share.slotCount < fairSlotCount) {
-            Share donor = fullestShares.remove();
+            Share donor = donors.remove();
             int slotCount = Math.ceilDiv(fairSlotCount - share.slotCount, arcCount - share.arcs.size());
             Arc arc = chooseArc(donor, share.setIndex, slotCount);
             moveSlots(arc, Math.min(arc.slotCount, slotCount), donor, share);
-            fullestShares.add(donor);
+            donors.add(donor);
         }
+        fullestShares.addAll(donors);
         return share;
     }
 
@@ -90,7 +103,7 @@ final class TokenLayout {
                         .thenComparingLong(arc -> arc.tieBreaker));
     }
 
-    /** Returns half the change in the sum of squares of {@link #inheritedSlotCounts}, without its constant terms. */
+    /** Returns half the change in the sum of squares of {@link #inheritedSlotCounts}, less a bonus for length. */
     private long computeCost(Arc arc, int newSetIndex, long slotCount) {
         if (arc.previous.setIndex == newSetIndex) {
             return Long.MAX_VALUE;
@@ -101,7 +114,8 @@ final class TokenLayout {
         short[] previousCounts = inheritedSlotCounts[arc.previous.setIndex];
         long previousSlotCount = arc.previous.slotCount;
         return previousSlotCount * (previousCounts[newSetIndex] - previousCounts[arc.setIndex] + previousSlotCount)
-                - slotCount * inheritedSlotCounts[arc.setIndex][arc.next.setIndex];
+                - slotCount
+                        * (inheritedSlotCounts[arc.setIndex][arc.next.setIndex] + ARC_LENGTH_WEIGHT * arc.slotCount);
     }
 
     private void moveSlots(Arc arc, int slotCount, Share donor, Share recipient) {

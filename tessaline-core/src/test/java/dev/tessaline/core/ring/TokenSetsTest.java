@@ -54,7 +54,7 @@ class TokenSetsTest {
                 .flatMapToLong(sets -> Arrays.stream(sets.computeTokens(NodeId.NONE)))
                 .toArray();
 
-        assertThat(Arrays.hashCode(tokens)).isEqualTo(-300_390_399);
+        assertThat(Arrays.hashCode(tokens)).isEqualTo(-1057383457);
     }
 
     @Test
