@@ -35,9 +35,9 @@ final class CrashScenarios {
         killAndRestart("rack", getRack(1));
     }
 
-    /** Two nodes in different racks are two replicas of some keys. Either of them is enough to serve those again. */
+    /** Kills two replicas of some keys. Either of them is enough to serve those again. */
     void killTwoReplicas() throws IOException, InterruptedException {
-        List<NodeProcess> replicas = List.of(getRack(0).getFirst(), getRack(1).getFirst());
+        List<NodeProcess> replicas = findReplicas().subList(0, 2);
         load.avoidNodes(replicas);
         for (NodeProcess returning : replicas) {
             NodeProcess.killAll(replicas);
@@ -114,6 +114,15 @@ final class CrashScenarios {
         load.allowFailures(label + ", no source");
         load.restartAndSettle();
         load.allowFailuresUntilReadable(label + " catches up");
+    }
+
+    /** Returns the three nodes of one range. Nodes of different replica groups have no key in common. */
+    private List<NodeProcess> findReplicas() throws IOException, InterruptedException {
+        String table =
+                cluster.startCommand(cluster.getNode(0), "locate", "key").awaitSuccess(LocalCluster.START_TIMEOUT);
+        return cluster.getNodes().stream()
+                .filter(node -> table.lines().anyMatch(row -> row.startsWith(node.getName() + " ")))
+                .toList();
     }
 
     private List<NodeProcess> getRack(int index) {

@@ -92,7 +92,7 @@ final class Rebalancer {
         double reportedBytes = 0;
         double reportedFraction = 0;
         for (MemberStatus node : nodes) {
-            Long dataBytes = findMeasure(node, Measure.DATA_BYTES);
+            Long dataBytes = findMeasure(node, Measure.STORED_BYTES);
             if (dataBytes != null) {
                 reportedBytes += dataBytes;
                 reportedFraction += node.ownership();

@@ -1,5 +1,6 @@
 package dev.tessaline.server.cli;
 
+import dev.tessaline.core.health.OperatorText;
 import dev.tessaline.core.node.status.RebalanceShare;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.server.admin.AdminOperation;
@@ -53,7 +54,7 @@ final class RebalanceCommand extends ClientCommand {
         if (!ignoreDiskSpace && !fullNames.isEmpty()) {
             throw new CommandException(
                     "%s could run out of disk space, as --dry-run shows; add nodes or space, or pass --ignore-disk-space"
-                            .formatted(StatusFormatter.formatNames(fullNames)));
+                            .formatted(OperatorText.formatNames(fullNames)));
         }
         admin.executeOperation(AdminOperation.REBALANCE, plan.getFirst().rackName());
         return Optional.of("starting rack " + plan.getFirst().rackName());
@@ -84,10 +85,10 @@ final class RebalanceCommand extends ClientCommand {
                 share.rackName(),
                 TextTable.formatPercentage(share.sentFraction()),
                 TextTable.formatPercentage(share.receivedFraction()),
-                BackupJobRunner.formatSize(share.receivedBytes()),
+                OperatorText.formatBytes(share.receivedBytes()),
                 share.freeDiskBytes() == null
                         ? "unknown"
-                        : BackupJobRunner.formatSize(share.freeDiskBytes())
+                        : OperatorText.formatBytes(share.freeDiskBytes())
                                 + (share.exceedsFreeSpace() ? " (TOO LITTLE)" : "")));
         return table
                 + "\n\nDry run: shares are of all keys, and sizes are estimates. Racks would move one at a time. Nothing was changed.";

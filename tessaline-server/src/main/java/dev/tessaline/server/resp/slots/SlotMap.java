@@ -14,7 +14,7 @@ import java.util.Map;
  * clients the same map.
  *
  * <p>Slots are assigned in order. A candidate's score is the share of the slot's tokens that it replicates, less a penalty
- * for each slot that it already has, plus a bonus for continuing its run, which keeps the encoded map short.
+ * for each slot that it has per unit of weight, plus a bonus for continuing its run, which keeps the encoded map short.
  */
 public final class SlotMap {
     /** A node that is this fraction of its fair share ahead of another loses a slot that it fully replicates to it. */
@@ -37,7 +37,10 @@ public final class SlotMap {
     public static SlotMap compute(TokenMap tokenMap, List<Member> coordinators) {
         Map<NodeId, Candidate> candidates = new LinkedHashMap<>();
         coordinators.forEach(member -> candidates.put(member.id(), new Candidate(member)));
-        double fairShare = (double) KeyTokens.SLOT_COUNT / coordinators.size();
+        double fairShare = (double) KeyTokens.SLOT_COUNT
+                / coordinators.stream()
+                        .mapToInt(member -> member.tokens().getWeight())
+                        .sum();
         double coverageWeight = Math.max(MIN_TOLERANCE_SLOTS, IMBALANCE_TOLERANCE * fairShare);
         double runBonus = Math.min(MAX_RUN_BONUS_SLOTS, fairShare / RUNS_PER_NODE);
         List<Candidate> rotation = List.copyOf(candidates.values());
@@ -46,18 +49,18 @@ public final class SlotMap {
         for (int slot = 0; slot < KeyTokens.SLOT_COUNT; slot++) {
             // One node in turn competes without a replica, so that a slot always has a candidate.
             Candidate best = rotation.get(slot % rotation.size());
-            double bestScore = -best.slotCount;
+            double bestScore = -best.slotsPerWeight;
             for (Map.Entry<NodeId, Double> replica :
                     computeCoverage(tokenMap, slot).entrySet()) {
                 Candidate candidate = candidates.get(replica.getKey());
                 double bonus =
                         coverageWeight * replica.getValue() + (replica.getKey().equals(previous) ? runBonus : 0);
-                if (candidate != null && bonus - candidate.slotCount > bestScore) {
+                if (candidate != null && bonus - candidate.slotsPerWeight > bestScore) {
                     best = candidate;
-                    bestScore = bonus - candidate.slotCount;
+                    bestScore = bonus - candidate.slotsPerWeight;
                 }
             }
-            best.slotCount++;
+            best.slotsPerWeight += 1.0 / best.member.tokens().getWeight();
             previous = best.member.id();
             nodeBySlot.add(best.member);
         }
@@ -95,7 +98,7 @@ public final class SlotMap {
 
     private static final class Candidate {
         final Member member;
-        int slotCount;
+        double slotsPerWeight;
 
         Candidate(Member member) {
             this.member = member;

@@ -3,11 +3,17 @@ package dev.tessaline.server.resp.slots;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.ring.KeyTokens;
+import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.TestClusterView;
+import dev.tessaline.core.ring.TokenMap;
+import dev.tessaline.core.ring.TokenSets;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,6 +40,20 @@ class SlotMapTest {
         assertThat(slotCounts).hasSize(nodeCount);
         assertThat((double) Collections.max(slotCounts.values()))
                 .isLessThan(1.03 * KeyTokens.SLOT_COUNT / nodeCount + 3);
+    }
+
+    @Test
+    void givesSlotsInProportionToWeight() {
+        List<Member> members = new ArrayList<>(new TestClusterView(6).getMembers());
+        members.subList(3, 6).replaceAll(member -> member.withTokens(new TokenSets(256, List.of(1, 2, 3))));
+
+        SlotMap slotMap = SlotMap.compute(TokenMap.of(members), members);
+
+        assertThat(IntStream.range(0, KeyTokens.SLOT_COUNT)
+                        .mapToObj(slotMap::getNode)
+                        .filter(members.getLast()::equals)
+                        .count())
+                .isBetween(4000L, 4200L);
     }
 
     @Test
