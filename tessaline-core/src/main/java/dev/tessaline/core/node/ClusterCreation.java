@@ -12,14 +12,13 @@ import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.TokenAllocator;
 import dev.tessaline.core.ring.TokenMap;
-import dev.tessaline.core.ring.TokenSets;
+import dev.tessaline.core.ring.TokenSetAllocator;
 import dev.tessaline.core.runtime.Callback;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.stream.IntStream;
 
 /**
  * Reserves the founders, makes the genesis record and has every founder accept it. Founders fetch the record from
@@ -30,8 +29,6 @@ final class ClusterCreation {
     private static final int INVITES_PER_SOURCE = 6;
     private static final int MAX_INVITES_PER_ROUND = 200;
     private static final Duration ACCEPT_TIMEOUT = Duration.ofSeconds(90);
-
-    private static final int PEER_COUNT = Integer.getInteger("tessaline.peers", 2);
 
     private final ControlContext context;
     private final Discovery discovery;
@@ -118,8 +115,7 @@ final class ClusterCreation {
         ClusterIdentity cluster = new ClusterIdentity(
                 context.environment().random().nextLong(1, Long.MAX_VALUE), listRackNames(candidates));
         List<Member> founders = new ArrayList<>();
-        boolean grouped =
-                PEER_COUNT > 0 && context.localProcess().getSupportedLevel().isAtLeast(FeatureLevel.LEVEL_2);
+        boolean grouped = context.localProcess().getSupportedLevel().isAtLeast(FeatureLevel.LEVEL_2);
         int tokensPerSet =
                 candidates.stream().mapToInt(Candidate::tokenCount).max().orElseThrow();
         for (Candidate candidate : candidates) {
@@ -129,25 +125,10 @@ final class ClusterCreation {
                     0,
                     NodeState.NORMAL,
                     id -> grouped
-                            ? chooseSquareSets(
-                                    (int) founders.stream()
-                                            .filter(founder -> founder.rack() == rack)
-                                            .count(),
-                                    rack,
-                                    tokensPerSet)
+                            ? new TokenSetAllocator(founders, rack, tokensPerSet).chooseSets(candidate.weight())
                             : TokenAllocator.chooseTokens(TokenMap.of(founders), id, rack, candidate.tokenCount())));
         }
         return new ClusterRoster(cluster, founders, true);
-    }
-
-    private static TokenSets chooseSquareSets(int nodeIndex, int rack, int tokenCount) {
-        int side = PEER_COUNT / 2;
-        int line = nodeIndex % side;
-        IntStream cells = IntStream.range(0, side)
-                .map(step -> rack == 0 ? line * side + step : step * side + (line + step * (rack - 1)) % side);
-        return new TokenSets(
-                tokenCount / side,
-                cells.mapToObj(cell -> (nodeIndex - line) * side + cell).toList());
     }
 
     private void startDistribution(ClusterRoster genesis) {
