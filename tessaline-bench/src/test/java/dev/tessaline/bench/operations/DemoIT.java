@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -90,11 +91,21 @@ class DemoIT {
                 .hasSize(3)
                 .allSatisfy(node -> assertThat(node.getAsJsonObject().keySet())
                         .contains("name", "rack", "address", "state", "liveness", "generation", "ownership"));
-        assertThat(NodeHttp.fetchBody(demo.address(), "/status").map(JsonParser::parseString))
-                .hasValue(status);
+        JsonObject httpStatus = JsonParser.parseString(
+                        NodeHttp.fetchBody(demo.address(), "/status").orElseThrow())
+                .getAsJsonObject();
+        assertThat(removeMeasurements(httpStatus)).isEqualTo(removeMeasurements(status));
         assertThat(NodeHttp.fetchBody(demo.address(), "/metrics").orElseThrow())
                 .contains("tessaline_ready 1")
                 .doesNotContain("vehicle");
+    }
+
+    /** Removes the fields that differ from one request to the next. */
+    private static JsonObject removeMeasurements(JsonObject status) {
+        status.keySet().removeAll(Set.of("load", "problems"));
+        status.getAsJsonArray("nodes")
+                .forEach(node -> node.getAsJsonObject().keySet().removeAll(Set.of("load", "host")));
+        return status;
     }
 
     private static void checkJavaClients(NodeAddress address) throws IOException {

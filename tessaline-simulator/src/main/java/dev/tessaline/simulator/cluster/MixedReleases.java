@@ -1,6 +1,7 @@
 package dev.tessaline.simulator.cluster;
 
 import dev.tessaline.core.messaging.FeatureLevel;
+import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.simulator.check.Check;
 import dev.tessaline.simulator.check.CheckFailure;
@@ -27,7 +28,7 @@ public final class MixedReleases implements NodeObserver {
     private static final Duration LEVEL_RAISE_DURATION = Duration.ofSeconds(5);
 
     private final List<SimulatedNode> founders;
-    private final Set<SimulatedNode> upgradedNodes = new HashSet<>();
+    private final Set<NodeId> upgradedIds = new HashSet<>();
     private final Set<SimulatedNode> raisedNodes = new HashSet<>();
 
     private MixedReleases(SimulatedCluster cluster) {
@@ -40,6 +41,7 @@ public final class MixedReleases implements NodeObserver {
         cluster.awaitSettled();
         MixedReleases releases = new MixedReleases(cluster);
         cluster.getNodes().addObserver(releases);
+        cluster.getNetwork().addSendListener(releases::recordSender);
         cluster.getNetwork().drop(MixedReleases::isUnknownToOldRelease);
         return releases;
     }
@@ -57,7 +59,7 @@ public final class MixedReleases implements NodeObserver {
     }
 
     public void upgradeNode(SimulatedNode node) {
-        upgradedNodes.add(node);
+
         installRelease(node, FeatureLevel.LATEST);
     }
 
@@ -76,11 +78,18 @@ public final class MixedReleases implements NodeObserver {
             return;
         }
         for (SimulatedNode founder : founders) {
-            if (!upgradedNodes.contains(founder) && node.isRunning() && !node.isKnownDeparted(founder.getId())) {
+            if (!upgradedIds.contains(founder.getId()) && node.isRunning() && !node.isKnownDeparted(founder.getId())) {
                 throw new CheckFailure(
                         Check.FEATURE_LEVEL,
                         "%s raised the feature level before member %s was upgraded".formatted(node, founder));
             }
+        }
+    }
+
+    /** A member is upgraded once any of its processes, a clone's too, has spoken with the new release. */
+    private void recordSender(Packet packet) {
+        if (!runsOldRelease(packet.source())) {
+            upgradedIds.add(packet.stamp().nodeId());
         }
     }
 
