@@ -74,13 +74,33 @@ class PrunerTest {
             }));
             int backupCount = new Repository(store).listBackups().completeIds().size();
             assertThat(readBackup(store, null)).isEqualTo(createRecords(finished ? 1 : backupCount - 1));
-            boolean stoppedInCommit =
-                    backupCount == 1 && store.files.keySet().stream().anyMatch(name -> name.endsWith(".committing"));
 
             String id = createBackup(store, createRecords(2)).id();
             keepLatest(store);
-            assertThat(store.files.keySet()).allMatch(name -> stoppedInCommit || name.contains(id));
+            assertThat(store.files.keySet()).allMatch(name -> name.endsWith(".cancelled") || name.contains(id));
+            assertThat(new Repository(store).listBackups()).isEqualTo(new Repository.Listing(List.of(id), List.of()));
         }
+    }
+
+    @Test
+    void aManifestThatIsWrittenAfterItsDataWasPrunedIsVoid() throws Exception {
+        var pausedBackup = new Actor(view -> createBackup(view, createRecords(0)));
+        while (store.files.keySet().stream().noneMatch(name -> name.endsWith(".committing"))) {
+            pausedBackup.runSteps(1);
+        }
+        pausedBackup.runSteps(1);
+        String id = createBackup(store, createRecords(1)).id();
+        keepLatest(store);
+
+        pausedBackup.runSteps(Integer.MAX_VALUE);
+
+        assertThat(pausedBackup.outcome).contains("cancelled");
+        assertThat(store.files.keySet())
+                .filteredOn(name -> name.endsWith(".manifest"))
+                .hasSize(2);
+        assertThat(new Repository(store).listBackups().completeIds()).containsExactly(id);
+        keepLatest(store);
+        assertThat(store.files.keySet()).allMatch(name -> name.endsWith(".cancelled") || name.contains(id));
     }
 
     @Test

@@ -18,6 +18,7 @@ import java.util.regex.Pattern;
  * backups/ID.started      the backup is running or was interrupted; it lists the parts that it builds on
  * backups/ID.committing   the manifest that is about to be written
  * backups/ID.manifest     the backup is complete
+ * backups/ID.cancelled    the three files above are void, even if they are written later
  * data/ID/NODE/HEX.part   written by that node for that backup
  * data/ID/NODE/HEX.data
  * </pre>
@@ -30,6 +31,7 @@ public final class FileNames {
     public static final Comparator<String> ID_ORDER =
             Comparator.comparingLong(FileNames::getSequenceNumber).thenComparing(Comparator.naturalOrder());
 
+    private static final String CANCELLATION_SUFFIX = ".cancelled";
     private static final Pattern ID = Pattern.compile("[0-9]{6,18}-[0-9]{8}T[0-9]{6}Z-[0-9a-f]{8}");
     private static final Pattern NODE_FILE =
             Pattern.compile("data/(" + ID + ")/[A-Za-z0-9][A-Za-z0-9._-]*/[0-9a-f]{16}\\.(part|data)(\\.tmp)?");
@@ -47,7 +49,7 @@ public final class FileNames {
             return BACKUPS_DIRECTORY + backupId + getSuffix();
         }
 
-        /** Returns the ids of those of {@code fileNames} that are of this stage, oldest first. */
+        /** Returns the ids of those of {@code fileNames} that are of this stage and not cancelled, oldest first. */
         public List<String> findIds(Collection<String> fileNames) {
             return fileNames.stream()
                     .filter(name -> name.endsWith(getSuffix()))
@@ -55,6 +57,7 @@ public final class FileNames {
                             BACKUPS_DIRECTORY.length(),
                             name.length() - getSuffix().length()))
                     .filter(FileNames::isBackupId)
+                    .filter(id -> !fileNames.contains(getCancellationFileName(id)))
                     .sorted(ID_ORDER)
                     .toList();
         }
@@ -76,6 +79,22 @@ public final class FileNames {
 
     public static long getSequenceNumber(String backupId) {
         return Long.parseLong(backupId.substring(0, backupId.indexOf('-')));
+    }
+
+    public static String getCancellationFileName(String backupId) {
+        return BACKUPS_DIRECTORY + backupId + CANCELLATION_SUFFIX;
+    }
+
+    /** Returns those of {@code fileNames}, a listing of {@link #BACKUPS_DIRECTORY}, that a cancellation has made void. */
+    public static List<String> findVoidFiles(Collection<String> fileNames) {
+        return fileNames.stream()
+                .filter(name -> {
+                    Matcher id = ID.matcher(name.substring(BACKUPS_DIRECTORY.length()));
+                    return id.lookingAt()
+                            && !name.contains(CANCELLATION_SUFFIX)
+                            && fileNames.contains(getCancellationFileName(id.group()));
+                })
+                .toList();
     }
 
     public static String getDataDirectory(String backupId) {

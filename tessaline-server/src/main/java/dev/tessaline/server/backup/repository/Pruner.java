@@ -31,6 +31,9 @@ import java.util.concurrent.atomic.AtomicLong;
  *       later one has overtaken, whether it is interrupted or only slow, and then reads COMMITTING.
  *   <li>A data directory is created after its STARTED. A pruning lists the directories before it reads the stages.
  * </ul>
+ *
+ * <p>A backup that stopped after its last check may still write its manifest at any time. So its files are deleted only after a
+ * cancellation file, which stays, has made that manifest void.
  */
 public final class Pruner {
     private final ObjectStore store;
@@ -53,7 +56,7 @@ public final class Pruner {
         List<String> ids = Stage.MANIFEST.findIds(listStageFiles());
         Map<String, String> latestIdsByCluster = new HashMap<>();
         for (String id : ids) {
-            readClusterId(id).ifPresent(clusterId -> latestIdsByCluster.put(clusterId, id));
+            readClusterId(Stage.MANIFEST, id).ifPresent(clusterId -> latestIdsByCluster.put(clusterId, id));
         }
         return ids.stream()
                 .limit(Math.max(0, ids.size() - keepCount))
@@ -65,11 +68,11 @@ public final class Pruner {
     public long deleteBackups(List<String> oldIds) throws IOException {
         Set<String> stageFiles = listStageFiles();
         List<String> completeIds = Stage.MANIFEST.findIds(stageFiles);
-        for (String id : completeIds) {
-            if (!oldIds.contains(id)) {
-                // Nothing is deleted if a backup that is meant to remain cannot be read.
-                markUsedFiles(Stage.MANIFEST, id);
-            }
+        List<String> keptIds =
+                completeIds.stream().filter(id -> !oldIds.contains(id)).toList();
+        for (String id : keptIds) {
+            // Nothing is deleted if a backup that is meant to remain cannot be read.
+            markUsedFiles(Stage.MANIFEST, id);
         }
         for (String id : Stage.STARTED.findIds(stageFiles)) {
             if (!completeIds.isEmpty() && FileNames.ID_ORDER.compare(id, completeIds.getLast()) <= 0) {
@@ -79,7 +82,12 @@ public final class Pruner {
         for (String id : Stage.COMMITTING.findIds(stageFiles)) {
             if (completeIds.contains(id)) {
                 store.deleteFile(Stage.COMMITTING.getFileName(id));
+            } else if (precedesKeptBackups(id, keptIds)) {
+                store.writeFile(FileNames.getCancellationFileName(id), new byte[] {'\n'}, 1);
             }
+        }
+        for (String name : FileNames.findVoidFiles(listStageFiles())) {
+            store.deleteFile(name);
         }
         for (String id : oldIds) {
             store.deleteFile(Stage.MANIFEST.getFileName(id));
@@ -94,9 +102,20 @@ public final class Pruner {
         return deletedFileCount.get();
     }
 
-    private Optional<String> readClusterId(String id) throws IOException {
+    /** Returns whether the oldest of {@code keptIds} of its cluster is later than {@code committingId}, which may yet complete. */
+    private boolean precedesKeptBackups(String committingId, List<String> keptIds) throws IOException {
+        Optional<String> clusterId = readClusterId(Stage.COMMITTING, committingId);
+        for (String keptId : keptIds) {
+            if (clusterId.isPresent() && clusterId.equals(readClusterId(Stage.MANIFEST, keptId))) {
+                return FileNames.ID_ORDER.compare(committingId, keptId) < 0;
+            }
+        }
+        return false;
+    }
+
+    private Optional<String> readClusterId(Stage stage, String id) throws IOException {
         try {
-            return Optional.of(Manifest.read(store, Stage.MANIFEST, id).clusterId());
+            return Optional.of(Manifest.read(store, stage, id).clusterId());
         } catch (DamagedFileException _) {
             return Optional.empty();
         }

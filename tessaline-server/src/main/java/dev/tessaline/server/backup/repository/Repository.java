@@ -89,17 +89,24 @@ public final class Repository {
         manifest.write(store, Stage.COMMITTING);
         if (!store.hasFile(Stage.STARTED.getFileName(id))) {
             store.deleteFile(Stage.COMMITTING.getFileName(id));
-            throw new IOException("`backup prune` cancelled backup %s, because a later one is complete".formatted(id));
+            throw createCancellationError(id);
         }
         manifest.write(store, Stage.MANIFEST);
         store.deleteFile(Stage.COMMITTING.getFileName(id));
         store.deleteFile(Stage.STARTED.getFileName(id));
+        if (store.hasFile(FileNames.getCancellationFileName(id))) {
+            throw createCancellationError(id);
+        }
         return manifest;
     }
 
     /** Leaves the files of an unfinished backup to the next pruning. */
     public void abandonBackup(String id) throws IOException {
         store.deleteFile(Stage.STARTED.getFileName(id));
+    }
+
+    private static IOException createCancellationError(String id) {
+        return new IOException("`backup prune` cancelled backup %s, because a later one is complete".formatted(id));
     }
 
     /** A scheduled backup may run between the loss of a cluster and its restore, which takes the latest backup. */

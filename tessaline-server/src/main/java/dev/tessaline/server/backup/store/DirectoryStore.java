@@ -38,6 +38,8 @@ public final class DirectoryStore implements ObjectStore {
         Path temporaryFile = root.resolve(name + ".tmp");
         try {
             createDirectories(getParent(file));
+            // A pruning that was killed while it wrote a cancellation file writes the same name again.
+            Files.deleteIfExists(temporaryFile);
             try (FileChannel channel =
                     FileChannel.open(temporaryFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
                 Channels.newOutputStream(channel).write(contents, 0, length);
