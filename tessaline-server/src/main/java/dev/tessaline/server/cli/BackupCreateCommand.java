@@ -1,5 +1,6 @@
 package dev.tessaline.server.cli;
 
+import dev.tessaline.core.health.OperatorText;
 import dev.tessaline.server.backup.format.Manifest;
 import dev.tessaline.server.backup.job.BackupCluster;
 import dev.tessaline.server.client.NodeClient;
@@ -34,7 +35,7 @@ final class BackupCreateCommand extends ClientCommand {
                     .formatted(
                             backup.id(),
                             BackupJobRunner.describeContents(backup),
-                            BackupJobRunner.formatSize(backup.writtenBytes()));
+                            OperatorText.formatBytes(backup.writtenBytes()));
         });
     }
 }

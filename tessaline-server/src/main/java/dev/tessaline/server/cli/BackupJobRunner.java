@@ -1,5 +1,6 @@
 package dev.tessaline.server.cli;
 
+import dev.tessaline.core.health.OperatorText;
 import dev.tessaline.server.backup.format.Manifest;
 import dev.tessaline.server.backup.job.BackupJob;
 import dev.tessaline.server.backup.job.JobException;
@@ -42,10 +43,7 @@ final class BackupJobRunner {
     }
 
     static String describeContents(Manifest backup) {
-        return String.format(Locale.ROOT, "%,d keys, %s", backup.getKeyCount(), formatSize(backup.getRecordBytes()));
-    }
-
-    static String formatSize(long byteCount) {
-        return String.format(Locale.ROOT, "%,.1f MB", (double) byteCount / 1e6);
+        return String.format(
+                Locale.ROOT, "%,d keys, %s", backup.getKeyCount(), OperatorText.formatBytes(backup.getRecordBytes()));
     }
 }

@@ -1,5 +1,6 @@
 package dev.tessaline.server.cli;
 
+import dev.tessaline.core.health.OperatorText;
 import dev.tessaline.server.admin.Json;
 import dev.tessaline.server.backup.format.DamagedFileException;
 import dev.tessaline.server.backup.format.FileNames;
@@ -63,8 +64,8 @@ final class BackupListCommand implements Callable<Integer> {
                 row.startTime,
                 row.clusterId,
                 row.keyCount,
-                BackupJobRunner.formatSize(row.recordBytes),
-                BackupJobRunner.formatSize(row.writtenBytes)));
+                OperatorText.formatBytes(row.recordBytes),
+                OperatorText.formatBytes(row.writtenBytes)));
         return table.toString();
     }
 }
