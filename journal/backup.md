@@ -40,7 +40,9 @@ versions, so its first backup is incremental too.
 
 Locks need timeouts, and so clocks. Instead, each side writes before it reads (`Pruner`). An interrupted backup cannot be told from
 a slow one, so pruning cancels only one that a later backup has overtaken. A backup that is killed between its last two writes leaves
-a file that pins its data; removing that safely would need a conditional write.
+a file that pins its data. Deleting that file, or completing the backup for it, is unsafe: a paused command could write the manifest
+after the data is gone. Not every store has a conditional write. So pruning first writes a permanent cancellation file, which voids
+any manifest of that id. It waits until all kept backups are later, so a backup that completes meanwhile leaves no gap among them.
 
 A review pointed out that a nightly job would back up the empty successor of a lost cluster, and then prune the real backups. It now
 refuses the first, and keeps the last backup of each cluster.
@@ -54,6 +56,21 @@ The plan was to load files as a join does. But a joiner does not vote, and these
 | Ordinary writes | Everything passes through the log and compactions. The preload, which does that, reached 88-108 MB/s per node with no other load. |
 | Refuse clients until the restore ends | Not built. It is simpler, and no client would find a key absent that is about to arrive. But a fleet could not report for the whole restore, and an abandoned one would lock the cluster. |
 | Load table files into voting replicas | Built: 192 MB/s per node with no load, verifying included. It needs the three rules in `RangeRestore`. |
+
+### Reads of keys that are not loaded
+
+At first such a key read as absent, which a client cannot tell from a deletion, and an export silently omitted it.
+
+| Option | Verdict |
+|---|---|
+| The coordinator refuses reads while it has the marker | Wrong: a node that has just joined coordinates without one. It would also refuse loaded ranges. |
+| Refuse only reads that find no record | Wrong: a late report would be returned although the backup has a later one. |
+| A replica refuses value queries and scans of the ranges that it has not loaded | Built. Any quorum then consists of complete copies. It costs a read one volatile load. Writes query only headers, so they go on. |
+
+The marker was local, so replacing every node removed it. A transfer's source now describes its unfinished restore, and the receiver
+persists the marker before it merges. The source does so only for unloaded ranges; otherwise a move that races with the end of a
+restore would leave a marker behind. The abandonment after 24 hours turned errors into absent keys, so only an operator abandons now.
+Loaded ranges are not persisted, so a restart refuses more than it must.
 
 ## Undoing an overwrite
 

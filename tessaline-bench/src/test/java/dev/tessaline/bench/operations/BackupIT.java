@@ -8,6 +8,7 @@ import static dev.tessaline.bench.operations.ProgramResult.TIMEOUT;
 import static dev.tessaline.bench.operations.ProgramResult.formatHostFlag;
 import static dev.tessaline.bench.operations.ProgramResult.runTessaline;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessaline.bench.cluster.AdminCommand;
 import dev.tessaline.bench.cluster.ClusterSettings;
@@ -21,6 +22,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -55,7 +57,9 @@ class BackupIT {
         try (Jedis jedis = connect(cluster.getNode(0))) {
             jedis.set("{trips}:1", "changed");
             jedis.del("session:1");
-            assertThat(runBackup("create").assertSuccess()).contains("2,999 keys", " 0.0 MB written");
+            assertThat(runBackup("create").assertSuccess())
+                    .contains("2,999 keys")
+                    .containsPattern(" [1-4]?[0-9](\\.[0-9])? kB written");
             assertThat(runTessaline("backup", "prune", "--from", location, "--keep=1")
                             .assertSuccess())
                     .contains("Deleted 1 backups");
@@ -106,13 +110,11 @@ class BackupIT {
         cluster.close();
 
         startCluster(4, SLOW_STREAMING_FLAG);
-        AdminCommand restore = cluster.startCommand(cluster.getNode(0), "backup", "restore", "--from=" + location);
-        Polling.waitUntil(
-                "the restore loads", TIMEOUT, () -> restore.readOutput().contains("restoring"));
-        restore.process().destroyForcibly().waitFor();
+        interruptRestore("restoring");
         NodeProcess.killAll(cluster.getNodes());
         cluster.startStoppedNodes();
         cluster.waitUntilSettled(TIMEOUT);
+        assertReadsRefused();
         runBackup("create").assertFailure(1, "has an unfinished restore");
         runBackup("restore").assertSuccess();
 
@@ -122,6 +124,44 @@ class BackupIT {
             sendReport(jedis, "vehicle:1", EVENT_TIME_MILLIS - 1, "late");
         }
         assertThat(exportKeys(cluster.getNode(0))).hasSize(3000).isEqualTo(expectedLines);
+    }
+
+    @Test
+    void anInterruptedRestoreRefusesReadsUntilItIsAbandoned() throws Exception {
+        startCluster(4);
+        BackupData.writeKeys(cluster.getNode(0));
+        runBackup("create").assertSuccess();
+        cluster.close();
+        startCluster(3, "--stream-rate=1m");
+
+        interruptRestore("verifying");
+        assertReadsRefused();
+
+        assertThat(runTessaline("backup", "abandon-restore", formatHostFlag(cluster.getNode(0)))
+                        .assertSuccess())
+                .contains("Abandoned the restore of backup 000001-");
+        assertThat(exportKeys(cluster.getNode(0))).isEmpty();
+    }
+
+    private void interruptRestore(String activityName) throws Exception {
+        AdminCommand restore = cluster.startCommand(cluster.getNode(0), "backup", "restore", "--from=" + location);
+        Polling.waitUntil(
+                "the command is " + activityName,
+                TIMEOUT,
+                () -> restore.readOutput().contains(activityName));
+        restore.process().destroyForcibly().waitFor();
+    }
+
+    private void assertReadsRefused() {
+        try (Jedis jedis = connect(cluster.getNode(0))) {
+            List<ThrowingCallable> reads = List.of(
+                    () -> jedis.get("vehicle:1"),
+                    () -> jedis.mget("vehicle:1", "session:1"),
+                    () -> jedis.exists("vehicle:1"),
+                    () -> jedis.ttl("session:1"),
+                    () -> jedis.scan("0"));
+            reads.forEach(read -> assertThatThrownBy(read).hasMessageStartingWith("NOTREADY the restore"));
+        }
     }
 
     private void startCluster(int nodeCount, String... startArguments) throws Exception {

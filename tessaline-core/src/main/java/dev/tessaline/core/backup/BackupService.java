@@ -36,7 +36,7 @@ public final class BackupService {
                 context.rate(),
                 StreamingRate.Policy.DEFERRABLE,
                 context.copy().getStore()::isBacklogged);
-        this.restore = new LocalRestore(context, repair.getRestoreMarker(), barrier);
+        this.restore = new LocalRestore(context, context.copy().getRestoreMarker(), barrier);
         this.replacers = replacers;
     }
 

@@ -6,6 +6,7 @@ import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.repair.persistence.RestoreMarker;
 import dev.tessaline.core.repair.protocol.PurgeProtocol;
 import dev.tessaline.core.repair.protocol.RepairException;
+import dev.tessaline.core.repair.protocol.UnfinishedRestore;
 import dev.tessaline.core.repair.pull.PullContext;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
@@ -14,9 +15,11 @@ import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.DataPlaneBarrier;
 import dev.tessaline.core.store.Page;
 import dev.tessaline.core.store.RecordHeader;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * loop. The loaded ranges are not persisted: after a restart the node loads them again, which changes nothing.
  */
 public final class LocalRestore {
+    /** A node that has loaded its ranges is idle while the others load theirs. */
+    private static final Duration LOADED_IDLE_TIMEOUT = Duration.ofHours(1);
+
     private final PullContext context;
     private final RestoreMarker marker;
     private final DataPlaneBarrier barrier;
@@ -43,7 +49,7 @@ public final class LocalRestore {
 
     /** Returns the {@code initialPurgedRound} of the unfinished restore, or 0 if there is none. */
     public long getInitialPurgedRound() {
-        return getBackupId() == null ? 0 : marker.getInitialPurgedRound();
+        return marker.getInitialPurgedRound();
     }
 
     /** Returns the highest round whose tombstones this node may have erased. */
@@ -56,15 +62,23 @@ public final class LocalRestore {
 
     /** Reports a restore that is unfinished and not making progress. */
     public Optional<Problem> findProblem(String nodeName) {
+        BooleanSupplier loaded =
+                () -> getLoadedRanges().containsAll(context.copy().findRanges(RangeSet.ALL, ReplicaState::voting));
         return Optional.ofNullable(getBackupId())
-                .filter(_ -> !marker.isActive()
-                        && !getLoadedRanges()
-                                .containsAll(context.copy().findRanges(RangeSet.ALL, ReplicaState::voting)))
+                .filter(_ -> loaded.getAsBoolean() ? !marker.wasActiveWithin(LOADED_IDLE_TIMEOUT) : !marker.isActive())
                 .map(id -> new Problem(
                         ProblemKind.RESTORE_UNFINISHED,
                         nodeName,
                         "%s may hold only a part of backup %s".formatted(nodeName, id),
-                        "repeat `tessaline backup restore --id %s`".formatted(id)));
+                        "repeat `tessaline backup restore --id %s`, or accept the missing keys with `tessaline backup abandon-restore`"
+                                .formatted(id)));
+    }
+
+    /** Counts the verification of a file of {@code backupId} as progress of its restore. */
+    public void recordVerification(String backupId) {
+        if (backupId.equals(getBackupId())) {
+            marker.recordActivity();
+        }
     }
 
     /** Tells whether this node holds no record, not even a tombstone. */
@@ -85,7 +99,7 @@ public final class LocalRestore {
         if (getPurgedRound() > initialPurgedRound) {
             onDurable.onComplete(new RepairException("this node has purged tombstones since the restore began"));
         } else if (otherId == null || otherId.equals(backupId)) {
-            marker.set(backupId, initialPurgedRound, onDurable);
+            marker.set(new UnfinishedRestore(backupId, initialPurgedRound), onDurable);
         } else {
             onDurable.onComplete(new RepairException("the restore of backup %s is unfinished".formatted(otherId)));
         }
@@ -124,9 +138,10 @@ public final class LocalRestore {
 
     public void finish(String backupId, Completion onDurable) {
         if (backupId.equals(getBackupId())) {
+            // Clearing comes first, so that the aborted ranges stay readable.
+            marker.clear(onDurable);
             rangeRestores.forEach(restore -> restore.abort(new RepairException("the restore has finished")));
             rangeRestores.clear();
-            marker.clear(onDurable);
         } else {
             onDurable.onComplete(null);
         }

@@ -127,7 +127,9 @@ public final class RangeReader implements LocalCopy.Writer {
 
     private <T> Callback<T> checkAfterRead(Callback<T> callback) {
         Consumer<T> onRead = result -> {
-            if (open && caughtUp) {
+            if (context.copy().getLoadFence().refusesReads(getRanges())) {
+                callback.onFailure(new RepairException("range %s has an unfinished restore".formatted(range)));
+            } else if (open && caughtUp) {
                 callback.onSuccess(result);
             } else {
                 callback.onFailure(new RepairException("this node no longer holds range %s".formatted(range)));

@@ -81,6 +81,9 @@ public final class RangeRestore implements LocalCopy.Writer {
     public void finish(Completion completion) {
         commitLoad(Completions.continueWith(completion, () -> {
             finished = true;
+            if (!isAborted()) {
+                context.copy().getLoadFence().allowReads(getRanges());
+            }
             completion.onComplete(abortCause);
         }));
     }
@@ -99,6 +102,9 @@ public final class RangeRestore implements LocalCopy.Writer {
 
     @Override
     public void abort(Exception cause) {
+        if (finished && abortCause == null && marker.getEpoch() == markerEpoch) {
+            context.copy().getLoadFence().refuseReads(getRanges());
+        }
         abortCause = cause;
         closeLoad();
         context.copy().removeWriter(this);

@@ -78,7 +78,7 @@ public final class RepairService {
         this.pulls = PullContext.create(streaming, environment, peers, copy, rate);
         this.sharedRanges = new SharedRanges(localProcess, publishedRanges);
         this.transfers = new TransferManager(pulls, sendThrottle);
-        this.restoreMarker = new RestoreMarker(storage.metadata, environment);
+        this.restoreMarker = copy.getRestoreMarker();
     }
 
     /** Starts to serve peers, to follow them, and to purge. */
@@ -142,10 +142,6 @@ public final class RepairService {
 
     public SharedRanges getSharedRanges() {
         return sharedRanges;
-    }
-
-    public RestoreMarker getRestoreMarker() {
-        return restoreMarker;
     }
 
     /** Comparisons wait meanwhile, since they would only find the records that are about to arrive. */

@@ -1,5 +1,6 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.store.Key;
@@ -10,10 +11,12 @@ import java.util.function.Consumer;
 
 /**
  * Keeps out the writes that could hide a record while a {@link RecordLoader} commits it. Such a write is refused, and its
- * sender repeats it. The control loop changes the fence; any thread reads it.
+ * sender repeats it. Also refuses reads of the ranges that a restore has yet to load.
+ * The control loop changes the fence; any thread reads it.
  */
 public final class LoadFence {
     private volatile List<Commit> commits = List.of();
+    private volatile RangeSet unloadedRanges = RangeSet.EMPTY;
 
     private record Commit(TokenRange range, long maxTimestampMicros) {}
 
@@ -30,6 +33,26 @@ public final class LoadFence {
                 && running.stream()
                         .anyMatch(commit -> commit.range.contains(key.getToken())
                                 && value.version().timestampMicros() <= commit.maxTimestampMicros);
+    }
+
+    public void refuseReads(RangeSet ranges) {
+        RangeSet previous = unloadedRanges;
+        unloadedRanges = previous.union(ranges);
+    }
+
+    public void allowReads(RangeSet ranges) {
+        RangeSet previous = unloadedRanges;
+        unloadedRanges = previous.subtract(ranges);
+    }
+
+    /** Returns whether reads of any token of {@code ranges} are refused. */
+    public boolean refusesReads(RangeSet ranges) {
+        return !unloadedRanges.intersect(ranges).isEmpty();
+    }
+
+    boolean refusesRead(long token) {
+        RangeSet unloaded = unloadedRanges;
+        return !unloaded.isEmpty() && unloaded.contains(token);
     }
 
     private void updateCommits(Consumer<List<Commit>> update) {

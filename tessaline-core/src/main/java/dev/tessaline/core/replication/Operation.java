@@ -62,12 +62,18 @@ abstract class Operation {
         batch.reserveReadBytes(valueBytes, refusal -> {
             if (refusal == null) {
                 repeatQuery();
-            } else if (isPossiblyApplied()) {
-                batch.failAfterStore();
             } else {
-                batch.complete(request -> request.call().onFailure(refusal));
+                handleQueryRefusal(refusal);
             }
         });
+    }
+
+    final void handleQueryRefusal(Exception refusal) {
+        if (isPossiblyApplied()) {
+            batch.failAfterStore();
+        } else {
+            batch.complete(request -> request.call().onFailure(refusal));
+        }
     }
 
     /** Queries again after a purge fence refused a store, unless the time for queries is up. */

@@ -61,6 +61,11 @@ final class QueryRound extends Round {
             operation.handleQueryResult(QueryResult.of(pair));
             return;
         }
+        if (QuorumRule.isAwaitingRestore(replies)) {
+            finish();
+            operation.handleQueryRefusal(RequestException.createNotRestoredError());
+            return;
+        }
         for (ReplicaReply reply : replies) {
             if (reply.body() instanceof ReplyBody.TooLarge(int valueBytes)) {
                 finish();

@@ -112,4 +112,15 @@ final class QuorumRule {
         }
         return null;
     }
+
+    /** Returns whether two racks have yet to restore the range, so that no query quorum exists. */
+    static boolean isAwaitingRestore(List<ReplicaReply> replies) {
+        int rackMask = 0;
+        for (ReplicaReply reply : replies) {
+            if (reply.body() == ReplyBody.Status.NOT_RESTORED) {
+                rackMask |= 1 << reply.rack();
+            }
+        }
+        return Integer.bitCount(rackMask) > 1;
+    }
 }

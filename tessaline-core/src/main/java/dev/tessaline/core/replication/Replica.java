@@ -10,6 +10,7 @@ import dev.tessaline.core.replication.protocol.ReplyMessage;
 import dev.tessaline.core.replication.protocol.StateCache;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.IntervalSnapshot;
+import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
@@ -147,7 +148,12 @@ public final class Replica {
         if (attempt.state.acceptsQueries()) {
             long lastToken =
                     ranges.getSnapshot().getInterval(attempt.token).range().last();
-            scanKeys(new TokenRange(attempt.token, lastToken), scan.recordCount() + 1, attempt);
+            var range = new TokenRange(attempt.token, lastToken);
+            if (loadFence.refusesReads(RangeSet.of(range))) {
+                attempt.reply(ReplyBody.Status.NOT_RESTORED);
+            } else {
+                scanKeys(range, scan.recordCount() + 1, attempt);
+            }
         } else {
             attempt.replyNotOwner();
         }
@@ -250,6 +256,8 @@ public final class Replica {
         void start() {
             if (!state.acceptsQueries()) {
                 replyNotOwner();
+            } else if (query.isValueRequested() && loadFence.refusesRead(token)) {
+                reply(ReplyBody.Status.NOT_RESTORED);
             } else if (query.isValueRequested() && query.knownVersion() == null) {
                 readValue();
             } else {

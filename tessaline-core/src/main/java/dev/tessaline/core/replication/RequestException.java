@@ -11,7 +11,7 @@ public final class RequestException extends Exception {
         NOQUORUM("no majority of the key's replicas answered in time; this attempt was not applied"),
         /** The request has waited too long for room in the node's byte budget. The request was not applied. */
         OVERLOADED("the node is overloaded; this attempt was not applied"),
-        /** The node does not serve yet, or has no exact cluster time. The request was not applied. */
+        /** The node does not serve yet or has no exact cluster time, or the range is not restored yet. The request was not applied. */
         NOTREADY("this node is starting or does not belong to a cluster yet;"
                 + " 'tessaline status' shows whether it needs 'tessaline init' or the --seeds of a cluster"),
 
@@ -52,6 +52,13 @@ public final class RequestException extends Exception {
                 Kind.NOTREADY,
                 "this command needs cluster time, but no two reachable racks agree on the time;"
                         + " 'tessaline status' names the clocks that differ");
+    }
+
+    static RequestException createNotRestoredError() {
+        return new RequestException(
+                Kind.NOTREADY,
+                "the restore of a backup has not loaded this range yet; this attempt was not applied."
+                        + " If 'tessaline backup restore' is not running, repeat it");
     }
 
     public Kind getKind() {

@@ -139,6 +139,9 @@ final class ScanOperation {
                 finish();
                 mergeReplies((ReplyBody.Scanned) pair.first().body(), (ReplyBody.Scanned)
                         pair.second().body());
+            } else if (QuorumRule.isAwaitingRestore(replies)) {
+                finish();
+                reportFailure(RequestException.createNotRestoredError());
             }
         }
 

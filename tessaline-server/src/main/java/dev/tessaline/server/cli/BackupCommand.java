@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
             BackupListCommand.class,
             BackupVerifyCommand.class,
             BackupRestoreCommand.class,
+            BackupAbandonRestoreCommand.class,
             BackupPruneCommand.class
         })
 final class BackupCommand {}

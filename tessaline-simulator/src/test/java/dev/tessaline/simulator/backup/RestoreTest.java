@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.backup.KeyReplacer;
 import dev.tessaline.core.backup.LocalRestore;
+import dev.tessaline.core.backup.RangeReader;
 import dev.tessaline.core.backup.RangeRestore;
 import dev.tessaline.core.replication.ClientCall;
+import dev.tessaline.core.replication.Coordinator;
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.ReplicationSettings;
 import dev.tessaline.core.replication.Versions;
@@ -53,7 +55,7 @@ class RestoreTest {
 
     @ParameterizedTest
     @MethodSource("getSeeds")
-    void everyReplicaGetsEveryRecordAndNoReadGoesBackDespiteCrashesWipesAndMoves(long seed) {
+    void everyReplicaGetsEveryRecordAndNoReadMissesAKeyDespiteCrashesWipesAndMoves(long seed) {
         beginRestore(seed, 6);
         RandomGenerator random = cluster.getSimulation().createRandom();
         Scheduler scheduler = cluster.getSimulation().getScheduler();
@@ -70,7 +72,7 @@ class RestoreTest {
         Set<Key> seenKeys = new HashSet<>();
         for (int index = 0; index < 600; index++) {
             Key readKey = records.get(random.nextInt(records.size() / 2)).key();
-            scheduler.schedule(Duration.ofMillis(random.nextInt(8000)), () -> checkMonotonicRead(readKey, seenKeys));
+            scheduler.schedule(Duration.ofMillis(random.nextInt(8000)), () -> checkRestoredRead(readKey, seenKeys));
         }
 
         driver.complete();
@@ -83,6 +85,51 @@ class RestoreTest {
         }
         assertThat(seenKeys).isNotEmpty();
         cluster.verifyFinalState();
+    }
+
+    @Test
+    void readsFailUntilTwoReplicasHaveLoadedTheirRange() {
+        beginRestore(1, 3);
+        sendReport(EVENT_TIME_MILLIS - 1);
+        assertReadsRefused("a1");
+        cluster.getNodes().getAllNodes().forEach(SimulatedNode::restart);
+        cluster.awaitSettled();
+        assertReadsRefused("a1");
+
+        List.of("b1", "c1").forEach(name -> driver.startLoads(cluster.getNode(name)));
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(readKey(key)).isEqualTo(value);
+    }
+
+    @Test
+    void readsStillFailAfterEveryNodeWasReplaced() {
+        beginRestore(1, 3);
+        List.of("a2", "b2", "c2").forEach(cluster::join);
+        cluster.awaitSettled();
+        List.of("a1", "b1", "c1").forEach(cluster::leave);
+        cluster.awaitSettled();
+        assertReadsRefused("a2");
+
+        for (String name : List.of("a2", "b2", "c2")) {
+            cluster.getNode(name).restartWithDisk(SimulatedDisk::wipe);
+            cluster.awaitSettled();
+        }
+        assertReadsRefused("a2");
+
+        driver.complete();
+        assertThat(collectReadFailures("a2")).isEmpty();
+    }
+
+    @Test
+    void aBackupCannotReadARangeThatIsNotLoaded() {
+        beginRestore(1, 3);
+        RangeReader reader = cluster.getNode("a1").getNode().getBackupService().openReader(TokenRange.ALL);
+        List<Exception> failures = new ArrayList<>();
+        reader.catchUp(() -> {}, _ -> reader.scanRecords(null, Callback.of(_ -> {}, failures::add)));
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(failures).singleElement().asString().contains("unfinished restore");
     }
 
     @Test
@@ -156,7 +203,9 @@ class RestoreTest {
         cluster.runFor(Duration.ofSeconds(1));
 
         assertThat(failures).hasSize(3).doesNotContainNull();
-        assertThat(readKey(key)).isNull();
+        assertThat(cluster.getNodes().getAllNodes())
+                .extracting(node -> node.getStoredValue(key))
+                .containsOnlyNulls();
     }
 
     @Test
@@ -199,15 +248,26 @@ class RestoreTest {
         driver.begin();
     }
 
-    private void checkMonotonicRead(Key readKey, Set<Key> seenKeys) {
-        boolean seen = seenKeys.contains(readKey);
+    private void assertReadsRefused(String nodeName) {
+        assertThat(collectReadFailures(nodeName))
+                .hasSize(2)
+                .allSatisfy(failure -> assertThat(failure).hasMessageContaining("has not loaded this range"));
+    }
+
+    /** Sends one read and one scan. */
+    private List<Exception> collectReadFailures(String nodeName) {
+        List<Exception> failures = new ArrayList<>();
+        Coordinator coordinator = cluster.getNode(nodeName).getNode().getCoordinator(0);
+        coordinator.get(key, createCall(nodeName, Callback.of(_ -> {}, failures::add)));
+        coordinator.scan(Long.MIN_VALUE, 10, createCall(nodeName, Callback.of(_ -> {}, failures::add)));
+        cluster.runFor(ReplicationSettings.DEFAULT.requestTimeout().multipliedBy(2));
+        return failures;
+    }
+
+    private void checkRestoredRead(Key readKey, Set<Key> seenKeys) {
         Consumer<VersionedValue> onRead = result -> {
-            assertThat(result != null || !seen)
-                    .as("key %s still has the value that was read", readKey)
-                    .isTrue();
-            if (result != null) {
-                seenKeys.add(readKey);
-            }
+            assertThat(result).as("key %s", readKey).isEqualTo(value);
+            seenKeys.add(readKey);
         };
         cluster.getNode("c1").getNode().getCoordinator(0).get(readKey, createCall("c1", Callback.of(onRead, _ -> {})));
     }

@@ -8,6 +8,7 @@ import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.repair.persistence.ChangeLogGaps;
 import dev.tessaline.core.repair.persistence.CursorTable;
 import dev.tessaline.core.repair.persistence.PurgeBoundsTable;
+import dev.tessaline.core.repair.persistence.RestoreMarker;
 import dev.tessaline.core.repair.protocol.CopyState;
 import dev.tessaline.core.repair.protocol.FingerprintCache;
 import dev.tessaline.core.repair.protocol.Fingerprints;
@@ -48,6 +49,7 @@ public final class LocalCopy {
     private final ChangeFeed feed;
     private final RangeLoads loads;
     private final LoadFence loadFence = new LoadFence();
+    private final RestoreMarker restoreMarker;
     private final PublishedRanges publishedRanges;
     private final Metrics.Counter receivedBytes;
     private final Metrics.Counter receivedRecords;
@@ -85,6 +87,7 @@ public final class LocalCopy {
         this.gaps = new ChangeLogGaps(metadata);
         this.feed = new ChangeFeed(store, gaps, environment.clock(), settings);
         this.loads = new RangeLoads(store, gaps, environment);
+        this.restoreMarker = new RestoreMarker(metadata, environment.clock(), loadFence);
         Metrics metrics = environment.metrics();
         this.receivedBytes =
                 metrics.registerCounter("streaming_received_bytes", "Record bytes received by transfers and repair");
@@ -114,6 +117,10 @@ public final class LocalCopy {
 
     public LoadFence getLoadFence() {
         return loadFence;
+    }
+
+    public RestoreMarker getRestoreMarker() {
+        return restoreMarker;
     }
 
     public RangeLoads getLoads() {

@@ -1,8 +1,10 @@
 package dev.tessaline.core.repair.persistence;
 
-import dev.tessaline.core.runtime.Cancellable;
+import dev.tessaline.core.repair.protocol.UnfinishedRestore;
+import dev.tessaline.core.replication.LoadFence;
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Completion;
-import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.core.store.MetadataStore;
 import dev.tessaline.core.wire.WireReader;
@@ -11,42 +13,45 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Records that the restore of a backup into an empty cluster has begun and not finished. It lets that restore be repeated
- * although the node has records by then, and it suspends purging. Confined to the control loop.
+ * although the node has records by then, suspends purging, and refuses reads of the ranges that this process has not loaded.
+ * Confined to the control loop.
  */
 public final class RestoreMarker {
-    /** A restore that nobody continues for this long is abandoned, so that tombstones do not pile up for ever. */
-    public static final Duration ABANDON_TIMEOUT = Duration.ofHours(24);
-
     private static final Duration ACTIVITY_TIMEOUT = Duration.ofSeconds(30);
     private static final String KEY = "repair/v1/restore";
 
     private final MetadataStore metadata;
-    private final Environment environment;
-    private @Nullable String backupId;
-    private long initialPurgedRound;
-    private Cancellable abandonTimer = () -> {};
+    private final Clock clock;
+    private final LoadFence fence;
+    private @Nullable UnfinishedRestore restore;
     private boolean durable;
     private long epoch;
+    private long writeCount;
     private long lastActivityNanos;
 
-    public RestoreMarker(MetadataStore metadata, Environment environment) {
+    public RestoreMarker(MetadataStore metadata, Clock clock, LoadFence fence) {
         this.metadata = metadata;
-        this.environment = environment;
+        this.clock = clock;
+        this.fence = fence;
         byte[] stored = metadata.load(KEY).get(KEY);
         if (stored != null) {
-            var reader = new WireReader(stored);
-            this.backupId = reader.readString();
-            this.initialPurgedRound = reader.readVarLong();
+            this.restore = UnfinishedRestore.decode(new WireReader(stored));
+            fence.refuseReads(RangeSet.ALL);
         }
     }
 
     public @Nullable String getBackupId() {
-        return backupId;
+        return restore == null ? null : restore.backupId();
     }
 
-    /** Returns the highest purged round of the cluster when the restore began. Valid while there is a backup id. */
+    /** Returns {@link UnfinishedRestore#initialPurgedRound}, or 0 if no restore is unfinished. */
     public long getInitialPurgedRound() {
-        return initialPurgedRound;
+        return restore == null ? 0 : restore.initialPurgedRound();
+    }
+
+    /** Returns the restore that has yet to load a part of {@code ranges}, if any. */
+    public @Nullable UnfinishedRestore findUnfinishedRestore(RangeSet ranges) {
+        return fence.refusesReads(ranges) ? restore : null;
     }
 
     /** Returns a number that changes whenever the marker is cleared. */
@@ -55,33 +60,37 @@ public final class RestoreMarker {
     }
 
     public boolean isDurable(String expectedId) {
-        return durable && expectedId.equals(backupId);
+        return durable && expectedId.equals(getBackupId());
     }
 
     /** Returns whether the restore is making progress, rather than interrupted. */
     public boolean isActive() {
-        return backupId != null && environment.clock().getTimeNanos() - lastActivityNanos < ACTIVITY_TIMEOUT.toNanos();
+        return wasActiveWithin(ACTIVITY_TIMEOUT);
     }
 
-    /** Restarts both timeouts. */
+    public boolean wasActiveWithin(Duration duration) {
+        return restore != null && clock.getTimeNanos() - lastActivityNanos < duration.toNanos();
+    }
+
     public void recordActivity() {
-        lastActivityNanos = environment.clock().getTimeNanos();
-        abandonTimer.cancel();
-        if (backupId != null) {
-            abandonTimer = environment.loop().schedule(ABANDON_TIMEOUT, this::abandonRestore);
-        }
+        lastActivityNanos = clock.getTimeNanos();
     }
 
-    public void set(String newBackupId, long newInitialPurgedRound, Completion onDurable) {
-        backupId = newBackupId;
-        initialPurgedRound = newInitialPurgedRound;
+    /** Records {@code newRestore}, unless a restore is recorded already. */
+    public void set(UnfinishedRestore newRestore, Completion onDurable) {
+        if (restore == null) {
+            restore = newRestore;
+            fence.refuseReads(RangeSet.ALL);
+        }
         recordActivity();
+        if (durable) {
+            onDurable.onComplete(null);
+            return;
+        }
+        writeCount++;
         long writeEpoch = epoch;
         var batch = new MetadataBatch();
-        batch.put(KEY, writer -> {
-            writer.writeString(newBackupId);
-            writer.writeVarLong(newInitialPurgedRound);
-        });
+        batch.put(KEY, restore);
         metadata.write(batch, failure -> {
             durable |= failure == null && epoch == writeEpoch;
             onDurable.onComplete(failure);
@@ -91,23 +100,15 @@ public final class RestoreMarker {
     public void clear(Completion onDurable) {
         durable = false;
         epoch++;
+        long writeNumber = ++writeCount;
         var batch = new MetadataBatch();
         batch.delete(KEY);
         metadata.write(batch, failure -> {
-            if (failure == null) {
-                backupId = null;
+            if (failure == null && writeCount == writeNumber) {
+                restore = null;
+                fence.allowReads(RangeSet.ALL);
             }
-            recordActivity();
             onDurable.onComplete(failure);
         });
-    }
-
-    private void abandonRestore() {
-        environment
-                .log()
-                .warn(
-                        "abandoning the restore of backup %s, which has not continued for %d hours; this node may hold only a part of it"
-                                .formatted(backupId, ABANDON_TIMEOUT.toHours()));
-        clear(_ -> {});
     }
 }

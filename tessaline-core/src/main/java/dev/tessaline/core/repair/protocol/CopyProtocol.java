@@ -47,16 +47,22 @@ public final class CopyProtocol {
      *
      * @param cursors how far the source has followed the other owners of the ranges that it votes on
      * @param transferring whether the source is busy with a transfer, which background comparisons give way to
+     * @param unfinishedRestore the restore that has yet to load a part of the ranges. It is omitted if null, as it is below level 2.
      */
     public record Description(
-            List<Interval<CopyState>> states, ChangeCursor head, List<PeerCursors> cursors, boolean transferring)
+            List<Interval<CopyState>> states,
+            ChangeCursor head,
+            List<PeerCursors> cursors,
+            boolean transferring,
+            @Nullable UnfinishedRestore unfinishedRestore)
             implements Encodable {
         static Description decode(WireReader reader) {
             return new Description(
                     Intervals.decode(reader, CopyState::decode),
                     ChangeCursor.decode(reader),
                     reader.readList(PeerCursors::decode),
-                    reader.readBoolean());
+                    reader.readBoolean(),
+                    reader.getRemainingBytes() == 0 ? null : UnfinishedRestore.decode(reader));
         }
 
         @Override
@@ -65,6 +71,9 @@ public final class CopyProtocol {
             head.encode(writer);
             writer.writeList(cursors);
             writer.writeBoolean(transferring);
+            if (unfinishedRestore != null) {
+                unfinishedRestore.encode(writer);
+            }
         }
     }
 

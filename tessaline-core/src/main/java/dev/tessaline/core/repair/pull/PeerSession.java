@@ -13,6 +13,7 @@ import dev.tessaline.core.repair.protocol.RecordBatch;
 import dev.tessaline.core.repair.protocol.RepairException;
 import dev.tessaline.core.repair.protocol.ThrottledReply;
 import dev.tessaline.core.repair.protocol.ThrottledRequest;
+import dev.tessaline.core.repair.protocol.UnfinishedRestore;
 import dev.tessaline.core.ring.IntervalSnapshot;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
@@ -125,7 +126,17 @@ public final class PeerSession implements LocalCopy.Writer {
 
     /** Like {@link #call}, for a request that the peer answers from memory, so that its timeout need not grow. */
     public void requestDescription(RangeSet describedRanges, Consumer<CopyProtocol.Description> onReply) {
-        call(CopyProtocol.DESCRIBE, describedRanges, context.settings().requestTimeout(), onReply);
+        call(CopyProtocol.DESCRIBE, describedRanges, context.settings().requestTimeout(), description -> {
+            UnfinishedRestore restore = description.unfinishedRestore();
+            if (restore != null && priority == Priority.TRANSFER) {
+                // A copy of a partly restored range is partial too, so it must not vote without the marker.
+                context.copy()
+                        .getRestoreMarker()
+                        .set(restore, failure -> continueIfOpen(failure, () -> onReply.accept(description)));
+            } else {
+                onReply.accept(description);
+            }
+        });
     }
 
     /** Runs {@code step} when the throttle allows. The end of the session releases the permit if the step has not. */

@@ -107,7 +107,8 @@ public final class RecordSource {
                 states,
                 copy.getStore().getChangeCursor(),
                 cursors,
-                transferring.getAsBoolean() || copy.getFeed().isBeforeLastGap());
+                transferring.getAsBoolean() || copy.getFeed().isBeforeLastGap(),
+                copy.getRestoreMarker().findUnfinishedRestore(ranges));
     }
 
     private ProbeReply answerProbe(NodeId peer, Probe probe) {

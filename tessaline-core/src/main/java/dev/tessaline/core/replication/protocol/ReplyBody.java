@@ -103,7 +103,9 @@ public sealed interface ReplyBody extends Encodable {
         /** The storage engine reported an error. A store may or may not take effect. */
         STORAGE_FAILED,
         /** The store was refused because it is late, or its coordinator's time is behind. Since level 2. */
-        DEADLINE_PASSED;
+        DEADLINE_PASSED,
+        /** The read or scan was refused because a restore has yet to load its range. Since level 2. */
+        NOT_RESTORED;
 
         private static final int TAG = 1;
 

@@ -45,7 +45,8 @@ class RepairCodecsTest {
                             STATES,
                             CURSOR,
                             List.of(new PeerCursors(new NodeId(1), List.of(new RangeCursor(RangeSet.ALL, CURSOR)))),
-                            true),
+                            true,
+                            new UnfinishedRestore("backup", 7)),
                     CopyProtocol.Description::decode),
             new Sample(
                     new CopyProtocol.ChunkRequest(new ScanPosition(RangeSet.ALL, KEY), 99),

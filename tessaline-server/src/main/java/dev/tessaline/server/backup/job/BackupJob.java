@@ -77,14 +77,32 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
 
     /** Loads {@code backup} into a cluster that is empty, or that has an unfinished restore of it. */
     public void restoreCluster(BackupCluster cluster, Manifest backup) throws IOException, InterruptedException {
-        checkRestorable(cluster, backup);
-        verifyOnNodes(cluster, backup);
-        long initialPurgedRound = checkRestorable(cluster, backup);
+        Collection<ReplicaSummary> summaries = inspectMembers(cluster);
+        long initialPurgedRound = checkRestorable(summaries, backup);
         var beginRequest = new BackupRequest(BackupRequest.Kind.BEGIN_RESTORE, backup.id(), initialPurgedRound, null);
         sendToAllMembers(cluster, beginRequest);
+        try {
+            verifyOnNodes(cluster, backup);
+        } catch (JobException failure) {
+            if (findRestoringIds(summaries).isEmpty()
+                    && inspectMembers(cluster).stream().allMatch(ReplicaSummary::empty)) {
+                // The cluster is as it was, so it may take another backup.
+                finishRestore(cluster, backup.id());
+            }
+            throw failure;
+        }
         var phase = new LoadPhase(cluster, new TaskTemplate(Task.Kind.LOAD, location, backup), beginRequest);
         new PhaseRunner(cluster, phase, progress).runUntilDone("restoring");
-        sendToAllMembers(cluster, new BackupRequest(BackupRequest.Kind.FINISH_RESTORE, backup.id(), 0, null));
+        finishRestore(cluster, backup.id());
+    }
+
+    /** Ends every unfinished restore, so that the keys that it has not loaded read as absent. Returns the backup ids. */
+    public static List<String> abandonRestores(BackupCluster cluster) throws IOException {
+        List<String> backupIds = findRestoringIds(inspectMembers(cluster));
+        for (String backupId : backupIds) {
+            finishRestore(cluster, backupId);
+        }
+        return backupIds;
     }
 
     /** Gives the keys of {@code backup} that match {@code pattern} the state that they have there. */
@@ -108,13 +126,24 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
         }
     }
 
-    /** Returns the highest purged round of the cluster while it was empty. */
-    private static long checkRestorable(BackupCluster cluster, Manifest backup) throws IOException {
-        Collection<ReplicaSummary> summaries = sendToAllMembers(cluster, new BackupRequest(BackupRequest.Kind.INSPECT));
-        List<String> restoringIds = summaries.stream()
+    private static void finishRestore(BackupCluster cluster, String backupId) throws IOException {
+        sendToAllMembers(cluster, new BackupRequest(BackupRequest.Kind.FINISH_RESTORE, backupId, 0, null));
+    }
+
+    private static Collection<ReplicaSummary> inspectMembers(BackupCluster cluster) throws IOException {
+        return sendToAllMembers(cluster, new BackupRequest(BackupRequest.Kind.INSPECT));
+    }
+
+    private static List<String> findRestoringIds(Collection<ReplicaSummary> summaries) {
+        return summaries.stream()
                 .flatMap(summary -> Stream.ofNullable(summary.restoringId()))
                 .distinct()
                 .toList();
+    }
+
+    /** Returns the highest purged round of the cluster while it was empty. */
+    private static long checkRestorable(Collection<ReplicaSummary> summaries, Manifest backup) {
+        List<String> restoringIds = findRestoringIds(summaries);
         for (String id : restoringIds) {
             if (!id.equals(backup.id())) {
                 throw new JobException(
@@ -140,7 +169,7 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
             throw new JobException(
                     "nodes that joined since this restore began, or that have finished or abandoned it, have purged tombstones, "
                             + "so repeating it could restore keys that clients have deleted; nothing was loaded. If keys are missing, "
-                            + "restore into a new cluster, or replace current values with --match PATTERN");
+                            + "restore into a new cluster, or run `tessaline backup abandon-restore` and replace current values with --match PATTERN");
         }
         return initialPurgedRound;
     }
@@ -153,7 +182,7 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
                     cluster.refreshMembers(), member -> summaries.add(cluster.fetchSummary(member, request)));
         } catch (IOException failure) {
             throw new IOException(
-                    "%s%nA restore without --match needs every node; repeat it when all are up."
+                    "%s%nRunning or abandoning a restore without --match needs every node; repeat the command when all are up."
                             .formatted(failure.getMessage()),
                     failure);
         }

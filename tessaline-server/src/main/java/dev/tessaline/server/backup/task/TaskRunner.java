@@ -115,7 +115,10 @@ final class TaskRunner implements AutoCloseable {
             case VERIFY -> {
                 List<String> damage = new ArrayList<>();
                 for (PartSummary part : task.parts()) {
-                    damage.addAll(PartVerifier.findDamage(store, part, file -> control.pace(file.sizeBytes())));
+                    damage.addAll(PartVerifier.findDamage(store, part, file -> {
+                        control.runOnControlLoop(() -> service.getRestore().recordVerification(task.backupId()));
+                        control.pace(file.sizeBytes());
+                    }));
                 }
                 yield new TaskStatus.Result(null, damage, KeyReplacer.Result.EMPTY);
             }
