@@ -6,15 +6,19 @@ import dev.tessaline.server.storage.format.LogEntry;
 import dev.tessaline.server.storage.memory.TokenHash;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /**
  * Maps each key in the log to the position of its latest entry.
  *
- * <p>Each hash slot has its own table with linear probing, so growing a table takes microseconds and a range scan visits
- * only the tables of its range. A cell is two longs: the token, and a reference, which is the position with two flags in
+ * <p>Each hash slot has its own table with linear probing, and a large table is split by token ({@link TableDirectory}). So
+ * growing a table takes microseconds, and a page of a scan visits few cells, however many keys share a hash tag.
+ *
+ * <p>A cell is two longs: the token, and a reference, which is the position with two flags in
  * its low bits, or 0 in an empty cell. Keys of equal token have a cell each, and the caller tells them apart. A cell whose
  * position is before the head of the log has expired and counts as absent, so a checkpoint removes nothing.
  *
@@ -34,17 +38,27 @@ final class HotIndex {
     /** A table of one cell, which is replaced before its first insertion. */
     private static final long[] EMPTY_TABLE = new long[CELL_LENGTH];
 
-    private final AtomicReferenceArray<long[]> tables = new AtomicReferenceArray<>(KeyTokens.SLOT_COUNT);
-    private final int[] occupiedCounts = new int[KeyTokens.SLOT_COUNT];
-    private int sweepSlot;
+    /** A table with this many keys is split instead of grown. */
+    private static final int MIN_SPLIT_COUNT = 2048;
+    /** The tables of a directory are merged once they have fewer keys than this together. */
+    private static final int MAX_MERGE_COUNT = MIN_SPLIT_COUNT / 4;
+
+    private static final int MAX_TABLES_PER_SWEEP = 16;
+
+    private final TableDirectory root = TableDirectory.createRoot();
+    private long sweepToken = Long.MIN_VALUE;
+
+    /** The token of each key from the start of a range to {@code lastToken}. */
+    @SuppressWarnings("ArrayRecordComponent") // A result is never compared, and boxing its tokens would slow scans.
+    record TableTokens(long[] sortedTokens, long lastToken) {}
 
     HotIndex() {
-        IntStream.range(0, KeyTokens.SLOT_COUNT).forEach(slot -> tables.set(slot, EMPTY_TABLE));
+        IntStream.range(0, root.getEntryCount()).forEach(index -> root.setTable(index, EMPTY_TABLE, 0));
     }
 
     /** Returns the first unexpired position of {@code token} that {@code matcher} accepts, or {@link #NOT_FOUND}. */
     long find(long token, long head, LongPredicate matcher) {
-        long[] table = tables.get(KeyTokens.getSlot(token));
+        long[] table = root.findTable(token);
         for (int cell = getHomeCell(table, token); ; cell = getNextCell(table, cell)) {
             long reference = getReference(table, cell);
             if (reference == 0) {
@@ -56,21 +70,21 @@ final class HotIndex {
         }
     }
 
-    /** Returns the position in the first cell that a search for {@code token} visits. It has no branch to mispredict. */
+    /** Returns the position in the first cell that a search for {@code token} visits. No branch depends on that cell. */
     long peekHomeCell(long token) {
-        long[] table = tables.getPlain(KeyTokens.getSlot(token));
+        long[] table = root.findTable(token);
         return table[getHomeCell(table, token) + 1] & POSITION_MASK;
     }
 
     /** Indexes {@code entry}, in place of the position of the same key, which {@code matcher} recognizes. */
     void put(LogEntry entry, long position, long head, LongPredicate matcher) {
         long token = entry.getToken();
-        int slot = KeyTokens.getSlot(token);
-        ensureSpace(slot, head);
-        long[] table = tables.get(slot);
+        TableDirectory directory = ensureSpace(token, head);
+        int index = directory.getIndex(token);
+        long[] table = directory.getTable(index);
         int cell = chooseCell(table, token, head, matcher);
         if (table[cell + 1] == 0) {
-            occupiedCounts[slot]++;
+            directory.addOccupiedCount(index, 1);
         }
         long flags = (entry.hasValue() ? VALUE_FLAG : 0) | (entry.isPurgeCandidate() ? PURGE_CANDIDATE_FLAG : 0);
         table[cell] = token;
@@ -80,46 +94,78 @@ final class HotIndex {
     /** Removes the keys in {@code range}, and returns how many there were. */
     int removeRange(TokenRange range, long head) {
         int removedCount = 0;
-        for (int slot = KeyTokens.getSlot(range.first()); slot <= KeyTokens.getSlot(range.last()); slot++) {
-            if (occupiedCounts[slot] > 0) {
-                removedCount += countCells(tables.get(slot), head, VALUE_FLAG, range::contains);
-                rebuild(slot, head, token -> !range.contains(token));
+        for (TableDirectory.Leaf leaf : listLeaves(range)) {
+            TableDirectory directory = root.findDirectory(leaf.range().first());
+            int index = directory.getIndex(leaf.range().first());
+            if (directory.getOccupiedCount(index) > 0) {
+                removedCount += countCells(leaf.table(), head, VALUE_FLAG, range::contains);
+                buildTable(directory, index, head, token -> !range.contains(token), leaf.table());
             }
         }
         return removedCount;
     }
 
-    /** Shrinks the next table in turn if most of its cells have expired. */
-    void sweepNextTable(long head) {
-        sweepSlot = (sweepSlot + 1) % KeyTokens.SLOT_COUNT;
-        if (countCells(tables.get(sweepSlot), head, 0, _ -> true) < occupiedCounts[sweepSlot] / 4) {
-            rebuild(sweepSlot, head, _ -> true);
+    /** Sweeps the next slot in turn, or its next tables if it has many. */
+    void sweepNextTables(long head) {
+        int slot = KeyTokens.getSlot(sweepToken);
+        for (int count = 0; count < MAX_TABLES_PER_SWEEP && KeyTokens.getSlot(sweepToken) == slot; count++) {
+            sweepNextTable(head);
         }
     }
 
-    /** Returns the lowest tokens of {@code range} that are in the slot of its first token. */
-    TokenWindow collectTokens(TokenRange range, long head, boolean purgeCandidatesOnly) {
-        int slot = KeyTokens.getSlot(range.first());
-        long[] table = tables.get(slot);
+    /** Shrinks a table if most of its cells have expired, and merges the tables of a nearly empty directory. */
+    private void sweepNextTable(long head) {
+        TableDirectory directory = root.findDirectory(sweepToken);
+        int index = directory.getIndex(sweepToken);
+        long[] table = directory.getTable(index);
+        if (countCells(table, head, 0, _ -> true) < directory.getOccupiedCount(index) / 4) {
+            buildTable(directory, index, head, _ -> true, table);
+        }
+        TableDirectory parent = directory.getParent();
+        if (parent != null && index == directory.getEntryCount() - 1 && canMergeTables(directory, head)) {
+            long[][] tables = IntStream.rangeClosed(0, index)
+                    .mapToObj(directory::getTable)
+                    .toArray(long[][]::new);
+            buildTable(parent, parent.getIndex(sweepToken), head, _ -> true, tables);
+            // The merged table is swept next, so that its directory can be merged in the same cycle.
+            return;
+        }
+        // After the last table, this overflows to the first token of the ring.
+        sweepToken = directory.getRange(index).last() + 1;
+    }
+
+    /** Returns the tokens of {@code range} that are in the table of its first token. */
+    TableTokens collectTokens(TokenRange range, long head, boolean purgeCandidatesOnly) {
+        TableDirectory.Leaf leaf = root.findLeaf(range.first());
+        long[] table = leaf.table();
+        long[] tokens = new long[table.length / CELL_LENGTH];
+        int count = 0;
         long requiredFlags = purgeCandidatesOnly ? PURGE_CANDIDATE_FLAG : 0;
-        var window = new TokenWindow(
-                range.first(),
-                Math.min(range.last(), KeyTokens.getSlotRange(slot).last()));
         for (int cell = 0; cell < table.length; cell += CELL_LENGTH) {
             long reference = getReference(table, cell);
             long token = table[cell];
-            if (window.covers(token) && isMatch(reference, head, requiredFlags)) {
-                window.add(token);
+            if (isMatch(reference, head, requiredFlags) && range.contains(token)) {
+                tokens[count++] = token;
             }
         }
-        return window;
+        long[] sortedTokens = Arrays.copyOf(tokens, count);
+        Arrays.sort(sortedTokens);
+        return new TableTokens(sortedTokens, Math.min(range.last(), leaf.range().last()));
     }
 
     /** Returns the number of keys whose latest entry is a value. */
     long countValues(long head) {
-        return IntStream.range(0, KeyTokens.SLOT_COUNT)
-                .mapToLong(slot -> countCells(tables.get(slot), head, VALUE_FLAG, _ -> true))
+        return listLeaves(TokenRange.ALL).stream()
+                .mapToLong(leaf -> countCells(leaf.table(), head, VALUE_FLAG, _ -> true))
                 .sum();
+    }
+
+    private List<TableDirectory.Leaf> listLeaves(TokenRange range) {
+        List<TableDirectory.Leaf> leaves = new ArrayList<>(List.of(root.findLeaf(range.first())));
+        while (leaves.getLast().range().last() < range.last()) {
+            leaves.add(root.findLeaf(leaves.getLast().range().last() + 1));
+        }
+        return leaves;
     }
 
     /** Returns the key's own cell, or else the first expired or empty cell of its probe sequence. */
@@ -136,22 +182,50 @@ final class HotIndex {
         return expiredCell < 0 ? cell : expiredCell;
     }
 
-    private void ensureSpace(int slot, long head) {
-        int cellCount = tables.get(slot).length / CELL_LENGTH;
-        if (occupiedCounts[slot] >= cellCount * 3L / 4) {
-            clearExpiredCells(slot, head);
-            if (occupiedCounts[slot] >= cellCount * 11L / 16) {
-                rebuild(slot, head, _ -> true);
+    /** Returns the directory of the table for {@code token}, which then has room for another key. */
+    private TableDirectory ensureSpace(long token, long head) {
+        TableDirectory directory = root.findDirectory(token);
+        int index = directory.getIndex(token);
+        long[] table = directory.getTable(index);
+        int cellCount = table.length / CELL_LENGTH;
+        if (directory.getOccupiedCount(index) >= cellCount * 3L / 4) {
+            clearExpiredCells(directory, index, head);
+            if (directory.getOccupiedCount(index) >= cellCount * 11L / 16) {
+                if (directory.getOccupiedCount(index) >= MIN_SPLIT_COUNT && directory.canCreateChild()) {
+                    return splitTable(directory, index, head);
+                }
+                buildTable(directory, index, head, _ -> true, table);
             }
         }
+        return directory;
+    }
+
+    private static TableDirectory splitTable(TableDirectory directory, int index, long head) {
+        TableDirectory child = directory.createChild(index);
+        for (int childIndex = 0; childIndex < child.getEntryCount(); childIndex++) {
+            buildTable(child, childIndex, head, child.getRange(childIndex)::contains, directory.getTable(index));
+        }
+        directory.setChild(index, child);
+        return child;
+    }
+
+    private static boolean canMergeTables(TableDirectory directory, long head) {
+        int count = 0;
+        for (int index = 0; index < directory.getEntryCount() && count < MAX_MERGE_COUNT; index++) {
+            if (!directory.hasTable(index)) {
+                return false;
+            }
+            count += countCells(directory.getTable(index), head, 0, _ -> true);
+        }
+        return count < MAX_MERGE_COUNT;
     }
 
     /**
      * Empties the expired cells that are in no key's probe sequence. A steady turnover of keys then allocates no tables,
      * which the collector would copy in its pauses.
      */
-    private void clearExpiredCells(int slot, long head) {
-        long[] table = tables.get(slot);
+    private static void clearExpiredCells(TableDirectory directory, int index, long head) {
+        long[] table = directory.getTable(index);
         int emptyCell = 0;
         while (table[emptyCell + 1] != 0) {
             emptyCell += CELL_LENGTH;
@@ -165,23 +239,28 @@ final class HotIndex {
                         Math.max(probedLength, Math.floorMod(cell - getHomeCell(table, table[cell]), table.length));
             } else if (table[cell + 1] != 0 && probedLength < 0) {
                 LONGS.setRelease(table, cell + 1, 0L);
-                occupiedCounts[slot]--;
+                directory.addOccupiedCount(index, -1);
             }
         }
     }
 
-    private void rebuild(int slot, long head, LongPredicate tokenFilter) {
-        long[] oldTable = tables.get(slot);
-        int count = countCells(oldTable, head, 0, tokenFilter);
+    /** Sets an entry of {@code directory} to a new table with the unexpired cells that {@code tokenFilter} accepts. */
+    private static void buildTable(
+            TableDirectory directory, int index, long head, LongPredicate tokenFilter, long[]... oldTables) {
+        int count = 0;
+        for (long[] oldTable : oldTables) {
+            count += countCells(oldTable, head, 0, tokenFilter);
+        }
         long[] table = new long[CELL_LENGTH * (2 * count + MIN_CELL_COUNT)];
-        for (int oldCell = 0; oldCell < oldTable.length; oldCell += CELL_LENGTH) {
-            if (isMatch(oldTable[oldCell + 1], head, 0) && tokenFilter.test(oldTable[oldCell])) {
-                int cell = chooseCell(table, oldTable[oldCell], head, _ -> false);
-                System.arraycopy(oldTable, oldCell, table, cell, CELL_LENGTH);
+        for (long[] oldTable : oldTables) {
+            for (int oldCell = 0; oldCell < oldTable.length; oldCell += CELL_LENGTH) {
+                if (isMatch(oldTable[oldCell + 1], head, 0) && tokenFilter.test(oldTable[oldCell])) {
+                    int cell = chooseCell(table, oldTable[oldCell], head, _ -> false);
+                    System.arraycopy(oldTable, oldCell, table, cell, CELL_LENGTH);
+                }
             }
         }
-        occupiedCounts[slot] = count;
-        tables.set(slot, table);
+        directory.setTable(index, table, count);
     }
 
     private static int countCells(long[] table, long head, long requiredFlags, LongPredicate tokenFilter) {

@@ -137,7 +137,7 @@ public final class HotStore implements Closeable {
 
     /** Frees a little of the index's expired space. For the commit thread. */
     public void sweepIndex() {
-        index.sweepNextTable(log.getHead());
+        index.sweepNextTables(log.getHead());
     }
 
     /**
@@ -222,20 +222,20 @@ public final class HotStore implements Closeable {
         int count = 0;
         TokenRange remaining = range;
         while (true) {
-            TokenWindow window = index.collectTokens(remaining, log.getHead(), purgeCandidatesOnly);
-            long[] sorted = window.getSortedTokens();
+            HotIndex.TableTokens table = index.collectTokens(remaining, log.getHead(), purgeCandidatesOnly);
+            long[] sorted = table.sortedTokens();
             for (int tokenIndex = 0; tokenIndex < sorted.length; tokenIndex++) {
                 if (tokenIndex == 0 || sorted[tokenIndex] != sorted[tokenIndex - 1]) {
                     tokens.add(sorted[tokenIndex]);
                     count++;
                 }
             }
-            if (count >= minCount || window.getLast() == range.last()) {
+            if (count >= minCount || table.lastToken() == range.last()) {
                 return new TokenRun(
-                        new TokenRange(range.first(), window.getLast()),
+                        new TokenRange(range.first(), table.lastToken()),
                         tokens.build().iterator());
             }
-            remaining = new TokenRange(window.getLast() + 1, range.last());
+            remaining = new TokenRange(table.lastToken() + 1, range.last());
         }
     }
 
