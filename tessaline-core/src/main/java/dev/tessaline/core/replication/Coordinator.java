@@ -5,6 +5,7 @@ import dev.tessaline.core.messaging.MessageDispatcher;
 import dev.tessaline.core.messaging.Transport;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.ring.ClusterView;
+import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.runtime.Metrics;
@@ -108,8 +109,8 @@ public final class Coordinator implements KeyValueService {
     }
 
     @Override
-    public void scan(long firstToken, int recordCount, ClientCall<ScanPage> call) {
-        new ScanOperation(rounds, clusterClock, this, call).start(firstToken, recordCount);
+    public void scan(TokenRange range, int recordCount, ClientCall<ScanPage> call) {
+        new ScanOperation(rounds, clusterClock, this, range, call).start(recordCount);
     }
 
     private long getQueryDeadlineNanos(ClientCall<?> write) {

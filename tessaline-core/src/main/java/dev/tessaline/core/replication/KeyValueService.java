@@ -1,5 +1,6 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
 import java.time.Duration;
@@ -34,8 +35,8 @@ public interface KeyValueService {
     void restoreReport(Key key, EventTimeWrite report, ClientCall<Boolean> call);
 
     /**
-     * Lists keys in token order from {@code firstToken}, examining about {@code recordCount} records, or fewer with long keys. A page holds
+     * Lists the first keys of {@code range} in token order, examining about {@code recordCount} records, or fewer with long keys. A page holds
      * every key of its tokens that had a value throughout the call, and none that had no value throughout it.
      */
-    void scan(long firstToken, int recordCount, ClientCall<ScanPage> call);
+    void scan(TokenRange range, int recordCount, ClientCall<ScanPage> call);
 }

@@ -2,6 +2,7 @@ package dev.tessaline.core.replication;
 
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.replication.protocol.ReplyBody;
+import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.store.Key;
@@ -32,6 +33,7 @@ final class ScanOperation {
     private final RoundTable rounds;
     private final ClusterClock clusterClock;
     private final KeyValueService service;
+    private final TokenRange range;
     private final long startNanos;
     private final ClientCall<ScanPage> call;
     private final List<Key> keys = new ArrayList<>();
@@ -41,20 +43,26 @@ final class ScanOperation {
     private Cancellable deadlineTimer = () -> {};
     private boolean failed;
 
-    ScanOperation(RoundTable rounds, ClusterClock clusterClock, KeyValueService service, ClientCall<ScanPage> call) {
+    ScanOperation(
+            RoundTable rounds,
+            ClusterClock clusterClock,
+            KeyValueService service,
+            TokenRange range,
+            ClientCall<ScanPage> call) {
         this.rounds = rounds;
         this.clusterClock = clusterClock;
         this.service = service;
+        this.range = range;
         this.startNanos = rounds.getTimeNanos();
         this.call = call;
     }
 
-    void start(long firstToken, int recordCount) {
+    void start(int recordCount) {
         remainingRecordCount = Math.clamp(recordCount, 1, ReplicaRequest.Scan.MAX_RECORD_COUNT);
         // One timer bounds the page, because its rounds and reads start at different times.
         deadlineTimer = rounds.getLoop()
                 .schedule(Duration.ofNanos(Math.max(0, call.getDeadlineNanos() - startNanos)), this::reportTimeout);
-        scanRange(firstToken);
+        scanRange(range.first());
     }
 
     private void scanRange(long firstToken) {
@@ -62,7 +70,7 @@ final class ScanOperation {
     }
 
     private void mergeReplies(ReplyBody.Scanned first, ReplyBody.Scanned second) {
-        long lastToken = Math.min(first.lastToken(), second.lastToken());
+        long lastToken = Math.min(range.last(), Math.min(first.lastToken(), second.lastToken()));
         Map<Key, List<RecordHeader>> copiesByKey = Stream.concat(first.headers().stream(), second.headers().stream())
                 .filter(header -> header.key().getToken() <= lastToken)
                 .collect(Collectors.groupingBy(RecordHeader::key, LinkedHashMap::new, Collectors.toList()));
@@ -70,7 +78,7 @@ final class ScanOperation {
         copiesByKey.forEach((key, copies) -> classifyKey(key, copies, now));
         remainingRecordCount -=
                 copiesByKey.keySet().stream().mapToInt(Key::getScanWeight).sum();
-        if (lastToken != Long.MAX_VALUE
+        if (lastToken != range.last()
                 && remainingRecordCount > 0
                 && rounds.getTimeNanos() - startNanos < PAGE_DURATION_NANOS) {
             scanRange(lastToken + 1);

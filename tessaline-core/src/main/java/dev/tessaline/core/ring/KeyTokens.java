@@ -27,7 +27,7 @@ public final class KeyTokens {
     public static int computeSlot(byte[] key) {
         int start = findByte(key, '{', 0) + 1;
         int end = findByte(key, '}', start);
-        if (end >= key.length || end == start) {
+        if (!isHashTag(key, start, end)) {
             start = 0;
             end = key.length;
         }
@@ -36,6 +36,16 @@ public final class KeyTokens {
             crc = (crc << 8) ^ CRC16_TABLE[((crc >>> 8) ^ key[index]) & 0xFF];
         }
         return crc & (SLOT_COUNT - 1);
+    }
+
+    /** Returns whether {@code key} has a hash tag. Every key that starts with it is then in the same slot. */
+    public static boolean hasHashTag(byte[] key) {
+        int start = findByte(key, '{', 0) + 1;
+        return isHashTag(key, start, findByte(key, '}', start));
+    }
+
+    private static boolean isHashTag(byte[] key, int start, int end) {
+        return end < key.length && end > start;
     }
 
     public static int getSlot(long token) {

@@ -1,5 +1,8 @@
 package dev.tessaline.server.resp;
 
+import dev.tessaline.core.ring.KeyTokens;
+import dev.tessaline.core.ring.TokenRange;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +53,20 @@ public final class GlobPattern {
             }
         }
         return (states[finalState / Long.SIZE] & (1L << finalState)) != 0;
+    }
+
+    /** Returns the hash slot that the pattern's literal prefix implies for every matching key, or else the whole ring. */
+    public TokenRange getTokenRange() {
+        ByteArrayOutputStream literals = new ByteArrayOutputStream();
+        int index = 0;
+        while (index < pattern.length && pattern[index] != '*' && pattern[index] != '?' && pattern[index] != '[') {
+            index = matchElement(index, (byte) 0).endIndex;
+            literals.write(pattern[index - 1]);
+        }
+        byte[] prefix = literals.toByteArray();
+        return index == pattern.length || KeyTokens.hasHashTag(prefix)
+                ? KeyTokens.getSlotRange(KeyTokens.computeSlot(prefix))
+                : TokenRange.ALL;
     }
 
     /** Returns whether any state remains. */

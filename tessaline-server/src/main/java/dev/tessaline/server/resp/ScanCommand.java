@@ -4,6 +4,7 @@ import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.ScanPage;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
+import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.server.resp.limits.OperationBudget;
 import dev.tessaline.server.resp.protocol.CommandException;
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * {@code SCAN cursor [MATCH pattern] [COUNT count] [TYPE type]} over the whole cluster. A cursor is the unsigned distance
- * of the next token from the start of the ring, so any node can continue a scan.
+ * of the next token from the start of the ring, so any node can continue a scan. A pattern that implies a hash slot
+ * restricts the scan to that slot.
  */
 final class ScanCommand extends OperationGroup<ScanPage> {
     /** Redis uses 10, but here each page costs a round trip to two replicas and a seek on each. */
@@ -24,7 +26,7 @@ final class ScanCommand extends OperationGroup<ScanPage> {
     private static final int MAX_PATTERN_BYTES = 256;
 
     private @Nullable GlobPattern pattern;
-    private long firstToken;
+    private TokenRange range = TokenRange.ALL;
     private int recordCount = DEFAULT_COUNT;
     private boolean matchesStrings = true;
 
@@ -37,10 +39,16 @@ final class ScanCommand extends OperationGroup<ScanPage> {
     }
 
     private void start() {
-        firstToken = parseCursor() ^ Long.MIN_VALUE;
+        long firstToken = parseCursor() ^ Long.MIN_VALUE;
         for (int index = 2; index < request.getArgumentCount(); index += 2) {
             parseOption(index);
         }
+        TokenRange patternRange = pattern == null ? TokenRange.ALL : pattern.getTokenRange();
+        if (firstToken > patternRange.last()) {
+            request.complete(formatPage(0, List.of()));
+            return;
+        }
+        range = new TokenRange(Math.max(firstToken, patternRange.first()), patternRange.last());
         // A scan reads every key, so it runs after the connection's earlier commands and before its later ones.
         request.getConnection().suspendDispatchUntilComplete(request);
         request.getConnection().getOperations().submitGroup(this);
@@ -65,7 +73,7 @@ final class ScanCommand extends OperationGroup<ScanPage> {
 
     @Override
     void startOperation(int index, KeyValueService service, ClientCall<ScanPage> call) {
-        service.scan(firstToken, recordCount, call);
+        service.scan(range, recordCount, call);
     }
 
     private long parseCursor() {
@@ -99,12 +107,16 @@ final class ScanCommand extends OperationGroup<ScanPage> {
 
     @Override
     Reply formatResult(ScanPage page) {
-        long nextCursor = page.isLast() ? 0 : (page.lastToken() + 1) ^ Long.MIN_VALUE;
+        long nextCursor = page.isLast(range) ? 0 : (page.lastToken() + 1) ^ Long.MIN_VALUE;
         List<Reply> keys = page.keys().stream()
                 .map(Key::getBytes)
                 .filter(key -> matchesStrings && (pattern == null || pattern.matches(key)))
                 .map(Reply::ofBytes)
                 .toList();
+        return formatPage(nextCursor, keys);
+    }
+
+    private static Reply formatPage(long nextCursor, List<Reply> keys) {
         return Reply.ofArray(Reply.ofText(Long.toUnsignedString(nextCursor)), Reply.ofArray(keys));
     }
 

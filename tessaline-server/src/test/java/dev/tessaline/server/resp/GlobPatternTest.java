@@ -2,6 +2,8 @@ package dev.tessaline.server.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.store.Key;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +12,35 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 class GlobPatternTest {
+    @Test
+    void tokenRangeContainsEveryMatchingKey() {
+        var random = new SplittableRandom(1);
+        int restrictedMatchCount = 0;
+        for (int patternIndex = 0; patternIndex < 20_000; patternIndex++) {
+            String text = createText(random, "{{}}aa*?[]\\", 7);
+            GlobPattern pattern = new GlobPattern(Key.of(text).getBytes());
+            for (int keyIndex = 0; keyIndex < 10; keyIndex++) {
+                Key key = Key.of(text.chars()
+                        .mapToObj(value ->
+                                "{}a".indexOf(value) >= 0 ? Character.toString(value) : createText(random, "{}a*", 2))
+                        .collect(Collectors.joining()));
+                if (pattern.matches(key.getBytes()) && !pattern.getTokenRange().equals(TokenRange.ALL)) {
+                    restrictedMatchCount++;
+                    assertThat(pattern.getTokenRange().contains(key.getToken()))
+                            .as("pattern %s, key %s", text, key)
+                            .isTrue();
+                }
+            }
+        }
+        assertThat(restrictedMatchCount).isGreaterThan(1000);
+    }
+
+    private static String createText(SplittableRandom random, String alphabet, int maxLength) {
+        return random.ints(random.nextInt(maxLength + 1), 0, alphabet.length())
+                .mapToObj(index -> alphabet.substring(index, index + 1))
+                .collect(Collectors.joining());
+    }
+
     private static final List<Map.Entry<String, String>> REGEX_BY_GLOB_ELEMENT = List.of(
             Map.entry("a", "a"),
             Map.entry("b", "b"),

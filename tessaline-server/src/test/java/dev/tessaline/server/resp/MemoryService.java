@@ -7,6 +7,7 @@ import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.ScanPage;
 import dev.tessaline.core.replication.WriteResult;
+import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.Version;
@@ -77,13 +78,13 @@ final class MemoryService implements KeyValueService {
     }
 
     @Override
-    public void scan(long firstToken, int recordCount, ClientCall<ScanPage> call) {
-        List<Key> keys = values.tailMap(new Key(firstToken, new byte[0])).keySet().stream()
+    public void scan(TokenRange range, int recordCount, ClientCall<ScanPage> call) {
+        List<Key> keys = values.tailMap(new Key(range.first(), new byte[0])).keySet().stream()
+                .takeWhile(key -> range.contains(key.getToken()))
                 .limit(recordCount)
                 .toList();
         call.onSuccess(new ScanPage(
-                keys,
-                keys.size() < recordCount ? Long.MAX_VALUE : keys.getLast().getToken()));
+                keys, keys.size() < recordCount ? range.last() : keys.getLast().getToken()));
     }
 
     private void storeValue(Key key, VersionedValue value, ClientCall<WriteResult> call) {

@@ -56,6 +56,19 @@ class RespServerTest {
     }
 
     @Test
+    void scanOfAHashTagReadsOnlyItsSlot() throws IOException {
+        Client client = startAndConnect(RespSettings.DEFAULT);
+        for (int index = 0; index < 100; index++) {
+            client.runInline("SET depot:{%d}:vehicle value".formatted(index));
+        }
+
+        assertThat(client.runInline("SCAN 0 MATCH depot:{7}* COUNT 5")).isEqualTo("*[0, *[depot:{7}:vehicle]]");
+        assertThat(client.runInline("SCAN 18446744073709551615 MATCH depot:{7}*"))
+                .isEqualTo("*[0, *[]]");
+        assertThat(client.runInline("SCAN 0 MATCH *{7}* COUNT 5")).doesNotStartWith("*[0,");
+    }
+
+    @Test
     void protocolChangeAffectsOnlyLaterReplies() throws IOException {
         Client client = startAndConnect(RespSettings.DEFAULT);
         assertThat(client.runInline("GET a\r\nHELLO 3\r\nGET a")).isEqualTo("$-1");

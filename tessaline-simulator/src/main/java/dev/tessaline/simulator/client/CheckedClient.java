@@ -9,6 +9,7 @@ import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.WriteResult;
+import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
@@ -123,7 +124,7 @@ public final class CheckedClient {
         connections.sendRequest(
                 coordinator,
                 call,
-                (service, callback) -> service.scan(firstToken, recordCount, callback),
+                (service, callback) -> service.scan(new TokenRange(firstToken, Long.MAX_VALUE), recordCount, callback),
                 scanChecker.beginScan(firstToken));
         return call;
     }

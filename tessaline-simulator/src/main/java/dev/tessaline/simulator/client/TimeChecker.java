@@ -8,6 +8,7 @@ import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.ScanPage;
 import dev.tessaline.core.replication.WriteResult;
+import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.simulator.check.Check;
@@ -146,7 +147,7 @@ final class TimeChecker {
                     (service, call) -> service.get(key, call), value -> onResult.accept(value != null));
         } else {
             this.<ScanPage>sendRequest(
-                    (service, call) -> service.scan(key.getToken(), 1, call),
+                    (service, call) -> service.scan(new TokenRange(key.getToken(), Long.MAX_VALUE), 1, call),
                     page -> onResult.accept(page.keys().contains(key)));
         }
     }

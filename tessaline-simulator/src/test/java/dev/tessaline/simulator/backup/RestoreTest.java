@@ -259,7 +259,7 @@ class RestoreTest {
         List<Exception> failures = new ArrayList<>();
         Coordinator coordinator = cluster.getNode(nodeName).getNode().getCoordinator(0);
         coordinator.get(key, createCall(nodeName, Callback.of(_ -> {}, failures::add)));
-        coordinator.scan(Long.MIN_VALUE, 10, createCall(nodeName, Callback.of(_ -> {}, failures::add)));
+        coordinator.scan(TokenRange.ALL, 10, createCall(nodeName, Callback.of(_ -> {}, failures::add)));
         cluster.runFor(ReplicationSettings.DEFAULT.requestTimeout().multipliedBy(2));
         return failures;
     }

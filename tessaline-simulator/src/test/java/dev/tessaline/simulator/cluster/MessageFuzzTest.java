@@ -16,6 +16,7 @@ import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.ReplicationSettings;
+import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
@@ -170,7 +171,7 @@ class MessageFuzzTest {
                     service.setNewer(drawKey(), new EventTimeWrite(index, new byte[8]), createCall(node));
                     service.delete(drawKey(), createCall(node));
                     service.get(drawKey(), createCall(node));
-                    service.scan(random.nextLong(), 5, createCall(node));
+                    service.scan(new TokenRange(random.nextLong(), Long.MAX_VALUE), 5, createCall(node));
                 }
             }
             cluster.runFor(STEP_DURATION);

@@ -177,6 +177,18 @@ class CoordinatorTest extends CoordinatorFixture {
     }
 
     @Test
+    void scanEndsAtTheLastTokenOfItsRange() {
+        List<Key> keys = plantKeys(300, "key", "value", List.of(first, second, third));
+        TokenRange range =
+                new TokenRange(keys.get(100).getToken(), keys.get(149).getToken());
+
+        for (int recordCount : new int[] {7, 2000}) {
+            assertThat(scanPages(range, recordCount).stream().flatMap(List::stream))
+                    .containsExactlyElementsOf(keys.subList(100, 150));
+        }
+    }
+
+    @Test
     void scanPagesOfLongKeysAreBoundedInBytes() {
         List<Key> keys = plantKeys(300, "k".repeat(4000), "value", List.of(first, second, third));
 
@@ -239,12 +251,16 @@ class CoordinatorTest extends CoordinatorFixture {
     }
 
     private List<List<Key>> scanPages(int recordCount) {
+        return scanPages(TokenRange.ALL, recordCount);
+    }
+
+    private List<List<Key>> scanPages(TokenRange range, int recordCount) {
         List<List<Key>> pages = new ArrayList<>();
         ScanPage page = null;
-        while (page == null || !page.isLast()) {
-            long firstToken = page == null ? Long.MIN_VALUE : page.lastToken() + 1;
+        while (page == null || !page.isLast(range)) {
+            TokenRange remaining = page == null ? range : new TokenRange(page.lastToken() + 1, range.last());
             page = cluster.awaitResult(
-                    outsider.<ScanPage>startRequest(call -> outsider.coordinator.scan(firstToken, recordCount, call)));
+                    outsider.<ScanPage>startRequest(call -> outsider.coordinator.scan(remaining, recordCount, call)));
             pages.add(page.keys());
         }
         return pages;
