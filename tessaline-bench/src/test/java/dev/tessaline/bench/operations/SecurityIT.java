@@ -63,6 +63,10 @@ class SecurityIT {
             runTessaline("set", "key", "other", host, tls, "--password=reader").assertFailure(1, "NOPERM");
             runTessaline("status", host, tls, "--password=reader").assertFailure(1, "NOPERM");
 
+            runTessaline("top", host, tls, "--password=client").assertFailure(1, "NOPERM");
+            assertThat(runTessaline("top", "--seconds=1", host, tls, "--admin-password=admin")
+                            .assertSuccess())
+                    .contains("3 of 3 nodes");
             runTessaline("get", "key", host, "--password=client").assertFailure(1, "needs --tls");
             Path otherAuthorityFile = writeFile("other.pem", createAuthority().getCertificatePEM());
             runTessaline("get", "key", host, "--tls-ca-file", otherAuthorityFile)

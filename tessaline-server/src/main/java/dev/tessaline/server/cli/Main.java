@@ -34,6 +34,7 @@ public final class Main {
             StartCommand.class,
             InitCommand.class,
             StatusCommand.class,
+            TopCommand.class,
             LocateCommand.class,
             LeaveCommand.class,
             RemoveCommand.class,

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 /** Checks the passwords of the two users, {@code default} and {@code admin}. Thread-safe. */
 final class Authenticator {
     static final String DEFAULT_USER = "default";
-    private static final String ADMIN_USER = "admin";
+    static final String ADMIN_USER = "admin";
 
     private final Supplier<Passwords> passwords;
 

@@ -2,6 +2,7 @@ package dev.tessaline.server.resp;
 
 import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.runtime.EventLoop;
+import dev.tessaline.server.resp.diagnostics.HotKeyMonitor;
 import dev.tessaline.server.resp.limits.RequestReader;
 import dev.tessaline.server.resp.limits.TurnScheduler;
 import dev.tessaline.server.resp.protocol.BufferBudget;
@@ -67,7 +68,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Tur
         this.commands = commands;
         this.channel = channel;
         this.loop = server.getDataLoop(loopIndex);
-        this.session = server.createSession();
+        this.session = server.createSession(channel);
         this.account = server.getBudget().openAccount();
         this.reader = new RequestReader(server.getBudget(), account, loop.eventLoop(), this::scheduleProgress);
         this.writer = new ReplyWriter(channel, account, chunkBytes);
@@ -100,6 +101,14 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Tur
         return redirector;
     }
 
+    HotKeyMonitor getHotKeys() {
+        return loop.hotKeys();
+    }
+
+    int getUnansweredCount() {
+        return requests.size();
+    }
+
     boolean isNextReply(Request request) {
         return request.equals(requests.peek());
     }
@@ -125,6 +134,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Tur
         reader.discardInput();
         closing = true;
         scheduleProgress();
+    }
+
+    /** Discards the input first, because the channel stays open until TLS has flushed its closing alert. */
+    void closeImmediately() {
+        closeAfterReplies();
+        var _ = channel.close();
     }
 
     /** Closes the connection if this is the {@code maxCheckCount}th call in a row that finds it stalled. */
@@ -240,6 +255,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Tur
         }
         if (!writer.hasPartialReply()) {
             requests.remove().release(nowNanos);
+            commands.getSlowLog().recordIfSlow(request, nowNanos);
             if (request.equals(blockingRequest)) {
                 blockingRequest = null;
                 blockingWait = () -> {};

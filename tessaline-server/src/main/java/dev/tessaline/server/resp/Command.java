@@ -1,5 +1,6 @@
 package dev.tessaline.server.resp;
 
+import dev.tessaline.server.resp.ClientSession.Access;
 import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.Reply;
 import java.util.List;
@@ -37,6 +38,13 @@ record Command(String name, int arity, Category category, KeyLayout keys, Consum
             return lastIndex < 0 ? (argumentCount - firstIndex) / step : 1;
         }
 
+        boolean isKeyIndex(int index) {
+            return step > 0
+                    && index >= firstIndex
+                    && (lastIndex < 0 || index <= lastIndex)
+                    && (index - firstIndex) % step == 0;
+        }
+
         /** Returns the argument index of the key that {@code precedingKeyCount} keys precede. */
         int getArgumentIndex(int precedingKeyCount) {
             return firstIndex + precedingKeyCount * step;
@@ -72,7 +80,21 @@ record Command(String name, int arity, Category category, KeyLayout keys, Consum
         if (!subcommand.acceptsArgumentCount(request.getArgumentCount())) {
             throw CommandException.createArityError(name + "|" + keyword);
         }
+        subcommand.checkAccess(request.getSession().access);
         subcommand.handler.accept(request);
+    }
+
+    /** Refuses the current request unless {@code access} allows this command. */
+    void checkAccess(Access access) {
+        if (access == Access.NONE && category != Category.HANDSHAKE) {
+            throw new CommandException("NOAUTH Authentication required.");
+        }
+        if (category == Category.ADMIN && access != Access.ADMIN) {
+            throw new CommandException("NOPERM this command needs the admin password (AUTH admin <password>)");
+        }
+        if (category == Category.WRITE && access == Access.READ_ONLY) {
+            throw new CommandException("NOPERM the read-only password does not allow the '%s' command".formatted(name));
+        }
     }
 
     boolean acceptsArgumentCount(int argumentCount) {

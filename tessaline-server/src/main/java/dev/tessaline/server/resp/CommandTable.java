@@ -1,7 +1,6 @@
 package dev.tessaline.server.resp;
 
 import dev.tessaline.core.runtime.Metrics;
-import dev.tessaline.server.resp.ClientSession.Access;
 import dev.tessaline.server.resp.Command.Category;
 import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.Reply;
@@ -21,17 +20,21 @@ final class CommandTable {
     private static final int MAX_SINGLE_STEP_ARGUMENTS = 1024;
 
     private final Map<String, Registration> registrations = new LinkedHashMap<>();
+    private final SlowLogCommands slowLog;
 
     private record Registration(Command command, Metrics.@Nullable Timer timer) {}
 
     CommandTable(ServerState server, AdminHandler adminHandler, NodeStatistics statistics) {
-
+        slowLog = new SlowLogCommands(server);
         Stream.of(new ReadCommands(server).getCommands(), new WriteCommands().getCommands(), ScanCommand.getCommands())
                 .flatMap(List::stream)
                 .forEach(command -> register(command, server.getMetrics().registerCommandTimer(command)));
         Stream.of(
-                        new ConnectionCommands(server.getAuthenticator()).getCommands(),
                         new ServerCommands(server, adminHandler, statistics).getCommands(),
+                        new ConnectionCommands(server.getAuthenticator())
+                                .getCommands(new ClientAdminCommands(server).getSubcommands()),
+                        slowLog.getCommands(),
+                        new TopKeysCommand(server).getCommands(),
                         new ClusterCommands(server).getCommands(),
                         UnsupportedCommands.getCommands())
                 .flatMap(List::stream)
@@ -60,9 +63,18 @@ final class CommandTable {
             request.refuse(e);
         } catch (RuntimeException e) {
             // A handler only validates and formats, so its failure leaves the node intact, and must not stop the loop.
-            LOG.error("Command '{}' failed", request.getKeyword(0), e);
-            request.complete(Reply.ofError("ERR internal error; see the log of the node"));
+            request.complete(reportInternalError(request, e));
         }
+    }
+
+    /** Logs {@code cause} and returns the reply for it. */
+    static Reply reportInternalError(Request request, Throwable cause) {
+        LOG.error("Command '{}' failed", request.getKeyword(0), cause);
+        return Reply.ofError("ERR internal error; see the log of the node");
+    }
+
+    SlowLogCommands getSlowLog() {
+        return slowLog;
     }
 
     private static void checkRequest(Command command, Request request) {
@@ -74,16 +86,7 @@ final class CommandTable {
             throw new CommandException("ERR '%s' must have at most %d arguments, got %d"
                     .formatted(command.name(), MAX_SINGLE_STEP_ARGUMENTS, request.getArgumentCount()));
         }
-        if (session.access == Access.NONE && command.category() != Category.HANDSHAKE) {
-            throw new CommandException("NOAUTH Authentication required.");
-        }
-        if (command.category() == Category.ADMIN && session.access != Access.ADMIN) {
-            throw new CommandException("NOPERM this command needs the admin password (AUTH admin <password>)");
-        }
-        if (command.category() == Category.WRITE && session.access == Access.READ_ONLY) {
-            throw new CommandException(
-                    "NOPERM the read-only password does not allow the '%s' command".formatted(command.name()));
-        }
+        command.checkAccess(session.access);
         if (session.inTransaction
                 && command.category() != Category.TRANSACTION
                 && command.category() != Category.HANDSHAKE) {

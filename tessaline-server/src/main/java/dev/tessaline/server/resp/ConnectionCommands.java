@@ -7,6 +7,7 @@ import dev.tessaline.server.resp.protocol.Reply;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The commands that set up or test a connection. */
@@ -19,8 +20,14 @@ final class ConnectionCommands {
         this.credentials = credentials;
     }
 
-    List<Command> getCommands() {
+    List<Command> getCommands(List<Command> clientAdminSubcommands) {
         Consumer<Request> acknowledge = request -> request.complete(Reply.OK);
+        Stream<Command> clientSubcommands = Stream.of(
+                new Command("id", 2, request -> request.complete(Reply.ofInteger(request.getSession().id))),
+                new Command("getname", 2, ConnectionCommands::runGetName),
+                new Command("setname", 3, ConnectionCommands::runSetName),
+                new Command("setinfo", 4, acknowledge),
+                new Command("no-redirect", 3, ConnectionCommands::runNoRedirect));
         return List.of(
                 new Command("hello", -1, Category.HANDSHAKE, this::runHello),
                 new Command("auth", -2, Category.HANDSHAKE, this::runAuth),
@@ -34,13 +41,8 @@ final class ConnectionCommands {
                 new Command("unwatch", 1, acknowledge),
                 Command.createContainer(
                         "client",
-                        List.of(
-                                new Command(
-                                        "id", 2, request -> request.complete(Reply.ofInteger(request.getSession().id))),
-                                new Command("getname", 2, ConnectionCommands::runGetName),
-                                new Command("setname", 3, ConnectionCommands::runSetName),
-                                new Command("setinfo", 4, acknowledge),
-                                new Command("no-redirect", 3, ConnectionCommands::runNoRedirect))));
+                        Stream.concat(clientSubcommands, clientAdminSubcommands.stream())
+                                .toList()));
     }
 
     /** {@code HELLO [version [AUTH user password] [SETNAME name]]}. A failure leaves the session unchanged. */
@@ -48,12 +50,14 @@ final class ConnectionCommands {
         ClientSession session = request.getSession();
         boolean resp3 = request.getArgumentCount() > 1 ? parseProtocolVersion(request) == 3 : session.resp3;
         Access access = session.access;
+        String user = session.user;
         String name = session.name;
         int index = 2;
         while (index < request.getArgumentCount()) {
             int remainingCount = request.getArgumentCount() - index - 1;
             if (request.getKeyword(index).equals("auth") && remainingCount >= 2) {
-                access = credentials.authenticate(request.getText(index + 1), request.getBytes(index + 2));
+                user = request.getText(index + 1);
+                access = credentials.authenticate(user, request.getBytes(index + 2));
                 index += 3;
             } else if (request.getKeyword(index).equals("setname") && remainingCount >= 1) {
                 name = parseClientName(request, index + 1);
@@ -68,6 +72,7 @@ final class ConnectionCommands {
                             + " <user> <pass> option can be used to authenticate the client and select the RESP protocol version at the same time");
         }
         session.access = access;
+        session.user = user;
         session.name = name;
         request.selectProtocol(resp3);
         request.complete(describeServer(session));
@@ -102,9 +107,10 @@ final class ConnectionCommands {
                     "ERR AUTH <password> called without any password configured for the default user."
                             + " Are you sure your configuration is correct?");
         }
-        request.getSession().access = credentials.authenticate(
-                hasUser ? request.getText(1) : Authenticator.DEFAULT_USER,
-                request.getArguments().getLast());
+        String user = hasUser ? request.getText(1) : Authenticator.DEFAULT_USER;
+        request.getSession().access =
+                credentials.authenticate(user, request.getArguments().getLast());
+        request.getSession().user = user;
         request.complete(Reply.OK);
     }
 

@@ -83,6 +83,7 @@ final class KeyCommand<T extends @Nullable Object> extends OperationGroup<T> {
         int keyIndex = layout.getArgumentIndex(index);
         Key key = Key.of(request.getBytes(keyIndex));
         request.getConnection().getRedirector().observeKey(request, index, key);
+        request.getConnection().getHotKeys().countOperation(key, isWrite());
         operation.start(service, key, keyIndex, call);
     }
 

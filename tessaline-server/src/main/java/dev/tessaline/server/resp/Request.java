@@ -11,6 +11,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One command of a connection, from its arrival until its reply is written. Confined to that connection's loop. */
@@ -101,6 +103,14 @@ final class Request {
     void setCommand(Command definition, Metrics.@Nullable Timer latencyTimer) {
         command = definition;
         timer = latencyTimer;
+        getSession().lastCommandName = definition.name();
+        getSession().lastCommandNanos = arrivalNanos;
+    }
+
+    /** Returns whether this is a read or a write that passed the checks of arity and access. */
+    boolean isDataCommand() {
+        return command != null
+                && (command.category() == Command.Category.READ || command.category() == Command.Category.WRITE);
     }
 
     Command getCommand() {
@@ -146,6 +156,18 @@ final class Request {
     /** Completes a request whose reply may be much larger than its arguments. */
     void completeIfFits(Reply result) {
         completeWithReserved(reserveReply(result, 0));
+    }
+
+    /** Holds back later commands until all {@code parts} have completed, and then formats their results on this loop. */
+    <T> void completeAfterAll(List<CompletableFuture<T>> parts, Function<List<T>, Reply> formatter) {
+        connection.suspendDispatchUntilComplete(this);
+        var _ = CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
+                .thenApplyAsync(
+                        _ -> formatter.apply(
+                                parts.stream().map(CompletableFuture::join).toList()),
+                        connection.getLoop())
+                .exceptionally(failure -> CommandTable.reportInternalError(this, failure))
+                .thenAcceptAsync(this::completeIfFits, connection.getLoop());
     }
 
     void refuse(CommandException cause) {

@@ -147,6 +147,7 @@ public final class RespServer implements AutoCloseable {
                         new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_CHUNK_BYTES / 2, chunkBytes));
         ClientConnection connection = new ClientConnection(state, commands, channel, loopIndex, chunkBytes);
         channel.pipeline().addLast(connection);
+        state.getDataLoop(loopIndex).connections().add(connection);
         Cancellable stallCheck = connection
                 .getLoop()
                 .scheduleRepeatedly(
@@ -157,6 +158,7 @@ public final class RespServer implements AutoCloseable {
                                         : MAX_STALLED_CHECKS));
         var _ = channel.closeFuture().addListener(_ -> {
             stallCheck.cancel();
+            state.getDataLoop(loopIndex).connections().remove(connection);
             state.getConnectionCount().decrementAndGet();
         });
         if (connectionCount > settings.maxConnections()) {

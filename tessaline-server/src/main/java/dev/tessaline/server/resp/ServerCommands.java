@@ -7,6 +7,7 @@ import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.time.TimeBounds;
+import dev.tessaline.server.resp.diagnostics.SlowLog;
 import dev.tessaline.server.resp.limits.AdmissionQueue;
 import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.Reply;
@@ -36,6 +37,8 @@ final class ServerCommands {
             Map.entry("appendonly", "yes"),
             Map.entry("appendfsync", "always"),
             Map.entry("databases", "1"),
+            Map.entry("slowlog-log-slower-than", Long.toString(TimeUnit.MICROSECONDS.convert(SlowLog.THRESHOLD))),
+            Map.entry("slowlog-max-len", Integer.toString(SlowLog.MAX_ENTRY_COUNT)),
             Map.entry("maxmemory-policy", "noeviction"),
             Map.entry("cluster-require-full-coverage", "no"),
             Map.entry("proto-max-bulk-len", Integer.toString(VersionedValue.MAX_VALUE_BYTES)));

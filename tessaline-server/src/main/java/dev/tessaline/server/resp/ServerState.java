@@ -7,6 +7,7 @@ import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.time.TimeBounds;
+import dev.tessaline.server.resp.diagnostics.HotKeyMonitor;
 import dev.tessaline.server.resp.limits.AdmissionQueue;
 import dev.tessaline.server.resp.limits.OperationBudget;
 import dev.tessaline.server.resp.limits.TurnScheduler;
@@ -15,8 +16,11 @@ import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.slots.SlotHints;
 import dev.tessaline.server.transport.EventLoops;
 import dev.tessaline.server.transport.NettyEventLoop;
+import io.netty.channel.Channel;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -59,7 +63,9 @@ final class ServerState {
                         index,
                         eventLoops.get(index),
                         new TurnScheduler(eventLoops.get(index), clock),
-                        budgets.get(index)))
+                        budgets.get(index),
+                        new HotKeyMonitor(eventLoops.get(index), clock),
+                        new LinkedHashSet<>()))
                 .toList();
         this.requestTimeout = settings.requestTimeout();
         this.lastTimeoutNanos = clock.getTimeNanos();
@@ -69,8 +75,14 @@ final class ServerState {
     /** The parts of a node that exist only once it belongs to a cluster. {@code services} is indexed by data loop. */
     record Backend(List<? extends KeyValueService> services, SlotHints slotHints) {}
 
-    /** What the connections of one data loop share. */
-    record DataLoop(int index, EventLoop eventLoop, TurnScheduler scheduler, OperationBudget budget) {}
+    /** What the connections of one data loop share. Only that loop accesses {@code connections}. */
+    record DataLoop(
+            int index,
+            EventLoop eventLoop,
+            TurnScheduler scheduler,
+            OperationBudget budget,
+            HotKeyMonitor hotKeys,
+            Set<ClientConnection> connections) {}
 
     boolean isServing() {
         return backend != null;
@@ -112,8 +124,9 @@ final class ServerState {
         return lastSessionId.get();
     }
 
-    ClientSession createSession() {
-        return new ClientSession(lastSessionId.incrementAndGet(), authenticator.getInitialAccess());
+    ClientSession createSession(Channel channel) {
+        return new ClientSession(
+                lastSessionId.incrementAndGet(), authenticator.getInitialAccess(), channel, clock.getTimeNanos());
     }
 
     EventLoop getControlLoop() {
@@ -122,6 +135,10 @@ final class ServerState {
 
     DataLoop getDataLoop(int loopIndex) {
         return dataLoops.get(loopIndex);
+    }
+
+    List<DataLoop> getDataLoops() {
+        return dataLoops;
     }
 
     Clock getClock() {

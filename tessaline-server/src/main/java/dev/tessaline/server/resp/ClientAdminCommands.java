@@ -1,0 +1,105 @@
+package dev.tessaline.server.resp;
+
+import dev.tessaline.server.resp.Command.Category;
+import dev.tessaline.server.resp.protocol.Reply;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** {@code CLIENT LIST}, {@code INFO} and {@code KILL}. Each connection is visited on its own loop. Thread-safe. */
+final class ClientAdminCommands {
+    private final ServerState server;
+
+    ClientAdminCommands(ServerState server) {
+        this.server = server;
+    }
+
+    List<Command> getSubcommands() {
+        return List.of(
+                new Command("list", -2, Category.ADMIN, this::runList),
+                new Command("info", 2, Category.ADMIN, this::runInfo),
+                new Command("kill", -3, Category.ADMIN, this::runKill));
+    }
+
+    private void runList(Request request) {
+        visitConnections(
+                request,
+                ClientFilters.parseListFilter(request),
+                this::describeConnection,
+                lines -> Reply.ofVerbatim(String.join("", lines)));
+    }
+
+    private void runInfo(Request request) {
+        request.complete(Reply.ofVerbatim(describeConnection(request.getConnection())));
+    }
+
+    private void runKill(Request request) {
+        Function<ClientConnection, Long> closer = connection -> {
+            if (connection.equals(request.getConnection())) {
+                connection.closeAfterReplies();
+            } else {
+                connection.closeImmediately();
+            }
+            return connection.getSession().id;
+        };
+        if (request.getArgumentCount() == 3) {
+            visitConnections(
+                    request,
+                    ClientFilters.parseRemoteAddress(request, 2),
+                    closer,
+                    ids -> ids.isEmpty() ? Reply.ofError("ERR No such client") : Reply.OK);
+        } else {
+            visitConnections(
+                    request,
+                    ClientFilters.parseKillFilter(request, server.getClock().getTimeNanos()),
+                    closer,
+                    ids -> Reply.ofInteger(ids.size()));
+        }
+    }
+
+    private <T> void visitConnections(
+            Request request,
+            Predicate<ClientSession> filter,
+            Function<ClientConnection, T> visitor,
+            Function<List<T>, Reply> formatter) {
+        request.completeAfterAll(
+                server.getDataLoops().stream()
+                        .map(loop ->
+                                CompletableFuture.supplyAsync(() -> visitLoop(loop, filter, visitor), loop.eventLoop()))
+                        .toList(),
+                results ->
+                        formatter.apply(results.stream().flatMap(List::stream).toList()));
+    }
+
+    /** Iterates over a copy, because closing a connection removes it from its loop. */
+    private static <T> List<T> visitLoop(
+            ServerState.DataLoop loop, Predicate<ClientSession> filter, Function<ClientConnection, T> visitor) {
+        return List.copyOf(loop.connections()).stream()
+                .filter(connection -> filter.test(connection.getSession()))
+                .map(visitor)
+                .toList();
+    }
+
+    /** Returns exactly the fields of Redis 7.0, for the parsers of client libraries. Those without a meaning here are constant. */
+    private String describeConnection(ClientConnection connection) {
+        ClientSession session = connection.getSession();
+        long nowNanos = server.getClock().getTimeNanos();
+        return "id=" + session.id
+                + " addr=" + session.remoteAddress
+                + " laddr=" + session.localAddress
+                + " fd=-1 name=" + Objects.requireNonNullElse(session.name, "")
+                + " age=" + session.getAgeSeconds(nowNanos)
+                + " idle=" + TimeUnit.NANOSECONDS.toSeconds(nowNanos - session.lastCommandNanos)
+                + " flags=" + (session.inTransaction ? "x" : "N")
+                + " db=0 sub=0 psub=0 ssub=0 multi=" + (session.inTransaction ? 0 : -1)
+                + " qbuf=0 qbuf-free=0 argv-mem=0 multi-mem=0 rbs=0 rbp=0 obl=0 oll=" + connection.getUnansweredCount()
+                + " omem=0 tot-mem=" + connection.getAccount().getUsedBytes()
+                + " events=r cmd=" + Objects.requireNonNullElse(session.lastCommandName, "NULL")
+                + " user=" + session.user
+                + " redir=-1 resp=" + (session.resp3 ? 3 : 2)
+                + "\n";
+    }
+}
