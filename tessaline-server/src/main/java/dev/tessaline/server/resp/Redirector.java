@@ -6,6 +6,7 @@ import dev.tessaline.core.store.Key;
 import dev.tessaline.server.resp.protocol.BufferBudget;
 import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.Reply;
+import dev.tessaline.server.resp.slots.HintHistory;
 import dev.tessaline.server.resp.slots.RedirectPolicy;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * reply is written: all earlier commands have then finished, and no later one that has arrived may have any of its keys.
  *
  * <p>A redirect also makes the client send all moved slots to other nodes, where its new commands could overtake those that
- * are unanswered here. So a connection that has recently relied on the order of its pipeline gets no redirect at all.
+ * are unanswered here. So a connection that has recently relied on the order of its pipeline is redirected only for a
+ * slot that was never here. ioredis sends the slots of a node that it has lost to random nodes, in no order, until a redirect.
  *
  * <p>A stopping node also redirects writes, without running them, if the connection has only ever sent one command at a time.
  * It then runs no further command of that connection, which the repetition of a redirected one could overwrite.
@@ -145,12 +147,15 @@ final class Redirector {
         if (command.effect == Effect.WRITE
                 || command.hasSuccessor
                 || hasUnseenCommands
-                || nowNanos - nextRedirectNanos < 0
                 || reply instanceof Reply.Failure) {
             return reply;
         }
         int slot = KeyTokens.getSlot(command.tokens.getFirst());
-        NodeAddress target = policy.findRedirect(server.getBackend().slotHints().getHistory(), slot);
+        HintHistory history = server.getBackend().slotHints().getHistory();
+        if (nowNanos - nextRedirectNanos < 0 && history.wasLocal(slot)) {
+            return reply;
+        }
+        NodeAddress target = policy.findRedirect(history, slot);
         return target == null ? reply : Reply.ofError(formatRedirect(slot, target));
     }
 

@@ -25,6 +25,7 @@ class RedirectTest {
     private static TestServer server;
     private static List<String> keptKeys;
     private static String movedKey;
+    private static String foreignKey;
     private Client client;
 
     @BeforeAll
@@ -37,6 +38,12 @@ class RedirectTest {
         keptKeys = findLocalKeys(server).stream().filter(formerKeys::contains).toList();
         movedKey = formerKeys.stream()
                 .filter(key -> !keptKeys.contains(key))
+                .findFirst()
+                .orElseThrow();
+        List<String> presentKeys = findLocalKeys(server);
+        foreignKey = IntStream.range(0, SAMPLE_KEY_COUNT)
+                .mapToObj(index -> "key" + index)
+                .filter(key -> !formerKeys.contains(key) && !presentKeys.contains(key))
                 .findFirst()
                 .orElseThrow();
         Client probe = connectClusterClient(server, keptKeys);
@@ -94,6 +101,14 @@ class RedirectTest {
         server.advanceClock(Duration.ofMinutes(1));
 
         assertThat(client.runInline("EXISTS " + movedKey)).startsWith("-MOVED ");
+    }
+
+    @Test
+    void redirectsAPipeliningClientThatHasStoppedFollowingItsMap() throws IOException {
+        assertThat(client.runInline("SET " + foreignKey + " 1\r\nSET " + foreignKey + " 2") + client.readReply())
+                .isEqualTo("+OK+OK");
+
+        assertThat(client.runInline("GET " + foreignKey)).startsWith("-MOVED ");
     }
 
     @Test

@@ -57,6 +57,11 @@ public final class HintHistory {
                 : null;
     }
 
+    /** Returns whether any recent map assigned {@code slot} to this node. */
+    public boolean wasLocal(int slot) {
+        return getMapMask(slot) != 0;
+    }
+
     /** Returns the number of maps added so far. */
     int getVersion() {
         return version;
