@@ -1,6 +1,7 @@
 package dev.tessaline.core.repair.pacing;
 
 import dev.tessaline.core.repair.protocol.Priority;
+import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.runtime.Environment;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -11,12 +12,15 @@ import java.util.function.Consumer;
 /**
  * Limits the number of chunks in progress and their byte rate, and pauses on a condition. Tasks start by priority, then
  * in submission order.
+ *
+ * <p>Transfers get seven eighths of the tasks and of the bytes, so that neither priority can stop the other. One comparison can
+ * cost as much as hundreds of chunks, so transfers do not wait for the cost of a background task, but slow down until it is paid.
  */
 public final class Throttle {
     /** Unused time up to this much is credited, so that the waits for timers and for the peer's throttle do not lower the rate. */
     private static final long BURST_NANOS = Duration.ofMillis(40).toNanos();
 
-    private static final long PAUSE_POLL_NANOS = Duration.ofMillis(2).toNanos();
+    private static final Duration PAUSE_POLL_INTERVAL = Duration.ofMillis(2);
 
     /** A pause lets one task through after this many polls, so that it cannot stop a move altogether. */
     private static final int MAX_PAUSE_POLLS = 250;
@@ -36,10 +40,16 @@ public final class Throttle {
     private final Queue<Consumer<Permit>> backgroundTasks = new ArrayDeque<>();
     private long consecutiveTransferCount;
     private int runningCount;
+    private int runningTransferCount;
     private int pausePollCount;
+    /** When the cost of all tasks is paid. */
     private long nextStartNanos;
+    /** When the next transfer task may start. Never after {@link #nextStartNanos}. */
+    private long nextTransferStartNanos;
+
     private long transferEndNanos;
     private boolean dispatchScheduled;
+    private Cancellable rateTimer = () -> {};
 
     public Throttle(Environment environment, int maxRunningCount, StreamingRate rate, BooleanSupplier pauseCondition) {
         this(environment, maxRunningCount, rate, StreamingRate.Policy.URGENT, pauseCondition);
@@ -57,12 +67,18 @@ public final class Throttle {
         this.policy = policy;
         this.pauseCondition = pauseCondition;
         this.nextStartNanos = environment.clock().getTimeNanos();
+        this.nextTransferStartNanos = nextStartNanos;
         this.transferEndNanos = nextStartNanos;
     }
 
     /** The right of one task to run. */
     public final class Permit {
+        private final Priority priority;
         private boolean released;
+
+        private Permit(Priority priority) {
+            this.priority = priority;
+        }
 
         public boolean isReleased() {
             return released;
@@ -77,7 +93,15 @@ public final class Throttle {
             runningCount--;
             long nowNanos = environment.clock().getTimeNanos();
             long costNanos = rate.chargeBytes(byteCount, policy);
-            nextStartNanos = nowNanos + Math.max(nextStartNanos - nowNanos, -BURST_NANOS) + costNanos;
+            long delayNanos = Math.max(nextStartNanos - nowNanos, -BURST_NANOS) + costNanos;
+            nextStartNanos = nowNanos + delayNanos;
+            if (priority == Priority.TRANSFER) {
+                runningTransferCount--;
+                long sharedDelayNanos = Math.max(nextTransferStartNanos - nowNanos, -BURST_NANOS)
+                        + costNanos
+                        + costNanos / MAX_CONSECUTIVE_TRANSFER_TASKS;
+                nextTransferStartNanos = nowNanos + Math.min(delayNanos, sharedDelayNanos);
+            }
             scheduleDispatch();
         }
     }
@@ -110,40 +134,55 @@ public final class Throttle {
         return priority == Priority.TRANSFER ? transferTasks : backgroundTasks;
     }
 
-    private Consumer<Permit> takeNextTask() {
-        boolean backgroundDue =
-                consecutiveTransferCount >= MAX_CONSECUTIVE_TRANSFER_TASKS && !backgroundTasks.isEmpty();
-        if (transferTasks.isEmpty() || backgroundDue) {
-            consecutiveTransferCount = 0;
-            return backgroundTasks.remove();
-        }
-        consecutiveTransferCount++;
-        transferEndNanos = environment.clock().getTimeNanos() + TRANSFER_IDLE_NANOS;
-        return transferTasks.remove();
+    /** Returns how long the next task of {@code priority} waits for the rate, or Long.MAX_VALUE if there is no task or no slot. */
+    private long getDelayNanos(Priority priority) {
+        boolean transfer = priority == Priority.TRANSFER;
+        // Background tasks can hold every slot while they wait for a peer's throttle, so one transfer task may always
+        // run.
+        boolean hasSlot = runningCount < maxRunningCount || (transfer && runningTransferCount == 0);
+        return hasSlot && !getQueue(priority).isEmpty()
+                ? (transfer ? nextTransferStartNanos : nextStartNanos)
+                        - environment.clock().getTimeNanos()
+                : Long.MAX_VALUE;
     }
 
     private void scheduleDispatch() {
-        if (dispatchScheduled || getWaitingCount() == 0 || runningCount == maxRunningCount) {
+        rateTimer.cancel();
+        long delayNanos = Math.min(getDelayNanos(Priority.TRANSFER), getDelayNanos(Priority.BACKGROUND));
+        if (dispatchScheduled || delayNanos == Long.MAX_VALUE) {
             return;
         }
-        dispatchScheduled = true;
-        long delayNanos = nextStartNanos - environment.clock().getTimeNanos();
         if (delayNanos > 0) {
-            environment.loop().schedule(Duration.ofNanos(delayNanos), this::dispatchTask);
+            rateTimer = environment.loop().schedule(Duration.ofNanos(delayNanos), this::dispatchTask);
         } else {
+            dispatchScheduled = true;
             environment.loop().execute(this::dispatchTask);
         }
     }
 
     private void dispatchTask() {
-        dispatchScheduled = false;
-        if (pauseCondition.getAsBoolean() && ++pausePollCount <= MAX_PAUSE_POLLS) {
-            nextStartNanos = environment.clock().getTimeNanos() + PAUSE_POLL_NANOS;
-        } else if (getWaitingCount() > 0) {
-            pausePollCount = 0;
-            runningCount++;
-            takeNextTask().accept(new Permit());
+        dispatchScheduled = pauseCondition.getAsBoolean() && ++pausePollCount <= MAX_PAUSE_POLLS;
+        if (dispatchScheduled) {
+            environment.loop().schedule(PAUSE_POLL_INTERVAL, this::dispatchTask);
+            return;
+        }
+        boolean transferDue = getDelayNanos(Priority.TRANSFER) <= 0;
+        if (getDelayNanos(Priority.BACKGROUND) <= 0
+                && (!transferDue || consecutiveTransferCount >= MAX_CONSECUTIVE_TRANSFER_TASKS)) {
+            consecutiveTransferCount = 0;
+            startTask(Priority.BACKGROUND);
+        } else if (transferDue) {
+            consecutiveTransferCount++;
+            runningTransferCount++;
+            transferEndNanos = environment.clock().getTimeNanos() + TRANSFER_IDLE_NANOS;
+            startTask(Priority.TRANSFER);
         }
         scheduleDispatch();
+    }
+
+    private void startTask(Priority priority) {
+        pausePollCount = 0;
+        runningCount++;
+        getQueue(priority).remove().accept(new Permit(priority));
     }
 }
