@@ -104,6 +104,7 @@ final class NodeServices {
                 loop.environment(),
                 loop.dispatcher(),
                 loop.store(),
+                context.localProcess(),
                 membership,
                 clusterTime,
                 publishedRanges,

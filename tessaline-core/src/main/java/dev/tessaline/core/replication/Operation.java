@@ -2,6 +2,7 @@ package dev.tessaline.core.replication;
 
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.time.TimeBounds;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,9 @@ abstract class Operation {
 
     /** The time at which the batch runs. It is unknown before {@link #admitBatch}, which most reads do not need. */
     TimeBounds now = TimeBounds.UNKNOWN;
+
+    /** The time that the last query found on the replicas, of which one is in another rack. */
+    long peerTimeMillis = ClusterClock.NO_PEER_TIME;
 
     Operation(RoundTable rounds, TimeAdmission timeAdmission, KeyQueue.Batch batch) {
         this.timeAdmission = timeAdmission;
@@ -40,13 +44,12 @@ abstract class Operation {
 
     /** Sets {@link #now}, or returns false if {@link TimeAdmission#admitBatch} has ended this operation. */
     final boolean admitBatch(@Nullable VersionedValue found) {
-        now = timeAdmission.getTime();
+        updateTime();
         return timeAdmission.admitBatch(batch, found, now);
     }
 
-    /** Returns a cluster time by which the admitted batch has ended. */
-    final long getDeadlineMillis() {
-        return timeAdmission.getDeadlineMillis(now);
+    final void updateTime() {
+        now = timeAdmission.getTimeAfter(peerTimeMillis);
     }
 
     final void handleQueryTimeout() {
@@ -76,7 +79,7 @@ abstract class Operation {
         }
     }
 
-    /** Queries again after a purge fence refused a store, unless the time for queries is up. */
+    /** Queries again after replicas refused a store, unless the time for queries is up. */
     final void repeatQuery() {
         if (rounds.getTimeNanos() - batch.getQueryDeadlineNanos() < 0) {
             QueryRound.start(this, true);

@@ -58,6 +58,7 @@ final class QueryRound extends Round {
         QuorumRule.OwnerPair pair = QuorumRule.findQueryQuorum(replies);
         if (pair != null) {
             finishWithQuorum();
+            operation.peerTimeMillis = getPeerTimeMillis();
             operation.handleQueryResult(QueryResult.of(pair));
             return;
         }

@@ -1,5 +1,7 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.messaging.FeatureLevel;
+import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.MessageDispatcher;
 import dev.tessaline.core.messaging.Sender;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
@@ -38,6 +40,7 @@ public final class Replica {
 
     private final RecordStore store;
     private final PublishedRanges ranges;
+    private final LocalProcess localProcess;
     private final ClusterView cluster;
     private final ClusterClock clusterClock;
     private final PurgeFence purgeFence;
@@ -50,6 +53,7 @@ public final class Replica {
             Environment environment,
             MessageDispatcher dispatcher,
             RecordStore store,
+            LocalProcess localProcess,
             ClusterView cluster,
             ClusterClock clusterClock,
             PublishedRanges ranges,
@@ -57,6 +61,7 @@ public final class Replica {
             LoadFence loadFence) {
         this.store = store;
         this.ranges = ranges;
+        this.localProcess = localProcess;
         this.cluster = cluster;
         this.clusterClock = clusterClock;
         this.purgeFence = purgeFence;
@@ -65,11 +70,11 @@ public final class Replica {
                 .metrics()
                 .registerCounter(
                         "replica_storage_failures", "Replica requests that the storage engine failed or refused.");
-        dispatcher.register(ReplicaRequest.Query.TYPE, ReplicaRequest.Query::decode, this::serveRemoteRequest);
-        dispatcher.register(ReplicaRequest.Store.TYPE, ReplicaRequest.Store::decode, this::serveRemoteRequest);
+        dispatcher.register(ReplicaRequest.Query.TYPE, ReplicaRequest.Query::decode, this::serveRemoteRead);
+        dispatcher.register(ReplicaRequest.Store.TYPE, ReplicaRequest.Store::decode, this::serveRemoteStore);
         dispatcher.register(
-                ReplicaRequest.Store.LEVEL_1_TYPE, ReplicaRequest.Store::decodeLevel1, this::serveRemoteRequest);
-        dispatcher.register(ReplicaRequest.Scan.TYPE, ReplicaRequest.Scan::decode, this::serveRemoteRequest);
+                ReplicaRequest.Store.LEVEL_1_TYPE, ReplicaRequest.Store::decodeLevel1, this::serveRemoteStore);
+        dispatcher.register(ReplicaRequest.Scan.TYPE, ReplicaRequest.Scan::decode, this::serveRemoteRead);
     }
 
     /** Returns whether this replica has answered a client's request since the last call. Any thread may call this. */
@@ -83,7 +88,17 @@ public final class Replica {
         return stateCache;
     }
 
-    private void serveRemoteRequest(Sender sender, ReplicaRequest request) {
+    /** A coordinator that was paused with all its clocks learns from the time in the reply that its own is behind. */
+    private void serveRemoteRead(Sender sender, ReplicaRequest request) {
+        serveRequest(
+                request,
+                reply -> sender.reply(
+                        localProcess.isActive(FeatureLevel.LEVEL_2)
+                                ? reply.withTime(clusterClock.getAdvertisedTimeMillis())
+                                : reply));
+    }
+
+    private void serveRemoteStore(Sender sender, ReplicaRequest.Store request) {
         serveRequest(request, sender::reply);
     }
 
@@ -113,9 +128,8 @@ public final class Replica {
             attempt.reply(ReplyBody.Status.STORAGE_FAILED);
             return;
         }
-        // A coordinator that was paused with all its clocks cannot tell that its time is behind.
         if (request.deadlineMillis() != ReplicaRequest.Store.NO_DEADLINE
-                && request.deadlineMillis() < clusterClock.getTime().getEarliestMillis()) {
+                && request.deadlineMillis() < clusterClock.getAdvertisedTimeMillis()) {
             attempt.reply(ReplyBody.Status.DEADLINE_PASSED);
             return;
         }
@@ -221,7 +235,8 @@ public final class Replica {
                 active = true;
             }
             if (snapshot.equals(ranges.getSnapshot()) || state.equals(ranges.getState(token))) {
-                destination.accept(new ReplyMessage(request.roundId(), stateCache.encodeState(state), body));
+                destination.accept(new ReplyMessage(
+                        request.roundId(), stateCache.encodeState(state), body, ClusterClock.NO_PEER_TIME));
             } else {
                 repeatRequest();
             }

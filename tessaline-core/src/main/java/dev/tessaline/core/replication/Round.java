@@ -7,6 +7,7 @@ import dev.tessaline.core.replication.protocol.ReplyBody;
 import dev.tessaline.core.replication.protocol.ReplyMessage;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.wire.WireFormatException;
 import java.time.Duration;
 import java.util.List;
@@ -41,6 +42,7 @@ abstract class Round {
     private long startNanos;
     private long retryNanos;
     private long lastResendNanos;
+    private long peerTimeMillis = ClusterClock.NO_PEER_TIME;
     private int initialContactCount;
     private int retryCount;
     private boolean finished;
@@ -80,6 +82,16 @@ abstract class Round {
     /** Returns whether the other nodes are asked only after the local replica's reply, or else after the hedge delay. */
     boolean isLocalReplyAwaited() {
         return false;
+    }
+
+    /** Returns whether the nodes of {@code rack} must not be asked yet. A later reply that names them adds them. */
+    boolean isRackDeferred(int rack) {
+        return false;
+    }
+
+    /** Returns the latest time that a replica has advertised in a reply. */
+    final long getPeerTimeMillis() {
+        return peerTimeMillis;
     }
 
     final void start(List<NodeId> initialNodes) {
@@ -155,6 +167,7 @@ abstract class Round {
         ReplicaReply reply =
                 new ReplicaReply(node, contact.rack, message.encodedState().state(), body);
         contacts.recordReply(contact, reply);
+        peerTimeMillis = Math.max(peerTimeMillis, message.timeMillis());
         evaluateReplies(contacts.getReplies());
         if (finished) {
             return;
@@ -253,10 +266,10 @@ abstract class Round {
         }
     }
 
-    /** Returns null if {@code node} is a contact already or is not an active member. */
+    /** Returns null if {@code node} is a contact already, is not an active member or is in a deferred rack. */
     private @Nullable Contact addContact(NodeId node) {
         Member member = contacts.findContact(node) == null ? router.findActiveMember(node) : null;
-        return member == null ? null : contacts.addContact(member);
+        return member == null || isRackDeferred(member.rack()) ? null : contacts.addContact(member);
     }
 
     private void sendRequest(Contact contact, long nowNanos) {

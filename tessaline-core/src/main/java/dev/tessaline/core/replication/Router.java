@@ -133,6 +133,11 @@ final class Router {
         return localProcess.isActive(FeatureLevel.LEVEL_2) ? FeatureLevel.LEVEL_2 : FeatureLevel.LEVEL_1;
     }
 
+    boolean isLocalRack(int rack) {
+        Member local = cluster.getMember(localProcess.getNodeId());
+        return local != null && local.rack() == rack;
+    }
+
     boolean isLocal(NodeId node) {
         return node.equals(localProcess.getNodeId());
     }

@@ -69,12 +69,11 @@ final class ScanOperation {
         new ScanRound(firstToken).start(rounds.getRouter().chooseQueryNodes(firstToken));
     }
 
-    private void mergeReplies(ReplyBody.Scanned first, ReplyBody.Scanned second) {
+    private void mergeReplies(ReplyBody.Scanned first, ReplyBody.Scanned second, TimeBounds now) {
         long lastToken = Math.min(range.last(), Math.min(first.lastToken(), second.lastToken()));
         Map<Key, List<RecordHeader>> copiesByKey = Stream.concat(first.headers().stream(), second.headers().stream())
                 .filter(header -> header.key().getToken() <= lastToken)
                 .collect(Collectors.groupingBy(RecordHeader::key, LinkedHashMap::new, Collectors.toList()));
-        TimeBounds now = clusterClock.getTime();
         copiesByKey.forEach((key, copies) -> classifyKey(key, copies, now));
         remainingRecordCount -=
                 copiesByKey.keySet().stream().mapToInt(Key::getScanWeight).sum();
@@ -145,8 +144,10 @@ final class ScanOperation {
             QuorumRule.OwnerPair pair = QuorumRule.findQueryQuorum(replies);
             if (pair != null) {
                 finish();
-                mergeReplies((ReplyBody.Scanned) pair.first().body(), (ReplyBody.Scanned)
-                        pair.second().body());
+                mergeReplies(
+                        (ReplyBody.Scanned) pair.first().body(),
+                        (ReplyBody.Scanned) pair.second().body(),
+                        clusterClock.getTimeAfter(getPeerTimeMillis()));
             } else if (QuorumRule.isAwaitingRestore(replies)) {
                 finish();
                 reportFailure(RequestException.createNotRestoredError());

@@ -14,11 +14,15 @@ import org.jspecify.annotations.Nullable;
  * <p>The exception is an event time at or below a replica's purged round. The replica cannot tell such a store from one
  * that was delayed since before a DEL, and refuses it. The operation then queries, and stores the later of its own
  * record and the one that it found, under the replicated round of that query.
+ *
+ * <p>A query also shows whether this node's time is behind after a pause. So one precedes the refusal of an event time, and
+ * follows if replicas refuse a relative expiry as outdated.
  */
 final class SetNewerOperation extends Operation {
 
     private final Metrics.Counter ignoredReports;
     private @Nullable VersionedValue newest;
+    private Expiry expiry = Expiry.NONE;
     private int ignoredCount;
 
     SetNewerOperation(
@@ -40,27 +44,61 @@ final class SetNewerOperation extends Operation {
 
     @Override
     void start() {
-        if (!admitBatch(null)) {
-            return;
+        updateTime();
+        if (!now.isKnown()) {
+            timeAdmission.deferBatch(batch);
+        } else if (timeAdmission.hasRefusal(batch, null, now)) {
+            QueryRound.start(this, false);
+        } else {
+            storeReport(selectNewest());
         }
+    }
+
+    private VersionedValue selectNewest() {
         for (ClientRequest request : batch.getRequests()) {
-            VersionedValue value = ((ClientRequest.SetNewer) request).write().toRecord(now.getEarliestMillis());
-            newest = value.supersedes(newest) ? value : newest;
+            EventTimeWrite report = ((ClientRequest.SetNewer) request).write();
+            VersionedValue value = report.toRecord(now.getEarliestMillis());
+            if (value.supersedes(newest)) {
+                newest = value;
+                expiry = report.expiry();
+            }
             ignoredCount +=
                     value.version().equals(Objects.requireNonNull(newest).version()) ? 0 : 1;
         }
-        storeReport(Objects.requireNonNull(newest));
+        return Objects.requireNonNull(newest);
     }
 
     private void storeReport(VersionedValue report) {
-        new StoreRound(this, StoreRound.Kind.NEW_REPORT, report, 0)
-                .start(rounds.getRouter().guessOwners(batch.getKey().getToken()));
+        StoreRound round = new StoreRound(this, StoreRound.Kind.NEW_REPORT, report, 0);
+        if (expiry.relative()) {
+            round.requireRecentTime(now);
+        }
+        round.start(rounds.getRouter().guessOwners(batch.getKey().getToken()));
     }
 
     @Override
     void handleQueryResult(QueryResult result) {
-        VersionedValue value = selectLater(Objects.requireNonNull(newest), result.latest());
-        if (!value.version().equals(newest.version())) {
+        if (newest == null) {
+            if (admitBatch(null)) {
+                storeReport(selectNewest());
+            }
+        } else if (expiry.relative()) {
+            updateTime();
+            if (now.isExact()) {
+                newest = new VersionedValue(
+                        newest.version(), newest.value(), expiry.toUnixTime(now.getEarliestMillis()));
+                storeQueriedReport(newest, result);
+            } else {
+                rounds.getLoop().schedule(ClusterClock.UNKNOWN_TIME_RETRY_DELAY, this::repeatQuery);
+            }
+        } else {
+            storeQueriedReport(newest, result);
+        }
+    }
+
+    private void storeQueriedReport(VersionedValue report, QueryResult result) {
+        VersionedValue value = selectLater(report, result.latest());
+        if (!value.version().equals(report.version())) {
             ignoredCount = batch.getRequests().size();
         }
         new StoreRound(this, StoreRound.Kind.QUERIED_REPORT, value, result.sourceReplicatedRound())
@@ -70,7 +108,7 @@ final class SetNewerOperation extends Operation {
     /** A replica with a lower purge fence may have accepted the first store. */
     @Override
     boolean isPossiblyApplied() {
-        return true;
+        return newest != null;
     }
 
     /**

@@ -1,5 +1,7 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.time.ClusterClock;
+import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
@@ -8,7 +10,6 @@ import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
-import dev.tessaline.core.store.WriteKind;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,8 @@ final class StoreRound extends Round {
     private final Kind kind;
     private final VersionedValue value;
     private final long sourceReplicatedRound;
+    private long deadlineMillis = ReplicaRequest.Store.NO_DEADLINE;
+    private boolean awaitingOtherRack;
     private @Nullable Version supersedingVersion;
 
     StoreRound(Operation operation, Kind kind, VersionedValue value, long sourceReplicatedRound) {
@@ -44,6 +47,15 @@ final class StoreRound extends Round {
         this.kind = kind;
         this.value = value;
         this.sourceReplicatedRound = sourceReplicatedRound;
+    }
+
+    /**
+     * Makes replicas refuse the store once {@code now}, from which its expiry follows, is outdated by their time. The local rack
+     * may have been paused together with this node, so it is asked only after another rack has accepted.
+     */
+    void requireRecentTime(TimeBounds now) {
+        deadlineMillis = now.getLatestMillis() + 2 * ClusterClock.TOLERANCE.toMillis();
+        awaitingOtherRack = true;
     }
 
     /** Starts with the owners and pending nodes of {@code descriptor}. */
@@ -60,16 +72,13 @@ final class StoreRound extends Round {
 
     @Override
     ReplicaRequest createRequest(long roundId) {
-        boolean timeDependent = kind != Kind.WRITE_BACK
-                && (value.expiresAtMillis() != VersionedValue.NO_EXPIRY
-                        || value.version().getKind() == WriteKind.AFTER_REPORT);
         return new ReplicaRequest.Store(
                 roundId,
                 operation.batch.getKey(),
                 value,
                 sourceReplicatedRound,
                 kind == Kind.NEW_REPORT,
-                timeDependent ? operation.getDeadlineMillis() : ReplicaRequest.Store.NO_DEADLINE,
+                deadlineMillis,
                 operation.rounds.getRouter().getMessageFormat());
     }
 
@@ -85,17 +94,20 @@ final class StoreRound extends Round {
             } else {
                 operation.handleSuperseded(value, supersedingVersion);
             }
-        } else if (kind.isRepeatable() && isRefusedByPurgeFence(replies)) {
+        } else if (kind.isRepeatable() && needsQuery(replies)) {
             finish();
             operation.repeatQuery();
         }
     }
 
     /** A single refusal ends the round only after the other replicas have had the hedge delay to form a quorum. */
-    private boolean isRefusedByPurgeFence(List<ReplicaReply> replies) {
+    private boolean needsQuery(List<ReplicaReply> replies) {
         int refusalCount = 0;
         for (ReplicaReply reply : replies) {
-            refusalCount += reply.body() == ReplyBody.Status.BELOW_PURGED_ROUND ? 1 : 0;
+            refusalCount += reply.body() == ReplyBody.Status.BELOW_PURGED_ROUND
+                            || reply.body() == ReplyBody.Status.DEADLINE_PASSED
+                    ? 1
+                    : 0;
         }
         return refusalCount > (wasRetried() ? 0 : 1);
     }
@@ -103,6 +115,7 @@ final class StoreRound extends Round {
     @Override
     @Nullable
     ReplyBody acceptBody(ReplyBody body) {
+        awaitingOtherRack = false;
         if (body instanceof ReplyBody.Superseded(Version version)) {
             if (supersedingVersion == null || version.compareTo(supersedingVersion) > 0) {
                 supersedingVersion = version;
@@ -110,6 +123,11 @@ final class StoreRound extends Round {
             return ReplyBody.Status.STORED;
         }
         return body == ReplyBody.Status.STORED ? body : null;
+    }
+
+    @Override
+    boolean isRackDeferred(int rack) {
+        return awaitingOtherRack && operation.rounds.getRouter().isLocalRack(rack);
     }
 
     @Override

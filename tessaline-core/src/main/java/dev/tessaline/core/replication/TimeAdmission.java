@@ -13,29 +13,30 @@ import org.jspecify.annotations.Nullable;
  * Lets a request run only if cluster time is precise enough for its result, and its event time is within the limit. Confined
  * to one data loop.
  *
- * <p>While the time is unknown, requests wait. While it is only bounded, those whose result depends on it are refused. A SET or
- * DEL of a key without a report history then runs at the lower bound, which can never make a later report be ignored.
+ * <p>While the time is unknown, requests wait. While it is only bounded, those whose result depends on it are refused. That
+ * includes a SET or DEL, whose timestamp orders it against reports, unless its key has held none and the bounds are close.
  */
 final class TimeAdmission {
+
+    /** Lets writes continue if a two-second pause of a machine stops its clocks while a rack is down. */
+    private static final long MAX_PLAIN_WRITE_ERROR_MILLIS = 2400;
 
     private final ClusterClock clock;
     private final EventLoop loop;
     private final long maxLeadMillis;
 
-    private final long timeoutMillis;
     private final Metrics.Counter refusedReports;
 
     TimeAdmission(ClusterClock clock, Environment environment, ReplicationSettings settings) {
         this.clock = clock;
         this.loop = environment.loop();
         this.maxLeadMillis = settings.maxEventTimeLead().toMillis();
-        this.timeoutMillis = settings.requestTimeout().toMillis();
         this.refusedReports =
                 environment.metrics().registerCounter("reports_refused", "Reports with an event time out of range.");
     }
 
-    TimeBounds getTime() {
-        return clock.getTime();
+    TimeBounds getTimeAfter(long peerTimeMillis) {
+        return clock.getTimeAfter(peerTimeMillis);
     }
 
     Duration getMaxEventTimeLead() {
@@ -46,9 +47,19 @@ final class TimeAdmission {
         return Math.min(now.getLatestMillis() + maxLeadMillis, EventTimeWrite.MAX_EVENT_TIME_MILLIS);
     }
 
-    /** Returns a time, by any node's cluster time, at which a request that was admitted at {@code now} has ended. */
-    long getDeadlineMillis(TimeBounds now) {
-        return now.getLatestMillis() + timeoutMillis + 2 * ClusterClock.TOLERANCE.toMillis();
+    /** Ends the operation of {@code batch}, and runs its requests again when the time may be known. */
+    void deferBatch(KeyQueue.Batch batch) {
+        loop.schedule(ClusterClock.UNKNOWN_TIME_RETRY_DELAY, batch::failBeforeStore);
+    }
+
+    /** Returns whether {@link #admitBatch} would refuse a request of {@code batch}. {@code now} must be known. */
+    boolean hasRefusal(KeyQueue.Batch batch, @Nullable VersionedValue found, TimeBounds now) {
+        for (ClientRequest request : batch.getRequests()) {
+            if (findRefusal(request, found, now) != null) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /**
@@ -59,14 +70,12 @@ final class TimeAdmission {
      */
     boolean admitBatch(KeyQueue.Batch batch, @Nullable VersionedValue found, TimeBounds now) {
         if (!now.isKnown()) {
-            loop.schedule(ClusterClock.UNKNOWN_TIME_RETRY_DELAY, batch::failBeforeStore);
+            deferBatch(batch);
             return false;
         }
-        for (ClientRequest request : batch.getRequests()) {
-            if (findRefusal(request, found, now) != null) {
-                loop.execute(() -> batch.refuseRequests(candidate -> countRefusal(findRefusal(candidate, found, now))));
-                return false;
-            }
+        if (hasRefusal(batch, found, now)) {
+            loop.execute(() -> batch.refuseRequests(request -> countRefusal(findRefusal(request, found, now))));
+            return false;
         }
         return true;
     }
@@ -103,7 +112,8 @@ final class TimeAdmission {
             case ClientRequest.Get _ -> false;
             case ClientRequest.Write write ->
                 isUndecided(write.expiry(), now)
-                        || (found != null && found.version().hasReportHistory());
+                        || (found != null && found.version().hasReportHistory())
+                        || now.getLatestMillis() - now.getEarliestMillis() > MAX_PLAIN_WRITE_ERROR_MILLIS;
             case ClientRequest.WithEventTime event ->
                 isUndecided(event.write().expiry(), now)
                         || event.write().eventTimeMillis() > now.getEarliestMillis() + maxLeadMillis;

@@ -8,6 +8,9 @@ public interface ClusterClock {
     /** Clocks that differ by at most this much agree. */
     Duration TOLERANCE = Duration.ofSeconds(1);
 
+    /** Stands for the time of a peer that has not sent one. */
+    long NO_PEER_TIME = 0;
+
     /** How long a caller that finds the time unknown waits before it tries again. */
     Duration UNKNOWN_TIME_RETRY_DELAY = Duration.ofMillis(10);
 
@@ -16,4 +19,17 @@ public interface ClusterClock {
      * after a start or a possible suspend, and an interval while two racks disagree and nothing shows which is right.
      */
     TimeBounds getTime();
+
+    /**
+     * Like {@link #getTime()}, after a peer has sent {@code peerTimeMillis} as its {@link #getAdvertisedTimeMillis}. If that is
+     * later, this machine may have been paused with all its clocks, and the time is unknown until the racks have been asked again.
+     */
+    default TimeBounds getTimeAfter(long peerTimeMillis) {
+        return getTime();
+    }
+
+    /** Returns the time against which peers check theirs. It never sets their time, so it need not be right. */
+    default long getAdvertisedTimeMillis() {
+        return getTime().getLatestMillis();
+    }
 }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Keeps this node's cluster time: the monotonic clock plus an offset that follows the racks' wall clocks by the rule of {@link
@@ -24,13 +25,15 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * step need a full round of several nodes per rack, so that single wrong clocks in different racks cannot combine.
  *
  * <p>The monotonic clock stops while a machine is suspended, which looks like a jump of the wall clock. So after a jump the
- * old time is neither used nor passed on until the round that the jump triggers has confirmed it.
+ * old time is neither used nor passed on until the round that the jump triggers has confirmed it. A pause that stops both
+ * clocks shows only in the time that peers advertise, which triggers a round in the same way.
  */
 public final class ClusterTimeService implements ClusterClock {
     private static final Duration ROUND_INTERVAL = Duration.ofSeconds(1);
 
     private static final int FULL_ROUND_NODES_PER_RACK = 5;
     private static final long MAX_ROUTINE_STEP_MICROS = 100_000;
+    private static final long NO_PEER_OFFSET = Long.MIN_VALUE;
 
     private final Environment environment;
     private final Clock clock;
@@ -41,11 +44,14 @@ public final class ClusterTimeService implements ClusterClock {
     /** True while a round is running or has been requested, and before the start. */
     private final AtomicBoolean roundPending = new AtomicBoolean(true);
 
-    private Cancellable roundTimer = () -> {};
-    private volatile State state = new State(TimeEstimate.NONE, 0);
+    /** The highest offset that a peer has advertised since the last round started, among those that are ahead of this node's. */
+    private final AtomicLong peerOffsetMicros = new AtomicLong(NO_PEER_OFFSET);
 
-    /** An estimate, and the offset of the local wall clock when its round started. */
-    private record State(TimeEstimate estimate, long wallOffsetMicros) {
+    private Cancellable roundTimer = () -> {};
+    private volatile State state = new State(TimeEstimate.NONE, 0, NO_PEER_OFFSET);
+
+    /** An estimate, and the offsets of the local wall clock and of the peers when its round started. */
+    private record State(TimeEstimate estimate, long wallOffsetMicros, long peerOffsetMicros) {
         /** Returns the estimate, or none if the wall clock, whose offset is now {@code presentOffsetMicros}, has jumped since. */
         TimeEstimate getValidEstimate(long presentOffsetMicros) {
             return Math.abs(presentOffsetMicros - wallOffsetMicros) <= MAX_ROUTINE_STEP_MICROS
@@ -82,6 +88,31 @@ public final class ClusterTimeService implements ClusterClock {
         return TimeBounds.UNKNOWN;
     }
 
+    @Override
+    public TimeBounds getTimeAfter(long peerTimeMillis) {
+        State checkedState = state;
+        TimeBounds now = getTime();
+        long toleranceMillis = TOLERANCE.toMillis();
+        if (peerTimeMillis == NO_PEER_TIME || peerTimeMillis <= now.getLatestMillis() + toleranceMillis) {
+            return now;
+        }
+        long offsetMicros = Math.min(peerTimeMillis, TimeBounds.MAX_MICROS / 1000) * 1000 - getMonotonicMicros();
+        peerOffsetMicros.accumulateAndGet(offsetMicros, Math::max);
+        // A round that started after such a time arrived has refuted it, so a peer that is wrong delays requests only
+        // once.
+        if (offsetMicros - 1000 * toleranceMillis <= checkedState.peerOffsetMicros) {
+            return now;
+        }
+        requestRound();
+        return TimeBounds.UNKNOWN;
+    }
+
+    @Override
+    public long getAdvertisedTimeMillis() {
+        TimeBounds now = getTime();
+        return now.isKnown() ? now.getLatestMillis() : clock.getWallTimeMicros() / 1000;
+    }
+
     private TimeBounds getWallClockError() {
         TimeBounds offsets = state.estimate.bounds();
         return offsets.isKnown() ? offsets.addMicros(getMonotonicMicros() - clock.getWallTimeMicros()) : offsets;
@@ -104,7 +135,8 @@ public final class ClusterTimeService implements ClusterClock {
 
     private void startRound() {
         roundTimer.cancel();
-        new Update(getTime().isExact() ? 1 : FULL_ROUND_NODES_PER_RACK).start();
+        new Update(getTime().isExact() ? 1 : FULL_ROUND_NODES_PER_RACK, peerOffsetMicros.getAndSet(NO_PEER_OFFSET))
+                .start();
     }
 
     /** Chooses random peers so that each rack has up to {@code nodesPerRack} nodes in the round, counting {@code local}. */
@@ -152,9 +184,11 @@ public final class ClusterTimeService implements ClusterClock {
         private final ClockSample localSample =
                 new ClockSample(local.rack(), getMonotonicMicros(), readClocks(), getMonotonicMicros());
         private final long wallOffsetMicros = localSample.getWallOffset().latestMicros();
+        private final long checkedPeerOffsetMicros;
 
-        Update(int nodesPerRack) {
+        Update(int nodesPerRack, long checkedPeerOffsetMicros) {
             this.nodesPerRack = nodesPerRack;
+            this.checkedPeerOffsetMicros = checkedPeerOffsetMicros;
         }
 
         void start() {
@@ -173,11 +207,11 @@ public final class ClusterTimeService implements ClusterClock {
                 long stepMicros =
                         estimate.bounds().extendTo(state.estimate.bounds()).getWidthMicros();
                 if (stepMicros > MAX_ROUTINE_STEP_MICROS && nodesPerRack < FULL_ROUND_NODES_PER_RACK) {
-                    new Update(FULL_ROUND_NODES_PER_RACK).start();
+                    new Update(FULL_ROUND_NODES_PER_RACK, checkedPeerOffsetMicros).start();
                     return;
                 }
                 logLargeStep(state.estimate.bounds(), estimate.bounds());
-                state = new State(estimate, wallOffsetMicros);
+                state = new State(estimate, wallOffsetMicros, checkedPeerOffsetMicros);
             }
             Duration delay = getTime().isKnown() ? ROUND_INTERVAL : UNKNOWN_TIME_RETRY_DELAY;
             roundTimer = environment.loop().schedule(delay, ClusterTimeService.this::requestRound);

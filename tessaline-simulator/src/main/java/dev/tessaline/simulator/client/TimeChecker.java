@@ -58,9 +58,10 @@ final class TimeChecker {
             return;
         }
         Key key = Key.of("timed-" + keyCount++);
-        switch (random.nextInt(4)) {
+        switch (random.nextInt(5)) {
             case 0 -> checkLead(key);
             case 1 -> checkReportOrder(key);
+ case 2 -> checkFirstReportOrder(key);
             default -> checkExpiry(key);
         }
         simulation.getScheduler().schedule(SEQUENCE_INTERVAL, this::startSequences);
@@ -118,7 +119,18 @@ final class TimeChecker {
                 () -> sendRequest((service, call) -> service.delete(key, call), onDeleted));
     }
 
-    private void checkLead(Key key) {
+    /** Sends a SET, and then the key's first report, from just before the SET. */
+ private void checkFirstReportOrder(Key key) {
+  long beforeSetMillis = simulation.getTrueTimeMillis() - TOLERANCE_MILLIS;
+  Runnable checkValue = () -> this.<@Nullable VersionedValue>sendRequest((service, call) -> service.get(key, call), value -> {
+    if (value != null && value.version().isReport()) {
+      throw new CheckFailure(Check.REPORT_ORDER, "key %s took a report from before its SET".formatted(key));
+    }
+  });
+  this.<WriteResult>sendRequest((service, call) -> service.set(key, VALUE, Expiry.NONE, call), _ -> sendReport(key, beforeSetMillis, checkValue));
+ }
+
+ private void checkLead(Key key) {
         long startMillis = simulation.getTrueTimeMillis();
         long leadMillis = random.nextLong(2 * MAX_LEAD_MILLIS);
         Call call = sendReport(key, startMillis + leadMillis, () -> {});

@@ -1,5 +1,6 @@
 package dev.tessaline.simulator.schedule;
 
+import dev.tessaline.simulator.environment.SimulatedHost;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.simulator.node.NodeObserver;
 import dev.tessaline.simulator.node.SimulatedNode;
@@ -67,10 +68,18 @@ final class ClockFaults implements NodeObserver {
                 () -> setRackSkew(rack, Duration.ZERO));
     }
 
-    /** Any rack may be suspended, because that leaves its wall clocks correct. */
+    /**
+     * Any rack may be suspended, because that leaves its wall clocks correct. The wall clock may stop too if the other racks have no
+     * faults, since a node that starts without a third rack would adopt the old time.
+     */
     void suspendHost(SimulatedNode node) {
         if (node.isRunning()) {
-            context.beginFault("suspend " + node, node.getHost().suspend());
+ SimulatedHost host = node.getHost();
+ if (context.parameters.profile() == RunProfile.ONE_FAULTY_RACK || (!confined && random.drawBoolean(0.5))) {
+   context.beginFault("suspend %s with its wall clock".formatted(node), host.suspendWithWallClock());
+ } else {
+            context.beginFault("suspend " + node, host.suspend());
+ }
         }
     }
 

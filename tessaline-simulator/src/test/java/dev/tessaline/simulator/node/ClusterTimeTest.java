@@ -72,18 +72,17 @@ class ClusterTimeTest {
     @Test
     void twoRacksThatCannotAgreeServeOnlyWhatDoesNotDependOnTheTime() {
         int valueId = setWithExpiry(b1, Duration.ofDays(30)).getValueId();
+        int plainValueId = cluster.set("b1", "plain").getValueId();
         a1.getHost().setClockSkew(YEAR);
         NetworkRule partition = cluster.getNetwork().partition(List.of(c1.getHost()), Set.of(Lane.DATAGRAM));
         List.of(a1, b1).forEach(SimulatedNode::restart);
         cluster.runFor(SETTLING_TIME.multipliedBy(2));
 
         for (String name : List.of("a1", "b1")) {
-            int plainValueId = cluster.set(name, "plain").getValueId();
+            assertThat(cluster.set(name, "plain").getOutcome()).isEqualTo(Outcome.REFUSED);
             assertThat(cluster.get(name, "plain").getValueId()).isEqualTo(plainValueId);
             assertThat(cluster.get(name, "expiring").getOutcome()).isEqualTo(Outcome.REFUSED);
         }
-        assertThat(a1.getStoredValue(Key.of("plain")).version().timestampMicros() / 1000)
-                .isLessThanOrEqualTo(getTrueTimeMillis());
         assertThat(findNodesWith(ProblemKind.CLUSTER_TIME_UNKNOWN)).containsExactly("a1", "b1");
 
         partition.remove();
@@ -110,19 +109,6 @@ class ClusterTimeTest {
 
         assertThat(read.isSuccessful()).isTrue();
         assertThat(read.getValueId()).isEqualTo(HistoryChecker.ABSENT);
-    }
-
-    @Test
-    void aMachineThatWasPausedWithBothClocksAcknowledgesNoExpiryAtItsOldTime() {
-        Runnable resume = a1.getHost().suspend();
-        cluster.runFor(Duration.ofMinutes(1));
-        a1.getHost().setClockSkew(Duration.ofMinutes(-1));
-
-        resume.run();
-
-        assertThat(setWithExpiry(a1, Duration.ofDays(1)).getOutcome()).isEqualTo(Outcome.UNCERTAIN);
-        assertTimeIsOffBy(Duration.ZERO);
-        assertThat(setWithExpiry(a1, Duration.ofDays(1)).isSuccessful()).isTrue();
     }
 
     @Test

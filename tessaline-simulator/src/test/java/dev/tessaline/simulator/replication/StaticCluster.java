@@ -115,8 +115,7 @@ final class StaticCluster {
             Replica replica = new Replica(
                     loop.environment(),
                     loop.dispatcher(),
-                    loop.store(),
-                    view,
+                    loop.store(), process.getLocalProcess(), view,
                     host::getUnsynchronizedTime,
                     ranges,
                     this,

@@ -60,7 +60,7 @@ public sealed interface ReplicaRequest extends Message {
      *
      * @param sourceReplicatedRound the {@code PurgeFence} round under which {@code value} was read, or 0 if it was not read
      * @param newReport whether {@code value} is a report that follows no query
-     * @param deadlineMillis the cluster time by which the request has ended, or {@link #NO_DEADLINE}
+     * @param deadlineMillis the cluster time after which the expiry of {@code value} is too old to store, or {@link #NO_DEADLINE}
      * @param format selects the layout, and the replies that the sender understands
      */
     record Store(

@@ -14,6 +14,7 @@ import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.wire.WireFormatException;
 import dev.tessaline.core.wire.WireReader;
 import java.util.List;
@@ -59,7 +60,7 @@ class ReplicationCodecTest {
                         new ReplyBody.NotOwner(List.of(new NodeId(8))),
                         new ReplyBody.Scanned(6, List.of(new KeyedValue(KEY, VALUE).getHeader())))
                 .map(body -> new Sample(
-                        new ReplyMessage(1, states.encodeState(STATE), body),
+                        new ReplyMessage(1, states.encodeState(STATE), body, ClusterClock.NO_PEER_TIME),
                         reader -> ReplyMessage.decode(reader, states)));
         return Stream.concat(requests, replies).toList();
     }
@@ -70,6 +71,14 @@ class ReplicationCodecTest {
             assertThat(new WireReader(sample.message.toBytes()).read(sample.decoder))
                     .isEqualTo(sample.message);
         }
+    }
+
+    @Test
+    void aReplyCarriesTheTimeOfItsReplica() {
+        StateCache states = new StateCache();
+        ReplyMessage reply = new ReplyMessage(1, states.encodeState(STATE), new ReplyBody.Matched(9, 8), 1L << 40);
+
+        assertThat(ReplyMessage.decode(new WireReader(reply.toBytes()), states)).isEqualTo(reply);
     }
 
     @Test

@@ -1,0 +1,126 @@
+package dev.tessaline.simulator.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.tessaline.core.replication.ClientCall;
+import dev.tessaline.core.replication.EventTimeWrite;
+import dev.tessaline.core.replication.Expiry;
+import dev.tessaline.core.replication.KeyValueService;
+import dev.tessaline.core.replication.ReplicationSettings;
+import dev.tessaline.core.replication.ScanPage;
+import dev.tessaline.core.replication.WriteResult;
+import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.runtime.Environment;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.simulator.client.SimulatedCall;
+import dev.tessaline.simulator.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The first request after a pause that has stopped both clocks of every machine in rack a. */
+class PausedMachineTest {
+    private static final Key KEY = Key.of("vehicle");
+    private static final byte[] VALUE = {1};
+    private static final Expiry EXPIRY = Expiry.ofTimeToLive(30_000);
+    private static final Duration LONG_PAUSE = Duration.ofMinutes(6);
+
+    private final SimulatedCluster cluster = SimulatedCluster.create(1, 4);
+
+    @Test
+    void aReadSeesAnExpiry() {
+        this.<WriteResult>sendRequest("b1", (service, call) -> service.set(KEY, VALUE, EXPIRY, call));
+        pauseRack(LONG_PAUSE);
+
+        assertThat(readRecord("a1")).isNull();
+    }
+
+    @Test
+    void aScanSeesAnExpiry() {
+        this.<WriteResult>sendRequest("b1", (service, call) -> service.set(KEY, VALUE, EXPIRY, call));
+        pauseRack(Duration.ofSeconds(40));
+
+        ScanPage page = sendRequest("a1", (service, call) -> service.scan(KEY.getToken(), 1, call));
+
+        assertThat(page.keys()).isEmpty();
+    }
+
+    @Test
+    void aWriteTakesThePresentTime() {
+        pauseRack(LONG_PAUSE);
+
+        WriteResult result = sendRequest("a1", (service, call) -> service.set(KEY, VALUE, EXPIRY, call));
+
+        assertIsPresentTime(result.version().timestampMicros() / 1000);
+        assertIsPresentTime(readRecord("b1").expiresAtMillis() - EXPIRY.millis());
+    }
+
+    @Test
+    void aCurrentReportIsWithinTheLimitOnEventTimes() {
+        pauseRack(LONG_PAUSE);
+        EventTimeWrite report = new EventTimeWrite(cluster.getSimulation().getTrueTimeMillis(), VALUE);
+
+        this.<WriteResult>sendRequest("a1", (service, call) -> service.setNewer(KEY, report, call));
+
+        assertThat(readRecord("b1").value()).isEqualTo(VALUE);
+    }
+
+    /** The earliest expiry among the repetitions of a report wins, so one outdated copy would spread. */
+    @ParameterizedTest
+    @ValueSource(strings = {"a1", "a2"})
+    void noReplicaStoresAReportWithAnOutdatedExpiry(String coordinator) {
+        EventTimeWrite report = new EventTimeWrite(cluster.getSimulation().getTrueTimeMillis(), VALUE, EXPIRY);
+        pauseRack(LONG_PAUSE);
+
+        this.<WriteResult>sendRequest(coordinator, (service, call) -> service.setNewer(KEY, report, call));
+
+        for (String name : List.of("a1", "b1", "c1")) {
+            assertIsPresentTime(readRecord(name).expiresAtMillis() - EXPIRY.millis());
+        }
+    }
+
+    @Test
+    void writesContinueAfterATwoSecondPauseWhileARackIsDown() {
+        cluster.getNode("c1").crash();
+        pauseRack(Duration.ofSeconds(2));
+
+        for (String name : List.of("a1", "b1", "a2", "b1")) {
+            assertThat(cluster.set(name, "plain").isSuccessful()).isTrue();
+            cluster.runFor(Duration.ofSeconds(3));
+        }
+    }
+
+    private void pauseRack(Duration duration) {
+        cluster.runFor(Duration.ofSeconds(5));
+        List<Runnable> resumeActions = cluster.getNodes().getActiveNodes(0).stream()
+                .map(node -> node.getHost().suspendWithWallClock())
+                .toList();
+        cluster.runFor(duration);
+        resumeActions.forEach(Runnable::run);
+    }
+
+    private VersionedValue readRecord(String name) {
+        return sendRequest(name, (service, call) -> service.get(KEY, call));
+    }
+
+    private <T> T sendRequest(String name, BiConsumer<KeyValueService, ClientCall<T>> request) {
+        SimulatedNode node = cluster.getNode(name);
+        Environment environment = node.getHost().getProcess().getDataLoops().getFirst().environment();
+        CompletableFuture<T> result = new CompletableFuture<>();
+        ClientCall<T> call = new SimulatedCall<>(environment, ReplicationSettings.DEFAULT.requestTimeout(), VALUE.length,
+                Callback.of(result::complete, result::completeExceptionally));
+        environment.loop().execute(() -> request.accept(node.getNode().getCoordinator(0), call));
+        cluster.runUntil("the request is answered", result::isDone);
+        return result.join();
+    }
+
+    private void assertIsPresentTime(long timeMillis) {
+        assertThat(timeMillis).isCloseTo(cluster.getSimulation().getTrueTimeMillis(), within(1000L));
+    }
+}
