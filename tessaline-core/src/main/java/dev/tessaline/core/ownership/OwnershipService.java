@@ -121,9 +121,9 @@ public final class OwnershipService {
         restoreRanges(table, committer.getDurableRecords(), mode);
         table.updateRanges(
                 salvagedRanges, range -> range.setRecord(range.getRecord().withHoldsData(true)));
-        committer.setReconciler(
-                new RangeReconciler(context, table, committer, client, rangeTransfer, membershipControl)
-                        ::reconcileRanges);
+        FullDiskDetector fullDisks = new FullDiskDetector(context, rpc, metadataStore);
+        committer.setReconciler(new RangeReconciler(
+                context, table, committer, client, rangeTransfer, membershipControl, fullDisks)::reconcileRanges);
         committer.runAfterCommit(onDurable);
         rpc.register(OwnershipRpc.REQUEST_RANGES, new RangeServer(context, table, committer));
         clusterView.addListener(committer::requestCycle);

@@ -38,7 +38,8 @@ final class RangeReconciler {
             RangeCommitter committer,
             RangeClient client,
             RangeTransfer rangeTransfer,
-            MembershipControl membershipControl) {
+            MembershipControl membershipControl,
+            FullDiskDetector fullDisks) {
         this.context = context;
         this.table = table;
         this.committer = committer;
@@ -60,7 +61,7 @@ final class RangeReconciler {
                 new EntryRecorder(context, locator, predecessorDelay),
                 handoffSender,
                 new HandoffReceiver(context, client, puller, discarder),
-                new TakeoverTrigger(context, client, locator, takeover, predecessorDelay),
+                new TakeoverTrigger(context, client, locator, takeover, predecessorDelay, fullDisks),
                 new RangeCleanup(context, locator, discarder));
     }
 

@@ -23,18 +23,21 @@ final class TakeoverTrigger implements RangeProcedure {
     private final OwnerLocator locator;
     private final Takeover takeover;
     private final PredecessorDelay predecessorDelay;
+    private final FullDiskDetector fullDisks;
 
     TakeoverTrigger(
             OwnershipContext context,
             RangeClient client,
             OwnerLocator locator,
             Takeover takeover,
-            PredecessorDelay predecessorDelay) {
+            PredecessorDelay predecessorDelay,
+            FullDiskDetector fullDisks) {
         this.context = context;
         this.client = client;
         this.locator = locator;
         this.takeover = takeover;
         this.predecessorDelay = predecessorDelay;
+        this.fullDisks = fullDisks;
     }
 
     @Override
@@ -70,11 +73,15 @@ final class TakeoverTrigger implements RangeProcedure {
         return false;
     }
 
-    /** Only a voting owner can hand a range off, and one that has restarted on a full disk never catches up. */
+    /**
+     * Only a voting owner can hand a range off, and one that has restarted on a full disk never catches up. Any other owner
+     * is awaited, because an open claim leaves the range without tolerance for damage in another rack.
+     */
     private boolean awaitNonVotingOwner(LocalRange range, @Nullable RangeReport report) {
         if (report == null
                 || report.voting()
-                || client.isSilent(range, range.getEntry().owner())) {
+                || client.isSilent(range, range.getEntry().owner())
+                || !fullDisks.pollForFullDisk(range.getEntry().owner())) {
             range.getWork().resetTimeout(RangeWork.Timeout.NON_VOTING_OWNER);
             return false;
         }

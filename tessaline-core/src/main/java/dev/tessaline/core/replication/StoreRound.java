@@ -1,7 +1,5 @@
 package dev.tessaline.core.replication;
 
-import dev.tessaline.core.time.ClusterClock;
-import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
@@ -10,6 +8,8 @@ import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.time.ClusterClock;
+import dev.tessaline.core.time.TimeBounds;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -54,8 +54,7 @@ public final class DiskSession implements RecordStore, MetadataStore {
 
     @Override
     public boolean isDiskWritable() {
-        // Only status reports read this, and no simulation checks it.
-        return true;
+        return !disk.isOnReserve();
     }
 
     @Override

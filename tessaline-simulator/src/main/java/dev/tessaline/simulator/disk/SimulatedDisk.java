@@ -39,6 +39,7 @@ public final class SimulatedDisk {
     private int changeLogCapacity = DEFAULT_CHANGE_LOG_CAPACITY;
     private RangeSet salvagedRanges = RangeSet.EMPTY;
     private boolean full;
+private boolean onReserve;
     private double errorProbability;
     private long readRecordCount;
 
@@ -140,7 +141,12 @@ public final class SimulatedDisk {
         this.full = full;
     }
 
-    /** Makes each read and each mutation fail with {@code probability}. */
+    /** Makes the disk report itself as full although mutations succeed, as they do for metadata on the reserved space. */
+public void setOnReserve(boolean onReserve) { this.onReserve = onReserve; }
+
+boolean isOnReserve() { return onReserve; }
+
+/** Makes each read and each mutation fail with {@code probability}. */
     public void setErrorProbability(double probability) {
         errorProbability = probability;
     }

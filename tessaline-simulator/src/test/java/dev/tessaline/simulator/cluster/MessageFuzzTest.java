@@ -1,5 +1,6 @@
 package dev.tessaline.simulator.cluster;
 
+import dev.tessaline.core.ownership.message.OwnershipRpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -56,7 +57,11 @@ class MessageFuzzTest {
     private static final int SEED_COUNT = Integer.getInteger("fuzz.seedCount", 16);
     private static final int TYPE_COUNT = 256;
     private static final int GET_SUMMARY_TYPE = 5;
-    private static final int MUTATIONS_PER_MESSAGE = 4;
+    
+/** The status poll of release 0.3.0, which a cluster at a later feature level does not use, and the poll of a stuck owner. */
+private static final List<Integer> RARE_EMPTY_REQUEST_TYPES = List.of(GET_SUMMARY_TYPE, OwnershipRpc.CHECK_FULL_DISK.type());
+
+private static final int MUTATIONS_PER_MESSAGE = 4;
     private static final int ALWAYS_MUTATED_MESSAGE_COUNT = 40;
     private static final Duration STEP_DURATION = Duration.ofSeconds(3);
     private static final List<Encodable> EXTREME_FIELDS = LongStream.of(
@@ -145,7 +150,7 @@ class MessageFuzzTest {
             IntStream.range(0, TYPE_COUNT)
                     .forEach(type -> mutatedTypes.set(type, random.nextDouble() < mutatedTypeShare));
             cluster.getNode("b1").getNode().getHealthMonitor().start(() -> 0);
-            runStep(this::sendSummaryRequest);
+            runStep(() -> RARE_EMPTY_REQUEST_TYPES.forEach(this::sendEmptyRequest));
             runStep(() -> cluster.join("b2"));
             runStep(() -> cluster.getNodes().getRunningMembers().forEach(this::requestRebalance));
             runStep(() -> cluster.getNode("c1").crash());
@@ -177,13 +182,12 @@ class MessageFuzzTest {
             cluster.runFor(STEP_DURATION);
         }
 
-        /** Sends the status poll of release 0.3.0, which a cluster at a later feature level does not use. */
-        private void sendSummaryRequest() {
+        private void sendEmptyRequest(int type) {
             SimulatedLoop loop = cluster.getNode("a1").getHost().getProcess().getControlLoop();
             loop.transport().send(Lane.DATAGRAM, cluster.getNode("b1").getHost().getAddress(), new Message() {
                 @Override
                 public int getType() {
-                    return GET_SUMMARY_TYPE;
+                    return type;
                 }
 
                 @Override
