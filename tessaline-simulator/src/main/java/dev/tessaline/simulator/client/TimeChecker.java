@@ -61,7 +61,7 @@ final class TimeChecker {
         switch (random.nextInt(5)) {
             case 0 -> checkLead(key);
             case 1 -> checkReportOrder(key);
- case 2 -> checkFirstReportOrder(key);
+            case 2 -> checkFirstReportOrder(key);
             default -> checkExpiry(key);
         }
         simulation.getScheduler().schedule(SEQUENCE_INTERVAL, this::startSequences);
@@ -120,17 +120,21 @@ final class TimeChecker {
     }
 
     /** Sends a SET, and then the key's first report, from just before the SET. */
- private void checkFirstReportOrder(Key key) {
-  long beforeSetMillis = simulation.getTrueTimeMillis() - TOLERANCE_MILLIS;
-  Runnable checkValue = () -> this.<@Nullable VersionedValue>sendRequest((service, call) -> service.get(key, call), value -> {
-    if (value != null && value.version().isReport()) {
-      throw new CheckFailure(Check.REPORT_ORDER, "key %s took a report from before its SET".formatted(key));
+    private void checkFirstReportOrder(Key key) {
+        long beforeSetMillis = simulation.getTrueTimeMillis() - TOLERANCE_MILLIS;
+        Runnable checkValue =
+                () -> this.<@Nullable VersionedValue>sendRequest((service, call) -> service.get(key, call), value -> {
+                    if (value != null && value.version().isReport()) {
+                        throw new CheckFailure(
+                                Check.REPORT_ORDER, "key %s took a report from before its SET".formatted(key));
+                    }
+                });
+        this.<WriteResult>sendRequest(
+                (service, call) -> service.set(key, VALUE, Expiry.NONE, call),
+                _ -> sendReport(key, beforeSetMillis, checkValue));
     }
-  });
-  this.<WriteResult>sendRequest((service, call) -> service.set(key, VALUE, Expiry.NONE, call), _ -> sendReport(key, beforeSetMillis, checkValue));
- }
 
- private void checkLead(Key key) {
+    private void checkLead(Key key) {
         long startMillis = simulation.getTrueTimeMillis();
         long leadMillis = random.nextLong(2 * MAX_LEAD_MILLIS);
         Call call = sendReport(key, startMillis + leadMillis, () -> {});

@@ -61,16 +61,16 @@ public final class SimulatedHost {
     }
 
     /** Like {@link #suspend}, but the wall clock stays behind by the duration, as after a pause of a virtual machine. */
- public Runnable suspendWithWallClock() {
-  long startNanos = simulation.getScheduler().getTimeNanos();
-  Runnable resume = suspend();
-  return () -> {
-   clockSkewNanos -= simulation.getScheduler().getTimeNanos() - startNanos;
-   resume.run();
-  };
- }
+    public Runnable suspendWithWallClock() {
+        long startNanos = simulation.getScheduler().getTimeNanos();
+        Runnable resume = suspend();
+        return () -> {
+            clockSkewNanos -= simulation.getScheduler().getTimeNanos() - startNanos;
+            resume.run();
+        };
+    }
 
- /** Steps the wall clock to the true time plus {@code skew}. */
+    /** Steps the wall clock to the true time plus {@code skew}. */
     public void setClockSkew(Duration skew) {
         clockSkewNanos = skew.toNanos();
     }

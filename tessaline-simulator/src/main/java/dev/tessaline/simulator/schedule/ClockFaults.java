@@ -1,7 +1,7 @@
 package dev.tessaline.simulator.schedule;
 
-import dev.tessaline.simulator.environment.SimulatedHost;
 import dev.tessaline.core.ring.Member;
+import dev.tessaline.simulator.environment.SimulatedHost;
 import dev.tessaline.simulator.node.NodeObserver;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
@@ -74,12 +74,12 @@ final class ClockFaults implements NodeObserver {
      */
     void suspendHost(SimulatedNode node) {
         if (node.isRunning()) {
- SimulatedHost host = node.getHost();
- if (context.parameters.profile() == RunProfile.ONE_FAULTY_RACK || (!confined && random.drawBoolean(0.5))) {
-   context.beginFault("suspend %s with its wall clock".formatted(node), host.suspendWithWallClock());
- } else {
-            context.beginFault("suspend " + node, host.suspend());
- }
+            SimulatedHost host = node.getHost();
+            if (context.parameters.profile() == RunProfile.ONE_FAULTY_RACK || (!confined && random.drawBoolean(0.5))) {
+                context.beginFault("suspend %s with its wall clock".formatted(node), host.suspendWithWallClock());
+            } else {
+                context.beginFault("suspend " + node, host.suspend());
+            }
         }
     }
 

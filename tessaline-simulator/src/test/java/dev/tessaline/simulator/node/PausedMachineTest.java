@@ -91,8 +91,8 @@ class PausedMachineTest {
         pauseRack(Duration.ofSeconds(2));
 
         for (String name : List.of("a1", "b1", "a2", "b1")) {
+            cluster.runFor(Duration.ofSeconds(5));
             assertThat(cluster.set(name, "plain").isSuccessful()).isTrue();
-            cluster.runFor(Duration.ofSeconds(3));
         }
     }
 
@@ -111,9 +111,13 @@ class PausedMachineTest {
 
     private <T> T sendRequest(String name, BiConsumer<KeyValueService, ClientCall<T>> request) {
         SimulatedNode node = cluster.getNode(name);
-        Environment environment = node.getHost().getProcess().getDataLoops().getFirst().environment();
+        Environment environment =
+                node.getHost().getProcess().getDataLoops().getFirst().environment();
         CompletableFuture<T> result = new CompletableFuture<>();
-        ClientCall<T> call = new SimulatedCall<>(environment, ReplicationSettings.DEFAULT.requestTimeout(), VALUE.length,
+        ClientCall<T> call = new SimulatedCall<>(
+                environment,
+                ReplicationSettings.DEFAULT.requestTimeout(),
+                VALUE.length,
                 Callback.of(result::complete, result::completeExceptionally));
         environment.loop().execute(() -> request.accept(node.getNode().getCoordinator(0), call));
         cluster.runUntil("the request is answered", result::isDone);

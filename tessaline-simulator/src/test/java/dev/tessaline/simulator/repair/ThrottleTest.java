@@ -20,8 +20,10 @@ class ThrottleTest {
     private static final int CHUNK_BYTES = 100;
 
     private final Simulation simulation = new Simulation(1);
-    private final Environment environment = simulation.addHost("a1").startProcess(0).getControlLoop().environment();
-    private final Throttle throttle = new Throttle(environment, 1, new StreamingRate(environment, Runnable::run, () -> false, BYTES_PER_SECOND), () -> false);
+    private final Environment environment =
+            simulation.addHost("a1").startProcess(0).getControlLoop().environment();
+    private final Throttle throttle = new Throttle(
+            environment, 1, new StreamingRate(environment, Runnable::run, () -> false, BYTES_PER_SECOND), () -> false);
     private final AtomicLong transferBytes = new AtomicLong();
 
     @ParameterizedTest

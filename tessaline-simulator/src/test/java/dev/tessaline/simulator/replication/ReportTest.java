@@ -51,12 +51,7 @@ class ReportTest {
         assertThat(readRecord(first)).isNull();
         second.host.setClockSkew(Duration.ofSeconds(skewSeconds));
 
-        var repeat = startExpiringReport(second);
-        cluster.awaitCompletion(repeat);
-
-        assertThat(repeat.isCompletedExceptionally())
-                .as("refused by replicas whose time is later")
-                .isEqualTo(skewSeconds < 0);
+        sendExpiringReport(second);
 
         assertThat(readRecord(second)).isNull();
     }

@@ -115,7 +115,9 @@ final class StaticCluster {
             Replica replica = new Replica(
                     loop.environment(),
                     loop.dispatcher(),
-                    loop.store(), process.getLocalProcess(), view,
+                    loop.store(),
+                    process.getLocalProcess(),
+                    view,
                     host::getUnsynchronizedTime,
                     ranges,
                     this,

@@ -99,7 +99,7 @@ public final class Throttle {
                 runningTransferCount--;
                 long sharedDelayNanos = Math.max(nextTransferStartNanos - nowNanos, -BURST_NANOS)
                         + costNanos
-                        + costNanos / MAX_CONSECUTIVE_TRANSFER_TASKS;
+                        + Math.ceilDiv(costNanos, MAX_CONSECUTIVE_TRANSFER_TASKS);
                 nextTransferStartNanos = nowNanos + Math.min(delayNanos, sharedDelayNanos);
             }
             scheduleDispatch();

@@ -72,7 +72,7 @@ public sealed interface ReplicaRequest extends Message {
             long deadlineMillis,
             FeatureLevel format)
             implements ReplicaRequest {
-        public static final int TYPE = 34;
+        public static final int TYPE = 84;
         public static final int LEVEL_1_TYPE = 81;
         public static final long NO_DEADLINE = 0;
 
