@@ -26,8 +26,11 @@ The nodes' earlier cluster times break the tie. "The later time wins" looked rig
 racing clock would then expire every key. So a time that its own wall clock confirms wins, and otherwise the time is an interval.
 
 Refusing everything then would lose two-of-three availability after a power loss, which is when clocks are most often wrong. So
-requests run if both ends of the interval give one answer. A plain `SET` does not quite: its timestamp orders it against a later
-first report. It takes the earlier end, which cannot freeze the key. A persisted lower bound would settle the case of a clock that
+requests run if both ends of the interval give one answer. A plain `SET` does not: its timestamp orders it against a later
+first report. It first took the earlier end, so a report from before it could replace it. The later end would freeze the key. A version
+that is marked as uncertain fails too, because a replica that lacks it accepts the report and repair spreads that. It is now refused
+unless the interval is within 2.4 s, which a two-second pause needs. That costs little, since after a power loss two racks wait for
+`confirm-disk` anyway. A persisted lower bound would settle the case of a clock that
 resets to 1970. We left it out: it needs a periodic sync, and is wrong after clocks have been corrected backwards.
 
 Relative expiries and the event-time limit moved from the RESP layer into the coordinator. There a request can wait for the time
@@ -40,8 +43,13 @@ reacted only to forward jumps and still offered its old time to peers. A wall cl
 have hidden it, and a restarting peer could have adopted the old time.
 
 If both clocks stop, the node cannot know until its next round. Putting the time in every frame would close that, but lets one node
-push all others forward. Instead a store that depends on the time carries its deadline, and the other replicas refuse a passed one.
-That protects acknowledged writes. Reads can still see a late expiry for a second.
+push all others forward. The first design gave time-dependent stores a deadline that the other replicas checked. Reads then saw
+a late expiry, writes got `UNCERTAIN`, and a current report was refused as too far ahead. Worse, the paused node's own replica accepted
+a report with an outdated expiry, and the earliest expiry wins over every repetition.
+
+Now the reply to a query carries the replica's time, which can only trigger a round and so pushes nobody. Only a report with a relative
+expiry, which has no query, keeps the deadline. It goes to the local rack after another has accepted it, so it waits for the slower of
+two remote syncs. A query before it would cost two more messages. Neither cost was measured.
 
 ## Reports
 
@@ -58,4 +66,4 @@ so `import` lowers them and says so.
 `TimeChecker` compares expiry, report order and the limit with true time in about half of all seeds. Its first 10,000 seeds had no
 wrong answer. Three failed because the recovery check did not expect a key to expire and be purged during a recovery. In two, its
 hundreds of keys made a comparison cost 9 s of a 5 KB/s throttle, and repeated comparisons between two healthy nodes slowed a move
-past its deadline. Sharing the throttle by bytes between its priorities did not help, because those comparisons had the higher one.
+past its deadline. [streaming.md](streaming.md#sharing-the-rate) has the cause.

@@ -18,7 +18,7 @@ starts and metadata writes.
 | The compaction of one erased range rewrites level 0 and the level below. | The reserve grows to that size when space is low. |
 | On a 100 MiB disk, RocksDB retried a compaction that did not fit, and the state changed twice every 5 s. | Resuming needs room for the pending compaction. |
 | The compaction never drew on the reserve: the binding reports `CompactionTooLarge` as `Undefined`. | That status counts as lack of space. |
-| A node that restarts on a full disk cannot catch up, so it never votes and cannot hand off. | The target takes over after 15 s. That is always safe, and starts only if both witnesses vote. Having the owner resign instead would need `recover` if a witness then failed. |
+| A node that restarts on a full disk cannot catch up, so it never votes and cannot hand off. | The target takes over after 15 s. That is always safe, and starts only if both witnesses vote. It first applied to any owner that did not vote, and 5 of 84,000 seeds deadlocked: the claimant rebooted and so disowned its claim, and then another rack lost a disk. The owner must now report the full disk. Having the owner resign instead would need `recover` if a witness then failed. |
 
 `deleteFilesInRanges` would free space without a compaction. It was not used: after the tombstone it could delete the file that holds
 it, and before the tombstone it removes rows under a running scan's snapshot.

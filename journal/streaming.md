@@ -108,6 +108,18 @@ was measured alone**:
 - **Pacing the files' writes more finely.** We expected them to delay the log's syncs. In a scratch program, direct writes of 1 MiB
   at 130 MB/s raised the time-weighted p99 of a synced write from 0.2 ms to only 0.9 ms, so we built no further pacing.
 
+## Sharing the rate
+
+At 5 KB/s, a few simulated moves missed their deadline with one record every 10 s. There were three causes:
+
+| Cause | Change |
+|---|---|
+| Backups compared at transfer priority. | Background priority. That alone fixed the first seed, but later seeds failed alike. |
+| Priorities shared tasks seven to one, and a comparison cost 9 s where a chunk cost 10 ms. | Share bytes too. Choosing the next task by bytes is not enough, because a transfer's queue is empty between its requests. So transfers do not wait for a background task's cost, but run at seven eighths of the rate until it is paid. |
+| Background tasks held every slot of the receiver while they waited for a peer. | One transfer task may always run. |
+
+The last two were tried only together, and fixed both of the later seeds.
+
 ## Still open
 
 - After a move, each witness compares the new owner's whole copy once: about a minute for 10 GB of small rows when idle.

@@ -39,7 +39,7 @@ public final class SimulatedDisk {
     private int changeLogCapacity = DEFAULT_CHANGE_LOG_CAPACITY;
     private RangeSet salvagedRanges = RangeSet.EMPTY;
     private boolean full;
-private boolean onReserve;
+    private boolean onReserve;
     private double errorProbability;
     private long readRecordCount;
 
@@ -142,11 +142,15 @@ private boolean onReserve;
     }
 
     /** Makes the disk report itself as full although mutations succeed, as they do for metadata on the reserved space. */
-public void setOnReserve(boolean onReserve) { this.onReserve = onReserve; }
+    public void setOnReserve(boolean onReserve) {
+        this.onReserve = onReserve;
+    }
 
-boolean isOnReserve() { return onReserve; }
+    boolean isOnReserve() {
+        return onReserve;
+    }
 
-/** Makes each read and each mutation fail with {@code probability}. */
+    /** Makes each read and each mutation fail with {@code probability}. */
     public void setErrorProbability(double probability) {
         errorProbability = probability;
     }

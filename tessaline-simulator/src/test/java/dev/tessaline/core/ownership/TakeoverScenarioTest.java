@@ -155,32 +155,32 @@ class TakeoverScenarioTest {
     }
 
     @Test
-void ownerThatIsSlowToCatchUpStaysAWitnessForAnotherRack() {
- OwnershipScenario scenario = new OwnershipScenario(6);
- SimulatedNode successor = leaveWithoutCatchingUp(scenario);
- scenario.network.drop(matchTransferRequests(successor));
- scenario.cluster.runFor(LONG_WAIT.multipliedBy(2));
+    void ownerThatIsSlowToCatchUpStaysAWitnessForAnotherRack() {
+        OwnershipScenario scenario = new OwnershipScenario(6);
+        SimulatedNode successor = leaveWithoutCatchingUp(scenario);
+        scenario.network.drop(matchTransferRequests(successor));
+        scenario.cluster.runFor(LONG_WAIT.multipliedBy(2));
 
- successor.losePower();
- successor.start();
- scenario.ownerB.restartWithDisk(SimulatedDisk::wipe);
+        successor.losePower();
+        successor.start();
+        scenario.ownerB.restartWithDisk(SimulatedDisk::wipe);
 
- scenario.healAndVerify();
-}
+        scenario.healAndVerify();
+    }
 
-@Test
-void ownerThatCannotCatchUpOnAFullDiskIsReplaced() {
- OwnershipScenario scenario = new OwnershipScenario(6);
- scenario.ownerA.getDisk().setOnReserve(true);
+    @Test
+    void ownerThatCannotCatchUpOnAFullDiskIsReplaced() {
+        OwnershipScenario scenario = new OwnershipScenario(6);
+        scenario.ownerA.getDisk().setOnReserve(true);
 
- scenario.awaitVoting(leaveWithoutCatchingUp(scenario));
+        scenario.awaitVoting(leaveWithoutCatchingUp(scenario));
 
- assertThat(scenario.countEvents(OwnershipEvent.TAKEOVER_FINISHED)).isPositive();
- scenario.healAndVerify();
-}
+        assertThat(scenario.countEvents(OwnershipEvent.TAKEOVER_FINISHED)).isPositive();
+        scenario.healAndVerify();
+    }
 
-@Test
-void silentOwnerIsNeverReplaced() {
+    @Test
+    void silentOwnerIsNeverReplaced() {
         OwnershipScenario scenario = new OwnershipScenario(6);
         scenario.ownerA.crash();
         scenario.cluster.join("a3");
@@ -192,14 +192,14 @@ void silentOwnerIsNeverReplaced() {
         scenario.healAndVerify();
     }
 
- /** Makes the owner in rack a leave after a restart from which it cannot catch up, and returns its successor. */
- private static SimulatedNode leaveWithoutCatchingUp(OwnershipScenario scenario) {
- SimulatedNode successor = scenario.getSuccessor(scenario.ownerA);
- scenario.writeKey(scenario.ownerB);
- scenario.network.drop(matchTransferRequests(scenario.ownerA));
- scenario.ownerA.restart();
- scenario.cluster.runFor(Duration.ofSeconds(5));
- scenario.cluster.leave(scenario.ownerA.getName());
- return successor;
- }
+    /** Makes the owner in rack a leave after a restart from which it cannot catch up, and returns its successor. */
+    private static SimulatedNode leaveWithoutCatchingUp(OwnershipScenario scenario) {
+        SimulatedNode successor = scenario.getSuccessor(scenario.ownerA);
+        scenario.writeKey(scenario.ownerB);
+        scenario.network.drop(matchTransferRequests(scenario.ownerA));
+        scenario.ownerA.restart();
+        scenario.cluster.runFor(Duration.ofSeconds(5));
+        scenario.cluster.leave(scenario.ownerA.getName());
+        return successor;
+    }
 }

@@ -1,6 +1,5 @@
 package dev.tessaline.simulator.cluster;
 
-import dev.tessaline.core.ownership.message.OwnershipRpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -12,6 +11,7 @@ import dev.tessaline.core.messaging.MessageDispatcher;
 import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.messaging.Sender;
 import dev.tessaline.core.node.AdminException;
+import dev.tessaline.core.ownership.message.OwnershipRpc;
 import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
@@ -57,11 +57,12 @@ class MessageFuzzTest {
     private static final int SEED_COUNT = Integer.getInteger("fuzz.seedCount", 16);
     private static final int TYPE_COUNT = 256;
     private static final int GET_SUMMARY_TYPE = 5;
-    
-/** The status poll of release 0.3.0, which a cluster at a later feature level does not use, and the poll of a stuck owner. */
-private static final List<Integer> RARE_EMPTY_REQUEST_TYPES = List.of(GET_SUMMARY_TYPE, OwnershipRpc.CHECK_FULL_DISK.type());
 
-private static final int MUTATIONS_PER_MESSAGE = 4;
+    /** The status poll of release 0.3.0, which a cluster at a later feature level does not use, and the poll of a stuck owner. */
+    private static final List<Integer> RARE_EMPTY_REQUEST_TYPES =
+            List.of(GET_SUMMARY_TYPE, OwnershipRpc.CHECK_FULL_DISK.type());
+
+    private static final int MUTATIONS_PER_MESSAGE = 4;
     private static final int ALWAYS_MUTATED_MESSAGE_COUNT = 40;
     private static final Duration STEP_DURATION = Duration.ofSeconds(3);
     private static final List<Encodable> EXTREME_FIELDS = LongStream.of(

@@ -10,6 +10,7 @@ import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.ReplicationSettings;
 import dev.tessaline.core.replication.ScanPage;
 import dev.tessaline.core.replication.WriteResult;
+import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.store.Key;
@@ -46,7 +47,8 @@ class PausedMachineTest {
         this.<WriteResult>sendRequest("b1", (service, call) -> service.set(KEY, VALUE, EXPIRY, call));
         pauseRack(Duration.ofSeconds(40));
 
-        ScanPage page = sendRequest("a1", (service, call) -> service.scan(KEY.getToken(), 1, call));
+        ScanPage page = sendRequest(
+                "a1", (service, call) -> service.scan(new TokenRange(KEY.getToken(), KEY.getToken()), 1, call));
 
         assertThat(page.keys()).isEmpty();
     }
