@@ -8,7 +8,7 @@ import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.store.ChangeCursor;
 import dev.tessaline.core.store.RecordStore;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.OptionalDouble;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -18,11 +18,14 @@ import org.jspecify.annotations.Nullable;
  * in the background, so writes pay nothing for it. Confined to the control loop, except for reading the estimate.
  */
 public final class KeyCountEstimator {
-    private static final int SECTOR_COUNT = 64;
+    private static final int SECTOR_COUNT = 256;
     private static final int SLOTS_PER_SECTOR = KeyTokens.SLOT_COUNT / SECTOR_COUNT;
 
-    /** The delay after a sector, as a multiple of the time that it took to count. */
-    private static final int DELAY_FACTOR = 100;
+    /** The least mean interval between scans. One takes about 0.2 ms of CPU time, so counting uses under 1% of a core. */
+    private static final long SCAN_INTERVAL_NANOS = Duration.ofMillis(25).toNanos();
+
+    /** Unused intervals accumulate up to those of one pass over a large store. */
+    private static final long MAX_CREDIT_NANOS = KeyTokens.SLOT_COUNT * SCAN_INTERVAL_NANOS;
 
     private static final Duration MIN_DELAY = Duration.ofMillis(250);
     private static final Duration MAX_DELAY = Duration.ofSeconds(5);
@@ -30,13 +33,14 @@ public final class KeyCountEstimator {
     private final Environment environment;
     private final RecordStore store;
     private final Supplier<RangeSet> votingRanges;
-    private final double[] sectorKeyCounts = new double[SECTOR_COUNT];
-    private final double[] sectorRingFractions = new double[SECTOR_COUNT];
+    private final SectorCounts sectorCounts = new SectorCounts(SECTOR_COUNT);
     private int sectorIndex;
     private @Nullable ChangeCursor lastCursor;
     private RangeSet lastRanges = RangeSet.EMPTY;
     private int sectorsSinceChange;
-    private volatile double ringFraction;
+    private double ringFraction;
+    private long creditNanos = MAX_CREDIT_NANOS;
+    private volatile long ringKeyCount;
     private volatile long keyCount;
 
     public KeyCountEstimator(Environment environment, RecordStore store, Supplier<RangeSet> votingRanges) {
@@ -57,8 +61,7 @@ public final class KeyCountEstimator {
 
     /** Returns the keys of the whole ring, if it is as dense as this node's ranges. */
     public long extrapolateToRing() {
-        double fraction = ringFraction;
-        return fraction == 0 ? 0 : Math.round(keyCount / fraction);
+        return ringKeyCount;
     }
 
     private void countSector() {
@@ -68,10 +71,10 @@ public final class KeyCountEstimator {
         RangeSet ranges = lastRanges.intersect(RangeSet.of(new TokenRange(
                 KeyTokens.getSlotRange(firstSlot).first(),
                 KeyTokens.getSlotRange(firstSlot + SLOTS_PER_SECTOR - 1).last())));
-        Callback<Double> callback = Callback.of(
-                sectorKeyCount -> {
-                    recordSector(sectorKeyCount, ranges.getRingFraction());
-                    scheduleSector(environment.clock().getTimeNanos() - startNanos);
+        Callback<KeyCounter.Result> callback = Callback.of(
+                result -> {
+                    recordSector(result.keyCount(), ranges.getRingFraction());
+                    scheduleSector(result.scanCount(), environment.clock().getTimeNanos() - startNanos);
                 },
                 _ -> environment.loop().schedule(MAX_DELAY, this::countSector));
         long nowMillis = TimeUnit.MICROSECONDS.toMillis(environment.clock().getWallTimeMicros());
@@ -89,22 +92,22 @@ public final class KeyCountEstimator {
 
     /** Scales the counts to the present ranges, which covers the sectors that are uncounted or were counted before a move. */
     private void recordSector(double sectorKeyCount, double sectorRingFraction) {
-        sectorKeyCounts[sectorIndex] = sectorKeyCount;
-        sectorRingFractions[sectorIndex] = sectorRingFraction;
+        sectorCounts.recordSector(sectorIndex, sectorKeyCount, sectorRingFraction);
         sectorIndex = (sectorIndex + 1) % SECTOR_COUNT;
-        double countedFraction = Arrays.stream(sectorRingFractions).sum();
-        ringFraction = countedFraction == 0 ? 0 : lastRanges.getRingFraction();
-        keyCount = countedFraction == 0
-                ? 0
-                : Math.round(Arrays.stream(sectorKeyCounts).sum() * ringFraction / countedFraction);
+        OptionalDouble density = sectorCounts.estimateDensity();
+        ringFraction = density.isEmpty() ? 0 : lastRanges.getRingFraction();
+        ringKeyCount = Math.round(density.orElse(0));
+        keyCount = Math.round(density.orElse(0) * ringFraction);
     }
 
-    /** Once writes have stopped, one quick pass brings the estimate up to date. */
-    private void scheduleSector(long elapsedNanos) {
+    /** Counts at half the permitted rate. The credit that this leaves is for one quick pass once writes have stopped. */
+    private void scheduleSector(int scanCount, long elapsedNanos) {
+        long costNanos = scanCount * SCAN_INTERVAL_NANOS;
         boolean catchingUp = sectorsSinceChange > 0 && sectorsSinceChange < SECTOR_COUNT;
-        long delayNanos = catchingUp
-                ? 2 * elapsedNanos
-                : Math.clamp(DELAY_FACTOR * elapsedNanos, MIN_DELAY.toNanos(), MAX_DELAY.toNanos());
+        long preferredDelayNanos =
+                catchingUp ? 2 * elapsedNanos : Math.clamp(2 * costNanos, MIN_DELAY.toNanos(), MAX_DELAY.toNanos());
+        long delayNanos = Math.max(preferredDelayNanos, costNanos - creditNanos);
+        creditNanos = Math.min(creditNanos + delayNanos - costNanos, MAX_CREDIT_NANOS);
         environment.loop().schedule(Duration.ofNanos(delayNanos), this::countSector);
     }
 }

@@ -31,11 +31,15 @@ final class KeyCounter {
     private final Deque<TokenRange> remainingRanges;
     private final long expectedTotal;
     private final long nowMillis;
-    private final Callback<Double> callback;
+    private final Callback<Result> callback;
     private double keyCount;
+    private int scanCount;
+
+    /** In {@code scanCount}, a scan with a large sample counts as several. */
+    record Result(double keyCount, int scanCount) {}
 
     /** {@code expectedTotal} is the last estimate for the whole store. */
-    KeyCounter(RecordStore store, RangeSet ranges, long expectedTotal, long nowMillis, Callback<Double> callback) {
+    KeyCounter(RecordStore store, RangeSet ranges, long expectedTotal, long nowMillis, Callback<Result> callback) {
         this.store = store;
         this.remainingRanges = new ArrayDeque<>(ranges.getRanges());
         this.expectedTotal = expectedTotal;
@@ -51,7 +55,7 @@ final class KeyCounter {
     private void scanNext(boolean singleSlot) {
         TokenRange range = remainingRanges.peekFirst();
         if (range == null) {
-            callback.onSuccess(keyCount);
+            callback.onSuccess(new Result(keyCount, scanCount));
         } else {
             scanRange(singleSlot ? clipToSlot(range, range.first()) : range, SAMPLE_SIZE);
         }
@@ -64,6 +68,7 @@ final class KeyCounter {
 
     private void countPage(TokenRange range, int sampleSize, Page<RecordHeader> page) {
         List<RecordHeader> headers = page.items();
+        scanCount += Math.max(1, headers.size() / SAMPLE_SIZE);
         if (page.complete()) {
             advancePast(range.last(), countLiveKeys(headers, range.last()), false);
             return;
