@@ -41,9 +41,29 @@ overwrites and tombstones, and misses the log. Sampling random slots fails with 
 `KeyCounter` visits every slot and extrapolates only inside it. With 30,000 keys under 1, 7 or 300 tags it is within 5% (simulated).
 On four real nodes it read 844,018 for 844,136 keys, 20 s after a bulk load ended, but only a fifth of that after 4 s.
 
+The first pacing waited 100 times as long as a sector took, at most 5 s, and made a quick pass whenever writes stopped. Nothing
+bounded the number of those passes. Pacing by elapsed time also slowed the count most on a busy node, where that time is
+queueing. Now each scan costs 25 ms of a budget that grows in real time and holds one pass, and a normal pass spends half of it.
+
+That makes a pass take 14 minutes, so `SectorCounts` applies the change that the last three sectors agree on to the others, and
+sectors are a quarter of their former size. Using only the latest sectors would have been simpler, but wrong for hash tags.
+
+One run each, on three nodes with 3 M keys and `--memory 512m` that share four cores of a busy machine. CPU is that of the scan
+thread, from `/proc`; the control loop adds about a seventh.
+
+| | Pacing by time | Budget and trend |
+|---|---|---|
+| CPU, idle | 1.3% | 0.17% |
+| CPU, one write every 12 s | 14.5% | 0.46-0.73%, with the saved budget already spent |
+| `DBSIZE` after loading 3 M keys | 12% after 12 s, 99% after 32 s (an import) | 99% after 12 s (a restore) |
+| While writes continue | 8% of 100,000 keys, 17 s after the demo's preload | 98% of 4.5 M, 17 s after the last new key |
+
 ## Blocked moves
 
 An aborted handoff waits in the queue and is offered again, and each change of cause restarted the timer. The protocol
 also reads that timer, so it stays, and aborts are counted beside it. The first version took the age from the
 start of the move, which each abort also resets by recording a new entry. A test with a full disk passed all the same; one
 that drops the bulk lane showed the mistake.
+
+A node's problem shows only its oldest blocked move. After a reboot with two replicas down, that could be a range that had lost
+both witnesses, which hid the `confirm-disk` that would have restored the others. The command now has a check of its own.

@@ -6,6 +6,8 @@ import java.util.stream.Stream;
 public enum ProblemKind {
     KEYS_UNAVAILABLE(Severity.CRITICAL),
     REQUESTS_FAILING(Severity.CRITICAL),
+    /** The first of the kinds that a node finds by itself, so that it always fits in a {@link HealthReport}. */
+    DISK_UNCONFIRMED(Severity.CRITICAL),
     CLUSTER_TIME_UNKNOWN(Severity.CRITICAL),
     NODE_DOWN(Severity.WARNING),
     NODE_UNREACHABLE(Severity.WARNING),
@@ -17,6 +19,7 @@ public enum ProblemKind {
     NODE_OVERLOADED(Severity.WARNING),
     CLOCK_WRONG(Severity.WARNING),
     CERTIFICATE_EXPIRING(Severity.WARNING),
+    CREDENTIAL_RELOAD_FAILING(Severity.WARNING),
     MOVE_BLOCKED(Severity.WARNING),
     RESTORE_UNFINISHED(Severity.WARNING),
     /** A kind that a later release reported. */

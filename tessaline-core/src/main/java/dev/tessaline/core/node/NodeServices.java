@@ -88,6 +88,7 @@ final class NodeServices {
                         settings.replication().requestTimeout()))
                 .toList();
         backup = new BackupService(repair, context.localProcess(), barrier, replacers);
+        health.addCheck(ownership::findUnconfirmedDisk);
         health.addCheck(backup.getRestore()::findProblem);
     }
 

@@ -1,5 +1,6 @@
 package dev.tessaline.core.ownership;
 
+import dev.tessaline.core.health.Problem;
 import dev.tessaline.core.messaging.Rpc;
 import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.core.ownership.descriptor.ProcessRef;
@@ -29,6 +30,7 @@ import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.core.store.MetadataStore;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -150,6 +152,11 @@ public final class OwnershipService {
     /** See {@link StatusReporter#isCaughtUp}. */
     public boolean isCaughtUp() {
         return components != null && components.reporter().isCaughtUp();
+    }
+
+    /** See {@link StatusReporter#findUnconfirmedDisk}. */
+    public Optional<Problem> findUnconfirmedDisk(String localName) {
+        return components == null ? Optional.empty() : components.reporter().findUnconfirmedDisk(localName);
     }
 
     public OwnershipStatus getStatus() {

@@ -6,23 +6,16 @@ import dev.tessaline.core.ownership.message.RangeRequest;
 import dev.tessaline.core.ownership.status.MoveKind;
 import dev.tessaline.core.ownership.status.OwnershipEvent;
 import dev.tessaline.core.ownership.status.WaitCause;
-import dev.tessaline.core.ring.NodeId;
-import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * Makes a restarted owner vote again. It merges a snapshot from each witness once both hold its restart entry, which is
  * safe even on a restored or cloned disk. With a proved or confirmed directory, one witness suffices after a timeout.
  */
 final class RestartCatchUp implements RangeProcedure {
-    private static final Duration WARNING_DELAY = Duration.ofSeconds(3);
-    private static final Duration WARNING_INTERVAL = Duration.ofMinutes(1);
-
     private final OwnershipContext context;
     private final OwnerLocator locator;
     private final SnapshotPuller puller;
-    private long nextWarningNanos;
 
     RestartCatchUp(OwnershipContext context, OwnerLocator locator, SnapshotPuller puller) {
         this.context = context;
@@ -42,27 +35,12 @@ final class RestartCatchUp implements RangeProcedure {
         RecordProgress progress =
                 locator.sendRecord(range, new RangeRequest.RecordEntry(context.rack(), range.getEntry()));
         if (!allowsOneWitness(range) && !progress.witnesses().isEmpty() && !progress.isFullyRecorded()) {
-            requestConfirmation(work, progress.getMissingNode());
+            work.waitFor(MoveKind.RESTART, WaitCause.BOTH_WITNESSES, progress.getMissingNode());
         }
         if (work.getPulls(MoveKind.RESTART).isEmpty()) {
             startPullsIfRecorded(range, progress);
         } else {
             voteIfMerged(range, progress);
-        }
-    }
-
-    /** Tells the operator, in the status and the log, that confirming the disk would end the wait for {@code peer}. */
-    private void requestConfirmation(RangeWork work, NodeId peer) {
-        work.waitFor(MoveKind.RESTART, WaitCause.BOTH_WITNESSES, peer);
-        long nowNanos = context.getUptimeNanos();
-        long waitNanos = nowNanos - Objects.requireNonNull(work.getWait()).causeStartNanos();
-        if (waitNanos >= WARNING_DELAY.toNanos() && nowNanos >= nextWarningNanos) {
-            nextWarningNanos = nowNanos + WARNING_INTERVAL.toNanos();
-            context.environment()
-                    .log()
-                    .warn(
-                            "requests are refused until %s answers, because this node has no proof that its disk is current; if the disk was not restored or cloned, run: %s"
-                                    .formatted(context.events().getName(peer), context.formatConfirmCommand()));
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.tessaline.core.ownership;
 
+import dev.tessaline.core.health.Problem;
+import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.ownership.status.MoveKind;
@@ -15,6 +17,9 @@ import dev.tessaline.core.runtime.Metrics;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Describes the ownership state of this node to operators and metrics. Confined to the control loop. */
 final class StatusReporter {
@@ -85,6 +90,25 @@ final class StatusReporter {
                         .containsAll(context.clusterView().getTokenMap().getTargetRanges(local.id()));
     }
 
+    /** Reports that a range waits for {@code confirm-disk}, whatever the other ranges wait for. */
+    Optional<Problem> findUnconfirmedDisk(String localName) {
+        return table.getActiveRanges().stream()
+                .flatMap(range -> Stream.ofNullable(findWait(range)))
+                .filter(wait -> wait.cause() == WaitCause.BOTH_WITNESSES && isBlocked(wait))
+                .findFirst()
+                .map(wait -> new Problem(
+                        ProblemKind.DISK_UNCONFIRMED,
+                        localName,
+                        "%s has no proof that its disk is current, so it does not vote until %s answers"
+                                .formatted(localName, context.events().getName(wait.peer())),
+                        "restart that node, or if this disk was not restored or cloned, run `%s`"
+                                .formatted(context.formatConfirmCommand())));
+    }
+
+    private static RangeWork.@Nullable Wait findWait(LocalRange range) {
+        return range.isIdle() ? null : range.getWork().getWait();
+    }
+
     /** A range that the node still has to hand off is not among its targets, and yet depends on its vote. */
     private boolean ownsOnlyVotingRanges() {
         return publishedRanges
@@ -94,7 +118,7 @@ final class StatusReporter {
     }
 
     private static boolean isAwaitingHandoff(LocalRange range) {
-        RangeWork.Wait wait = range.isIdle() ? null : range.getWork().getWait();
+        RangeWork.Wait wait = findWait(range);
         return wait != null
                 && wait.kind() == MoveKind.HANDOFF_IN
                 && (wait.cause() == WaitCause.HANDOFF_QUEUE || wait.cause() == WaitCause.SNAPSHOT);
@@ -103,7 +127,7 @@ final class StatusReporter {
     private List<MoveStatus> listMoves() {
         List<MoveStatus> moves = new ArrayList<>();
         for (LocalRange range : table.getActiveRanges()) {
-            RangeWork.Wait wait = range.isIdle() ? null : range.getWork().getWait();
+            RangeWork.Wait wait = findWait(range);
             if (wait != null) {
                 moves.add(describeWait(range.getTokens(), accountForAborts(range, wait)));
             }
@@ -137,18 +161,21 @@ final class StatusReporter {
                 : wait;
     }
 
-    private MoveStatus describeWait(TokenRange tokens, RangeWork.Wait wait) {
-        long nowNanos = context.getUptimeNanos();
+    private boolean isBlocked(RangeWork.Wait wait) {
         boolean peerUp = !context.isLocal(wait.peer()) && context.clusterView().isUp(wait.peer());
         Duration threshold = peerUp ? BLOCKED_BY_UP_PEER_THRESHOLD : BLOCKED_THRESHOLD;
-        boolean blocked = wait.cause().isBlocking() && nowNanos - wait.causeStartNanos() >= threshold.toNanos();
-        long ageMillis = Duration.ofNanos(nowNanos - wait.kindStartNanos()).toMillis();
+        return wait.cause().isBlocking() && context.getUptimeNanos() - wait.causeStartNanos() >= threshold.toNanos();
+    }
+
+    private MoveStatus describeWait(TokenRange tokens, RangeWork.Wait wait) {
+        long ageMillis = Duration.ofNanos(context.getUptimeNanos() - wait.kindStartNanos())
+                .toMillis();
         return new MoveStatus(
                 wait.kind(),
                 tokens,
                 wait.peer(),
                 ageMillis,
-                blocked,
+                isBlocked(wait),
                 wait.cause().formatDescription(context.formatConfirmCommand()));
     }
 }

@@ -3,6 +3,7 @@ package dev.tessaline.server.cli;
 import static dev.tessaline.core.health.OperatorText.formatNames;
 
 import dev.tessaline.core.health.OperatorText;
+import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.node.status.Load;
 import dev.tessaline.core.node.status.PlannedMove;
 import dev.tessaline.server.admin.StatusDocument;
@@ -148,13 +149,15 @@ final class StatusFormatter {
         Map<String, List<ProblemRow>> problemsByKind = status.problems().stream()
                 .collect(Collectors.groupingBy(ProblemRow::kind, LinkedHashMap::new, Collectors.toList()));
         problemsByKind.forEach((kind, problems) -> {
+            // Each of these problems has a command of its own, without which keys stay unavailable.
+            int maxCount =
+                    kind.equals(ProblemKind.DISK_UNCONFIRMED.name()) ? problems.size() : MAX_LISTED_PROBLEMS_PER_KIND;
             problems.stream()
-                    .limit(MAX_LISTED_PROBLEMS_PER_KIND)
+                    .limit(maxCount)
                     .map(StatusFormatter::formatProblem)
                     .forEach(lines::add);
-            if (problems.size() > MAX_LISTED_PROBLEMS_PER_KIND) {
-                lines.add("... and %d more of kind %s; --json lists them"
-                        .formatted(problems.size() - MAX_LISTED_PROBLEMS_PER_KIND, kind));
+            if (problems.size() > maxCount) {
+                lines.add("... and %d more of kind %s; --json lists them".formatted(problems.size() - maxCount, kind));
             }
         });
         return String.join("\n", lines);

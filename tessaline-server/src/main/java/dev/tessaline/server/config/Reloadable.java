@@ -1,5 +1,7 @@
 package dev.tessaline.server.config;
 
+import dev.tessaline.core.health.Problem;
+import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.runtime.EventLog;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -7,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +44,17 @@ public final class Reloadable<T extends @Nullable Object> implements Supplier<T>
     /** Returns whether the files are invalid, so that the value is that of their earlier content. */
     public boolean isOutdated() {
         return failureMessage != null;
+    }
+
+    /** Reports invalid files. The cause is only in the log, because problems are served without authentication. */
+    public Optional<Problem> findProblem(String nodeName) {
+        return isOutdated()
+                ? Optional.of(new Problem(
+                        ProblemKind.CREDENTIAL_RELOAD_FAILING,
+                        nodeName,
+                        "%s cannot reload %s, so it still uses the previous ones".formatted(nodeName, description),
+                        "correct the file that its log names, before the next step of a rotation or a restart"))
+                : Optional.empty();
     }
 
     /** Loads files that have changed, unless they changed since the previous call and so may be half written. */

@@ -96,7 +96,8 @@ final class NodeRuntime {
                 "the client certificates", tls.getClientPortFiles(), tls::createClientPortContext);
         Reloadable<@Nullable Tls> peerTls =
                 new Reloadable<@Nullable Tls>("the peer certificates", tls.getPeerFiles(), tls::createPeerContexts);
-        resources.add(new CredentialReloader(List.of(options.getCredentials(), clientTls, peerTls), log, metrics));
+        List<Reloadable<?>> credentials = List.of(options.getCredentials(), clientTls, peerTls);
+        resources.add(new CredentialReloader(credentials, log, metrics));
         PeerNetworkSettings networkSettings = createNetworkSettings(peerTls);
         StorageEngine storage = resources.add(StorageEngine.open(
                 options.getDataDirectory(),
@@ -114,6 +115,7 @@ final class NodeRuntime {
         localProcess = new LocalProcess(seedSource.nextLong(), storage::getDurablePosition);
         network = new PeerNetwork(networkSettings, loops, localProcess, metrics);
         node = createNode(storage);
+        credentials.forEach(credential -> node.getHealth().addCheck(credential::findProblem));
         BackupEndpoint backupEndpoint = resources.add(new BackupEndpoint(
                 TaskSettings.fitToHeap(options.getName(), heapBytes), node, localProcess, loops.getControlLoop()));
         node.getReadiness().addStartCondition(() -> !warmUp.isRunning(), "warming up");

@@ -63,6 +63,7 @@ class ReloadableTest implements EventLog {
 
         assertThat(credentials.get().passwords().client()).containsExactly("old");
         assertThat(credentials.isOutdated()).isTrue();
+        assertThat(credentials.findProblem("n").orElseThrow().cause()).startsWith("n cannot reload the secrets");
         assertThat(logLines).singleElement().asString().contains(expectedMessage);
 
         Files.writeString(file, "corrected");
@@ -70,6 +71,7 @@ class ReloadableTest implements EventLog {
 
         assertThat(credentials.get().passwords().client()).containsExactly("corrected");
         assertThat(credentials.isOutdated()).isFalse();
+        assertThat(credentials.findProblem("n")).isEmpty();
     }
 
     private void pollFile() {

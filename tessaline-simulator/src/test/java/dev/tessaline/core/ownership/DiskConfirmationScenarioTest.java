@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessaline.core.node.AdminException;
 import dev.tessaline.core.node.status.ConfirmationOutcome;
+import dev.tessaline.core.node.status.ProblemFinder;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.simulator.disk.DiskImage;
 import dev.tessaline.simulator.disk.SimulatedDisk;
@@ -31,6 +32,25 @@ class DiskConfirmationScenarioTest {
         scenario.ownerB.restart();
         scenario.cluster.runFor(LONG_WAIT);
         scenario.assertReadable(scenario.ownerC, valueIds);
+    }
+
+    @Test
+    void problemsGiveTheCommandAlthoughAnotherMoveIsBlocked() {
+        OwnershipScenario scenario = new OwnershipScenario(3);
+        scenario.cluster.join("c2");
+        scenario.cluster.awaitSettled();
+        // The ranges of c2 lose both witnesses, so a confirmation does not help them.
+        scenario.cluster.getNode("c2").crash();
+        rebootBesideDeadReplica(scenario);
+        assertThat(ProblemFinder.findProblems(scenario.cluster.getStatus("c1")))
+                .asString()
+                .contains("tessaline confirm-disk b1 --host b1:7379");
+
+        confirmDisk(scenario, "b1");
+        scenario.cluster.runFor(LONG_WAIT);
+        assertThat(ProblemFinder.findProblems(scenario.cluster.getStatus("c1")))
+                .asString()
+                .doesNotContain("confirm-disk");
     }
 
     @Test
