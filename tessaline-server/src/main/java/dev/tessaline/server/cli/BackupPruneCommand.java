@@ -38,7 +38,9 @@ final class BackupPruneCommand implements Callable<Integer> {
             var pruner = new Pruner(store);
             List<String> oldIds = pruner.findOldBackups(keepCount);
             oldIds.forEach(id -> System.out.println((dryRun ? "Would delete backup " : "Deleting backup ") + id));
-            if (!dryRun) {
+            if (dryRun) {
+                System.out.printf("Dry run: %d backups would be deleted. Nothing was changed.%n", oldIds.size());
+            } else {
                 System.out.printf("Deleted %d backups and %d files.%n", oldIds.size(), pruner.deleteBackups(oldIds));
             }
         }

@@ -121,7 +121,7 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
         List<String> problems = damage.distinct().sorted().toList();
         if (!problems.isEmpty()) {
             throw new JobException(
-                    "backup %s is damaged:%n  %s%nLater backups may share these files; `tessaline backup create --full` shares none."
+                    "backup %s is damaged:%n  %s%nSelect another backup with --id. It may share these files; one from `tessaline backup create --full` shares none."
                             .formatted(backup.id(), String.join("\n  ", problems)));
         }
     }
