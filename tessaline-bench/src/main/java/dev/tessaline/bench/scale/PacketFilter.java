@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /** Drops peer traffic as it arrives at this host, with nftables. It needs root, and matches only peer ports. */
-final class PacketFilter implements AutoCloseable {
+public final class PacketFilter implements AutoCloseable {
     private final String table;
 
     private PacketFilter(String table) {
@@ -18,8 +18,8 @@ final class PacketFilter implements AutoCloseable {
     }
 
     /** Drops the packets that meet any of {@code matches} until the filter is closed. */
-    static PacketFilter install(int hostIndex, List<String> matches) throws IOException, InterruptedException {
-        String table = "table ip tessaline_scale_" + hostIndex;
+    public static PacketFilter install(int tableId, List<String> matches) throws IOException, InterruptedException {
+        String table = "table ip tessaline_scale_" + tableId;
         String rules = matches.stream()
                 .map(match -> "meta l4proto { tcp, udp } " + match + " drop; ")
                 .collect(Collectors.joining());
@@ -37,12 +37,12 @@ final class PacketFilter implements AutoCloseable {
     }
 
     /** Returns the match for what is sent to a node's peer port. */
-    static String matchInbound(NodeAddress node) throws UnknownHostException {
+    public static String matchInbound(NodeAddress node) throws UnknownHostException {
         return "ip daddr %s th dport %d".formatted(formatAddresses(List.of(node.host())), node.getPeerPort());
     }
 
     /** Returns the match for what is sent from a node's peer port: its datagrams, and replies on its connections. */
-    static String matchOutbound(NodeAddress node) throws UnknownHostException {
+    public static String matchOutbound(NodeAddress node) throws UnknownHostException {
         return "ip saddr %s th sport %d".formatted(formatAddresses(List.of(node.host())), node.getPeerPort());
     }
 

@@ -15,9 +15,13 @@ import dev.tessaline.bench.cluster.NodeProcess;
 import dev.tessaline.bench.cluster.Polling;
 import dev.tessaline.bench.faults.Testbed;
 import dev.tessaline.bench.faults.TestbedFeature;
+import dev.tessaline.bench.scale.PacketFilter;
+import dev.tessaline.bench.storage.SmallVolume;
+import dev.tessaline.core.ring.NodeAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -34,12 +38,14 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("external")
 class DiagnosisIT {
     private final ScheduledExecutorService background = Executors.newScheduledThreadPool(1);
+    private SmallVolume thirdVolume;
     private Testbed testbed;
     private LocalCluster cluster;
     private StockClient client;
 
     @BeforeEach
     void startCluster(@TempDir Path directory) throws Exception {
+        thirdVolume = new SmallVolume(directory.resolve("n3"));
         testbed = new Testbed(
                 ClusterSettings.createSmall(directory).withStartArguments("--stream-rate=1m"),
                 new LoopbackHosts(0),
@@ -50,7 +56,8 @@ class DiagnosisIT {
     }
 
     @AfterEach
-    void stopCluster() {
+    void stopCluster() throws Exception {
+        thirdVolume.unmount();
         background.shutdownNow();
         testbed.close();
         background.close();
@@ -99,6 +106,30 @@ class DiagnosisIT {
                 "n4 is DOWN",
                 "the disk of n3 refuses writes",
                 "found no majority");
+    }
+
+    @Test
+    void namesFullDiskUntilSpaceIsFreed() throws Exception {
+        thirdVolume.fill();
+        assertPageShows(cluster.getNode(2), "full", "the disk of n3 refuses writes \\(.* MB free\\)");
+        thirdVolume.freeSpace();
+        assertPageShows(cluster.getNode(2), "freed", "All keys are available");
+    }
+
+    @Test
+    void namesNodeWithoutTcpThenPartitionedNodeFromBothSides() throws Exception {
+        NodeProcess isolated = cluster.getNode(3);
+        NodeAddress address = isolated.getAddress();
+        String inbound = PacketFilter.matchInbound(address);
+        try (var _ = PacketFilter.install(address.port(), List.of("ip protocol tcp " + inbound))) {
+            assertProblemReported("NODE_UNREACHABLE", "n4", "no answer over TCP from n4");
+            assertPageShows(cluster.getNode(0), "unreachable", "no answer over TCP from n4");
+        }
+        try (var _ = PacketFilter.install(address.port(), List.of(inbound, PacketFilter.matchOutbound(address)))) {
+            assertPageShows(cluster.getNode(0), "partition-majority", "n4 is DOWN");
+            assertPageShows(isolated, "partition-minority", "of keys are unavailable", "n1 is DOWN");
+        }
+        assertPageShows(isolated, "healed", "All keys are available");
     }
 
     @Test

@@ -2,20 +2,16 @@ package dev.tessaline.bench.storage;
 
 import static dev.tessaline.bench.operations.JedisConnections.openConnection;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessaline.bench.cluster.AdminCommand;
 import dev.tessaline.bench.cluster.ClusterSettings;
 import dev.tessaline.bench.cluster.ClusterStatus;
-import dev.tessaline.bench.cluster.Commands;
 import dev.tessaline.bench.cluster.LocalCluster;
 import dev.tessaline.bench.cluster.NodeHttp;
 import dev.tessaline.bench.cluster.NodeProcess;
 import dev.tessaline.bench.cluster.Polling;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -30,27 +26,25 @@ import redis.clients.jedis.Jedis;
 @Tag("external")
 class FullDiskIT {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
-    private static final int DISK_BYTES = 80 << 20;
     private static final List<String> KEYS =
             IntStream.range(0, 1000).mapToObj(index -> "key:" + index).toList();
 
     @TempDir
     Path directory;
 
-    private Path volume;
+    private SmallVolume volume;
     private LocalCluster cluster;
     private NodeProcess fullNode;
     private NodeProcess observer;
 
     @BeforeEach
     void startClusterAndFillOneDisk() throws Exception {
-        volume = Files.createDirectory(directory.resolve("n1"));
-        Commands.run("mount", "--types=tmpfs", "--options=noexec,size=" + DISK_BYTES, "tmpfs", volume.toString());
+        volume = new SmallVolume(directory.resolve("n1"));
         cluster = LocalCluster.start(ClusterSettings.createSmall(directory).withStartArguments("--tokens=32"), 3);
         fullNode = cluster.getNode(0);
         observer = cluster.getNode(1);
         writeKeys("old");
-        fillDisk();
+        volume.fill();
         Polling.waitUntil(
                 "status reports reduced redundancy",
                 TIMEOUT,
@@ -63,7 +57,7 @@ class FullDiskIT {
     @AfterEach
     void stopCluster() throws Exception {
         try (var _ = cluster) {
-            Commands.run("umount", "--lazy", volume.toString());
+            volume.unmount();
         }
     }
 
@@ -78,7 +72,7 @@ class FullDiskIT {
         startOnFullDisk("cancel").awaitSuccess(TIMEOUT);
         AdminCommand remove = startOnFullDisk("remove", joiner.getName());
         waitUntilState(joiner, "REMOVED");
-        Files.delete(volume.resolve("filler"));
+        volume.freeSpace();
 
         remove.awaitSuccess(TIMEOUT);
         checkEveryKeyIsCurrent();
@@ -88,7 +82,7 @@ class FullDiskIT {
     @Test
     void restartsAndLeaves() throws Exception {
         fullNode.kill();
-        fillDisk();
+        volume.fill();
         fullNode.start();
         cluster.waitUntilMember(fullNode, TIMEOUT);
         joinRackOfFullNode();
@@ -120,17 +114,8 @@ class FullDiskIT {
     }
 
     private AdminCommand startOnFullDisk(String... arguments) throws IOException {
-        fillDisk();
+        volume.fill();
         return cluster.startCommand(fullNode, arguments);
-    }
-
-    private void fillDisk() {
-        assertThatThrownBy(() -> Files.write(
-                        volume.resolve("filler"),
-                        new byte[DISK_BYTES],
-                        StandardOpenOption.CREATE,
-                        StandardOpenOption.APPEND))
-                .isInstanceOf(IOException.class);
     }
 
     private void writeKeys(String value) {

@@ -3,19 +3,12 @@ package dev.tessaline.server.config;
 import dev.tessaline.core.health.LocalHealth;
 import dev.tessaline.core.health.Problem;
 import dev.tessaline.core.health.ProblemKind;
-import java.io.ByteArrayInputStream;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 
 /** When the certificates that this node presents expire. Each load replaces the time of its flag. Thread-safe. */
 public final class CertificateExpiry implements LocalHealth.Check {
@@ -34,13 +27,7 @@ public final class CertificateExpiry implements LocalHealth.Check {
         }
     }
 
-    void recordCertificate(String flag, @Nullable Path file) throws CertificateException {
-        // The file may begin with the private key.
-        String pem = TextFiles.readText(flag, Objects.requireNonNull(file));
-        byte[] chain = pem.substring(Math.max(0, pem.indexOf("-----BEGIN CERTIFICATE")))
-                .getBytes(StandardCharsets.UTF_8);
-        var certificate = (X509Certificate)
-                CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(chain));
+    void recordCertificate(String flag, X509Certificate certificate) {
         validityByFlag.put(
                 flag,
                 new Validity(

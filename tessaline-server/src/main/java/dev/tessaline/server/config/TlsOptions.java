@@ -6,7 +6,6 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.nio.file.Path;
 import java.security.PrivateKey;
-import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import javax.net.ssl.SSLException;
@@ -69,9 +68,9 @@ public final class TlsOptions {
                             .endpointIdentificationAlgorithm(null)
                             .build(),
                     "--tls-key-file %s must be the key of --tls-cert-file %s".formatted(keyFile, certificateFile));
-            expiry.recordCertificate("--tls-cert-file", certificateFile);
+            expiry.recordCertificate("--tls-cert-file", chain.getFirst());
             return context;
-        } catch (CertificateException | SSLException | IllegalArgumentException failure) {
+        } catch (SSLException | IllegalArgumentException failure) {
             throw createLoadFailure(
                     "--tls-cert-file %s and --tls-key-file %s".formatted(certificateFile, keyFile), failure);
         }
@@ -102,9 +101,9 @@ public final class TlsOptions {
                     contexts.clientContext(),
                     "--peer-tls-key-file %s must be the key of --peer-tls-cert-file %s, which must be valid and signed by --peer-tls-ca-file %s"
                             .formatted(peerKeyFile, peerCertificateFile, peerAuthorityFile));
-            expiry.recordCertificate("--peer-tls-cert-file", peerCertificateFile);
+            expiry.recordCertificate("--peer-tls-cert-file", chain.getFirst());
             return contexts;
-        } catch (CertificateException | SSLException | IllegalArgumentException failure) {
+        } catch (SSLException | IllegalArgumentException failure) {
             throw createLoadFailure(
                     "--peer-tls-cert-file %s, --peer-tls-key-file %s and --peer-tls-ca-file %s"
                             .formatted(peerCertificateFile, peerKeyFile, peerAuthorityFile),

@@ -8,6 +8,8 @@ import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,6 +92,38 @@ class TlsOptionsTest {
         assertThatThrownBy(createOptions(identity, unrelated)::createPeerContexts)
                 .isInstanceOf(ConfigurationException.class)
                 .hasMessageContaining("signed by --peer-tls-ca-file");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"P365D, P13D, true", "P365D, P15D, false", "PT23H, PT1H, true", "PT12H, PT12H, false"})
+    void expiryProblemFollowsReloadedCertificates(Duration age, Duration remaining, boolean problemExpected)
+            throws Exception {
+        TlsOptions options = writeCertificate(Duration.ofDays(1), Duration.ofDays(365));
+        options.createClientPortContext();
+        options.createPeerContexts();
+        CertificateExpiry expiry = options.getExpiry();
+        assertThat(expiry.findProblem("n1")).isEmpty();
+
+        writeCertificate(age, remaining);
+        options.createPeerContexts();
+        assertThat(expiry.findProblem("n1").stream())
+                .hasSize(problemExpected ? 1 : 0)
+                .allMatch(problem -> problem.cause().contains("--peer-tls-cert-file of n1"));
+        assertThat((long) expiry.getEarliestExpirySeconds())
+                .isEqualTo(identity.getCertificate().getNotAfter().toInstant().getEpochSecond());
+
+        writeCertificate(Duration.ofDays(1), Duration.ofDays(365));
+        options.createPeerContexts();
+        assertThat(expiry.findProblem("n1")).isEmpty();
+    }
+
+    private TlsOptions writeCertificate(Duration age, Duration remaining) throws Exception {
+        identity = new CertificateBuilder()
+                .subject("CN=node")
+                .notBefore(Instant.now().minus(age))
+                .notAfter(Instant.now().plus(remaining))
+                .buildIssuedBy(authority);
+        return createOptions(identity, authority);
     }
 
     private TlsOptions createOptions(X509Bundle keyOwner, X509Bundle trustedAuthority) throws IOException {

@@ -2,7 +2,9 @@ package dev.tessaline.simulator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.messaging.FeatureLevel;
+import dev.tessaline.core.node.status.ProblemFinder;
 import dev.tessaline.simulator.cluster.MixedReleases;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import java.time.Duration;
@@ -52,6 +54,20 @@ class FeatureLevelTest {
         cluster.runFor(SEVERAL_POLLS);
 
         assertThat(getLevels()).containsOnly(FeatureLevel.LATEST);
+    }
+
+    @Test
+    void statusNamesTheMembersThatHoldTheLevelBack() {
+        upgradeNodes("a1", "b1");
+        assertThat(ProblemFinder.findProblems(cluster.getStatus("a1")))
+                .singleElement()
+                .satisfies(problem -> {
+                    assertThat(problem.kind()).isEqualTo(ProblemKind.FEATURE_LEVEL_HELD_BACK);
+                    assertThat(problem.cause()).endsWith(": a2, c1");
+                });
+
+        upgradeNodes("c1", "a2");
+        assertThat(ProblemFinder.findProblems(cluster.getStatus("a1"))).isEmpty();
     }
 
     @Test

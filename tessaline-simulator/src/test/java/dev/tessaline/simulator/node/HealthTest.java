@@ -27,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 class HealthTest {
     private static final int DESCRIBE_COPY_TYPE = 112;
+    private static final long BYTES_PER_GIGABYTE = 1_000_000_000;
 
     private final SimulatedCluster cluster = SimulatedCluster.create(1, 6);
 
@@ -92,9 +93,44 @@ class HealthTest {
     void diskIsSlowOnlyAsAnOutlierOrBeyondAnyLoad(long firstSyncMillis, long otherSyncMillis, int expectedCount) {
         for (SimulatedNode node : cluster.getNodes().getRunningMembers()) {
             long syncMillis = node.getName().equals("a1") ? firstSyncMillis : otherSyncMillis;
-            node.getNode().getHealth().addMeasure(Measure.SYNC_MICROS, () -> 1000 * syncMillis);
+            setMeasure(node.getName(), Measure.SYNC_MICROS, 1000 * syncMillis);
         }
         assertThat(findProblems()).hasSize(expectedCount);
+    }
+
+    @Test
+    void slowLinkIsAttributedToItsNodeUntilItHeals() {
+        startMonitors();
+        SimulatedHost host = cluster.getNode("c2").getHost();
+        cluster.getNetwork().delay(packet -> packet.involvesHost(host), Duration.ofMillis(200));
+        cluster.runFor(Duration.ofSeconds(12));
+        assertThat(findProblems()).map(Problem::getLabel).containsExactly("NETWORK_SLOW of c2");
+
+        cluster.getNetwork().heal();
+        cluster.runFor(Duration.ofSeconds(10));
+        assertThat(findProblems()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"9, 100, 80, 1", "10, 100, 80, 0", "4, 100, 1, 1", "9, 100, 1, 0", "0, 0, 0, 0"})
+    void diskIsNearlyFullUnlessItsFreeSpaceIsAmple(
+            long freeGigabytes, long sizeGigabytes, long storedGigabytes, int expectedCount) {
+        setMeasure("a1", Measure.DISK_FREE_BYTES, freeGigabytes * BYTES_PER_GIGABYTE);
+        setMeasure("a1", Measure.DISK_SIZE_BYTES, sizeGigabytes * BYTES_PER_GIGABYTE);
+        setMeasure("a1", Measure.STORED_BYTES, storedGigabytes * BYTES_PER_GIGABYTE);
+        assertThat(findProblems())
+                .map(Problem::getLabel)
+                .hasSize(expectedCount)
+                .allMatch("DISK_NEARLY_FULL of a1"::equals);
+    }
+
+    @Test
+    void overloadedNodeIsNamedWithItsRefusalRate() {
+        setMeasure("a1", Measure.WINDOW_MILLIS, 10_000);
+        setMeasure("a1", Measure.OVERLOAD_REFUSAL_COUNT, 2500);
+        assertThat(findProblems())
+                .map(Problem::cause)
+                .containsExactly("a1 refuses 250 requests per second as OVERLOADED");
     }
 
     @ParameterizedTest
@@ -115,6 +151,10 @@ class HealthTest {
             assertThat(node.getNode().getHealthMonitor().getClusterKeyCount())
                     .isCloseTo(keyCount, withinPercentage(tagCount == keyCount ? 0 : 5));
         }
+    }
+
+    private void setMeasure(String nodeName, Measure measure, long value) {
+        cluster.getNode(nodeName).getNode().getHealth().addMeasure(measure, () -> value);
     }
 
     private void startMonitors() {

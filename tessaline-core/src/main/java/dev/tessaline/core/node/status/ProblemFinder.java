@@ -118,7 +118,8 @@ public final class ProblemFinder {
                 ProblemKind.NODE_DOWN,
                 name,
                 name + " is DOWN" + (state == NodeState.NORMAL ? "" : " while " + state),
-                "restart it, or if it is lost, replace it or run `tessaline remove %s`".formatted(name)));
+                "restart it, or check the network if it is running; if it is lost, replace it or run `tessaline remove %s`"
+                        .formatted(name)));
     }
 
     private static Stream<Problem> findDiskProblem(MemberStatus node) {
