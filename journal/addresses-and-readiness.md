@@ -51,3 +51,14 @@ after it had redirected an earlier one on the same key. A connection now gets MO
 
 Writes are redirected only on connections that have never pipelined. A client that sends fewer than ten commands to the
 node in that time, or too few different keys to be recognized, still meets the closed port.
+
+## A whole cluster of 1,000 starts
+
+The first version had every starting node ask every peer to reach it, 50 peers each 250 ms, whether or not they answered. With
+1,000 real processes on 51 machines of 4 cores that is a million exchanges of four datagrams. The slowest hosts saturated, so their
+nodes were asked again by everyone. `init` failed after 90 s, nodes were marked DOWN, and none of the 20 sampled nodes was ready
+when it was asked, 19 of them after 3 minutes. No simulated test had shown it, because the simulator has unlimited CPU.
+
+Only a peer that is older than the process can remember another address. So the check now ends after 16 confirmations if three
+quarters of them come from processes that started together with this one, and a round grows from 4 requests only as older peers
+answer. On the same hosts `init` then finished in 31 s (one run each). The two changes were not measured separately.

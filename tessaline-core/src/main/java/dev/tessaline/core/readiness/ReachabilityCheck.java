@@ -3,6 +3,7 @@ package dev.tessaline.core.readiness;
 import dev.tessaline.core.messaging.Sender;
 import dev.tessaline.core.readiness.ReadinessMessages.Flag;
 import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeState;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -10,17 +11,25 @@ import java.util.function.Consumer;
  * Has every UP peer confirm that it knows this process, regards it as UP and reaches it at its advertised address, and does
  * the same for them. Catching up proves none of this, because it uses only connections that this process opens. Confined
  * to the control loop.
+ *
+ * <p>When a whole cluster starts, that would take an exchange per pair of nodes, although no peer remembers an earlier
+ * address. So the check ends early if most of a sample of peers have started together with this process.
  */
 final class ReachabilityCheck {
     private static final int MAX_REQUESTS_PER_ROUND = 50;
-    /** A few peers show that the TCP port is open. All would take a connection per pair when a whole cluster starts. */
-    private static final int CONNECTING_PEER_COUNT = 8;
+    /** These peers also show that the TCP port is open. Later rounds grow only as peers answer. */
+    private static final int FIRST_ROUND_REQUEST_COUNT = 4;
+
+    private static final int CLUSTER_START_SAMPLE_SIZE = 16;
 
     private final PeerCaller caller;
     private final ProcessSet confirmedPeers = new ProcessSet();
     private final ProcessSet connectingPeers = new ProcessSet();
+    private final ProcessSet earlierPeers = new ProcessSet();
     private Consumer<Member> startedPeerListener = _ -> {};
     private boolean started;
+    private int newPeerCount;
+    private int earlierPeerCount;
 
     ReachabilityCheck(PeerCaller caller) {
         this.caller = caller;
@@ -33,7 +42,17 @@ final class ReachabilityCheck {
         startedPeerListener = listener;
     }
 
+    /** Records which processes preceded that of {@code local}. A founder's first process has no such peers. */
+    void start(Member local) {
+        if (local.generation() > 1 || local.state() != NodeState.NORMAL) {
+            caller.view().getMembers().forEach(earlierPeers::add);
+        }
+    }
+
     List<Member> listUnconfirmedPeers() {
+        if (newPeerCount >= Math.max(CLUSTER_START_SAMPLE_SIZE, 3 * earlierPeerCount)) {
+            return List.of();
+        }
         return caller.listUpPeers().stream()
                 .filter(peer -> !confirmedPeers.contains(peer))
                 .toList();
@@ -41,10 +60,11 @@ final class ReachabilityCheck {
 
     /** Asks some of the unconfirmed peers. They take that as the end of this process's start, and send it clients. */
     void requestConfirmations() {
-        List<Member> peers = caller.drawSample(listUnconfirmedPeers(), MAX_REQUESTS_PER_ROUND);
+        List<Member> peers = caller.drawSample(
+                listUnconfirmedPeers(), Math.min(MAX_REQUESTS_PER_ROUND, FIRST_ROUND_REQUEST_COUNT + earlierPeerCount));
         if (!started) {
             started = true;
-            peers.stream().limit(CONNECTING_PEER_COUNT).forEach(connectingPeers::add);
+            peers.forEach(connectingPeers::add);
         }
         for (Member peer : peers) {
             caller.callPeer(
@@ -52,11 +72,18 @@ final class ReachabilityCheck {
                     peer,
                     new Flag(connectingPeers.contains(peer)),
                     peerStarted -> handleConfirmation(peer, peerStarted.value()),
-                    () -> confirmedPeers.add(peer));
+                    () -> handleConfirmation(peer, false));
         }
     }
 
     private void handleConfirmation(Member peer, boolean peerStarted) {
+        if (!confirmedPeers.contains(peer)) {
+            if (earlierPeers.contains(peer)) {
+                earlierPeerCount++;
+            } else {
+                newPeerCount++;
+            }
+        }
         confirmedPeers.add(peer);
         if (peerStarted) {
             startedPeerListener.accept(peer);

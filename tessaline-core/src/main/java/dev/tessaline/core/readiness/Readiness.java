@@ -73,6 +73,7 @@ public final class Readiness {
     /** Begins the checks. Call it once the process has started as member {@code local}. */
     public void start(Member local) {
         nameCheck.start(local);
+        reachability.start(local);
         member = true;
         view.addListener(this::scheduleRound);
         scheduleRound();

@@ -7,6 +7,7 @@ import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.disk.SimulatedDisk;
 import dev.tessaline.simulator.environment.NetworkRule;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,23 @@ class ReadinessTest {
     @BeforeEach
     void waitUntilAllAreReady() {
         waitUntilReady("a1", "a2", "b1", "c1");
+    }
+
+    @Test
+    void startOfAWholeClusterTakesNoExchangePerPair() {
+        int nodeCount = 90;
+        SimulatedCluster large = new SimulatedCluster(1, ClusterSettings.DEFAULT);
+        AtomicInteger requestCount = new AtomicInteger();
+        large.getNetwork()
+                .addSendListener(packet -> requestCount.addAndGet(packet.type() == FIRST_READINESS_TYPE ? 1 : 0));
+
+        large.initialize(nodeCount);
+        large.runFor(OBSERVATION_TIME);
+        assertThat(requestCount.getAndSet(0)).isBetween(nodeCount, nodeCount * nodeCount / 2);
+
+        large.getNodes().getAllNodes().forEach(SimulatedNode::restart);
+        large.runFor(OBSERVATION_TIME);
+        assertThat(requestCount.get()).isBetween(nodeCount, nodeCount * nodeCount / 2);
     }
 
     @Test

@@ -164,7 +164,12 @@ public final class SlotHints {
     private boolean isExcluded(Member member) {
         return (stopping && member.id().equals(localId))
                 || excludedAddresses.contains(member.address())
-                || restartingPeers.contains(member.id());
+                || (restartingPeers.contains(member.id()) && !isClusterRestarting());
+    }
+
+    /** Peers then tell only a few nodes that they are ready, and those few must not get all slots. */
+    private boolean isClusterRestarting() {
+        return 2 * restartingPeers.size() > cluster.getMembers().size();
     }
 
     private void scheduleRedirects() {
