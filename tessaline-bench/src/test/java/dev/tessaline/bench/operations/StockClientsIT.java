@@ -114,7 +114,7 @@ class StockClientsIT {
         return NodeHttp.fetchBody(node.getAddress(), "/metrics")
                 .orElseThrow()
                 .lines()
-                .filter(line -> line.startsWith("tessaline_client_request_seconds_count{command=\"set\"}"))
+                .filter(line -> line.startsWith("tessaline_client_request_seconds_count{command=\"set\","))
                 .toList();
     }
 
