@@ -1,5 +1,7 @@
 # Token allocation
 
+These independent tokens remain in clusters that have not been converted to [replica groups](replica-groups.md).
+
 ## Problem
 
 With 256 hashed tokens per node, the fullest of 333 nodes in a rack owns up to 1.24 times the mean. The target is

@@ -1,0 +1,75 @@
+# Replica groups
+
+## Problem
+
+With independent tokens, a node of 399 shares ranges with 261 others. Almost no two messages share a frame, 65% of all pairs of
+failures take some range's quorum, and 26% of keys are not on the best replica of their hash slot.
+[token-allocation.md](token-allocation.md#fewer-peers-per-node) shows that no choice among hashed tokens repairs that.
+So nodes of different racks now hold the same tokens.
+
+## The layout
+
+Set n takes 1/(n + 1) of the slots from the fullest earlier sets, in arcs that are cut from the start of a donor's arc. That keeps the
+donor next clockwise, which matters when all three racks add a set at once and no target knows the owners.
+
+- **The cluster id is not an input.** It would gain nothing, and without it the balance that a test checks is every cluster's.
+- **256 tokens do not make 256 ranges.** A node of 399 has only 123 slots. The tokens form one run per arc, and the ring stores only
+  each run's last. So `--tokens` above 80 changes nothing, and the map of 1,000 nodes has under a third of its former entries.
+
+The number of arcs trades balance after a vacancy against the peers of that vacancy's group. The table has the fullest node over the
+mean in one rack: the worst of all sizes up to 350, and then the mean and worst of 40 draws. It came from a throwaway loop around `TokenMap`.
+
+| Arcs | Arc that is cut | No vacancy | 1 of 8 vacant | 7 of 150 | 7 of 350 |
+|---|---|---|---|---|---|
+| 8 | Longest | 1.085 | 1.19, 1.39 | 1.39, 1.66 | 1.33, 1.59 |
+| 16 | Longest | 1.041 | 1.18, 1.30 | 1.23, 1.41 | 1.19, 1.28 |
+| 32 | Longest | 1.026 | 1.10, 1.23 | 1.14, 1.20 | 1.12, 1.17 |
+| 64 | Longest | 1.020 | 1.10, 1.21 | 1.10, 1.14 | 1.08, 1.11 |
+| 256 | Longest | 1.020 | 1.09, 1.23 | 1.07, 1.10 | 1.09, 1.13 |
+| 64 | Evens out successors | 1.020 | 1.04, 1.07 | 1.07, 1.11 | 1.08, 1.11 |
+| 128, from 24 donors | The same, favouring long arcs | 1.036 | 1.03, 1.06 | 1.08, 1.12 | 1.10, 1.13 |
+| 128, from 64 donors | The same | 1.020 | 1.03, 1.06 | 1.05, 1.07 | 1.07, 1.09 |
+| **80, from 64 donors (chosen)** | The same | 1.020 | 1.03, 1.06 | 1.06, 1.09 | 1.07, 1.09 |
+
+The first guess was that more arcs alone would do. In small racks they do not, because recent sets line up beside each other.
+
+**Two goals conflict.** Only 8 arcs keep every node of an incomplete group within 16 peers, and they leave nodes at 1.4 times their share.
+Data size sets the machine count, whereas a node with many peers is no worse off than every node of 0.3.0. So the choice is the fewest arcs
+that stayed within 1.10. The constants were tuned on these draws. In the scenario's 20 other draws, 999 nodes exceeded 1.10 in three, with 1.106 at most.
+A rack of four with one vacancy stays at up to 1.13 in every variant.
+
+Giving a vacancy's arcs to the emptiest nodes might meet both goals. It was not built: it replaces the clockwise walk, and one change of
+membership would move the data of unrelated vacancies.
+
+## Claims
+
+Both claimants of a set stay in the ring, ordered by precedence, so requests still find a loser that has data. A loser has no target ranges,
+so it would have finished its join at once and then won as the incumbent; it now stays JOINING until it holds all its sets. All losers
+compute one assignment, so ten joiners need one further claim each and not ten rounds. That fits within `handoffDelay`.
+
+## Conversion
+
+Converting one node at a time was rejected on paper. A converted node has 80 range ends against 256, so the last unconverted nodes would swell
+to three times their share, and much data would move twice. Instead a rack converts within one gossip delay, because each node follows the
+first. There is no job state to lose. The price is that the only bound on extra space is a node's whole new share, which the dry run states.
+
+A converting node stays NORMAL. As a JOINING node it would leave the cluster if an operator ran `cancel`.
+
+## The number of peers
+
+For more peers, a node holds several smaller sets, which the racks group as the rows, columns and diagonals of a square.
+**This table is computed**, for 399 nodes, with the columns of [token-allocation.md](token-allocation.md#fewer-peers-per-node):
+
+```sh
+bin/tessaline simulate scale GROUPS GROUPS_WITH_8_PEERS GROUPS_WITH_32_PEERS TOKENS_256 --nodes 399,999 --trials 1
+```
+
+| Peers | Fatal pairs | Fullest / mean, 399 and 999 nodes | Frames per write, 1 ms | Sources of a rebuild | Successors |
+|---|---|---|---|---|---|
+| **2 (chosen)** | 0.5% | 1.007, 1.016 | 0.32 | 2 | 39 |
+| 8 | 2.0% | 1.007, 1.057 | 1.26 | 7.9 | 29 |
+| 31 | 7.8% | 1.039, 1.118 | 3.42 | 30 | 27 |
+| 261 (independent tokens) | 65% | 1.028, 1.026 | 5.45 | 80 | 35 |
+
+Two peers batch best, and a square needs several joiners per rack before it is complete. The cost is the removal of a dead node: two
+sources feed what 80 did, so it should take about as long as a replacement, which one receiver has always limited.
