@@ -168,6 +168,7 @@ class OperatorExitScenarioTest {
 
     @Test
     void ownerThatCannotCatchUpCanLeave() {
+        scenario.ownerA.getDisk().setOnReserve(true);
         scenario.withholdWrites(scenario.ownerA);
         Map<String, Integer> valueIds = scenario.writeKeys(scenario.ownerB);
         scenario.ownerA.restart();

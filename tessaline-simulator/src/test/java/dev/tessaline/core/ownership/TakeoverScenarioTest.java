@@ -157,7 +157,12 @@ class TakeoverScenarioTest {
     @Test
     void ownerThatIsSlowToCatchUpStaysAWitnessForAnotherRack() {
         OwnershipScenario scenario = new OwnershipScenario(6);
-        SimulatedNode successor = leaveWithoutCatchingUp(scenario);
+        SimulatedNode successor = scenario.getSuccessor(scenario.ownerA);
+        scenario.writeKey(scenario.ownerB);
+        scenario.network.drop(matchTransferRequests(scenario.ownerA));
+        scenario.ownerA.restart();
+        scenario.cluster.runFor(Duration.ofSeconds(5));
+        scenario.cluster.leave(scenario.ownerA.getName());
         scenario.network.drop(matchTransferRequests(successor));
         scenario.cluster.runFor(LONG_WAIT.multipliedBy(2));
 
@@ -165,17 +170,6 @@ class TakeoverScenarioTest {
         successor.start();
         scenario.ownerB.restartWithDisk(SimulatedDisk::wipe);
 
-        scenario.healAndVerify();
-    }
-
-    @Test
-    void ownerThatCannotCatchUpOnAFullDiskIsReplaced() {
-        OwnershipScenario scenario = new OwnershipScenario(6);
-        scenario.ownerA.getDisk().setOnReserve(true);
-
-        scenario.awaitVoting(leaveWithoutCatchingUp(scenario));
-
-        assertThat(scenario.countEvents(OwnershipEvent.TAKEOVER_FINISHED)).isPositive();
         scenario.healAndVerify();
     }
 
@@ -190,16 +184,5 @@ class TakeoverScenarioTest {
         assertThat(scenario.countEvents(OwnershipEvent.TAKEOVER_STARTED)).isZero();
         scenario.ownerA.start();
         scenario.healAndVerify();
-    }
-
-    /** Makes the owner in rack a leave after a restart from which it cannot catch up, and returns its successor. */
-    private static SimulatedNode leaveWithoutCatchingUp(OwnershipScenario scenario) {
-        SimulatedNode successor = scenario.getSuccessor(scenario.ownerA);
-        scenario.writeKey(scenario.ownerB);
-        scenario.network.drop(matchTransferRequests(scenario.ownerA));
-        scenario.ownerA.restart();
-        scenario.cluster.runFor(Duration.ofSeconds(5));
-        scenario.cluster.leave(scenario.ownerA.getName());
-        return successor;
     }
 }
