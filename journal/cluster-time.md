@@ -33,6 +33,9 @@ unless the interval is within 2.4 s, which a two-second pause needs. That costs 
 `confirm-disk` anyway. A persisted lower bound would settle the case of a clock that
 resets to 1970. We left it out: it needs a periodic sync, and is wrong after clocks have been corrected backwards.
 
+That refusal exposed another case in 1 of 5,500 seeds: with clocks that differ within several racks, the time stayed an interval although
+every node was up. No third rack can end that wait, so the median of all sampled nodes now decides.
+
 Relative expiries and the event-time limit moved from the RESP layer into the coordinator. There a request can wait for the time
 without losing its position among those of its key, and the simulator runs the same code.
 

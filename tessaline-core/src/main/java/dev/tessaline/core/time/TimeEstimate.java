@@ -13,7 +13,8 @@ import java.util.stream.IntStream;
  * median, so neither a wrong clock nor a delayed reply moves it away from the true time.
  *
  * <p>The median is wide if two racks disagree and the third is silent. The cluster times that the nodes had before then decide.
- * If there are none, as after a start of all nodes, or if they disagree too, the time is only bounded.
+ * If there are none, as after a start of all nodes, or if they disagree too, the time is only bounded. If the median is wide
+ * although every rack answers, clocks are wrong in several racks and waiting would not help, so the median of all nodes decides.
  *
  * @param offsetMicros the last exact offset, or empty if there has been none
  * @param bounds the offsets that are possible now
@@ -29,14 +30,21 @@ record TimeEstimate(OptionalLong offsetMicros, TimeBounds bounds) {
      * @param wallOffsetMicros the offset of the local wall clock, from which the first estimate starts
      */
     TimeEstimate applySamples(List<ClockSample> samples, long wallOffsetMicros) {
-        TimeBounds possible = findRackMedian(samples);
+        List<TimeBounds> racks = findRackOffsets(samples);
+        TimeBounds possible = TimeBounds.findMedian(racks);
         if (possible.isKnown() && possible.getWidthMicros() > TOLERANCE_MICROS) {
             possible = possible.clampBounds(findClusterOffsets(samples));
         }
-        if (possible.getWidthMicros() > TOLERANCE_MICROS) {
+        if (possible.getWidthMicros() > TOLERANCE_MICROS && !racks.stream().allMatch(TimeBounds::isKnown)) {
             return new TimeEstimate(offsetMicros, possible);
         }
-        long newOffsetMicros = possible.clampValue(offsetMicros.orElse(wallOffsetMicros));
+        // Delays alone widen the median of three racks by at most the tolerance on each side.
+        long preferredMicros = possible.getWidthMicros() > 2 * TOLERANCE_MICROS
+                ? TimeBounds.findMedian(
+                                samples.stream().map(ClockSample::getWallOffset).toList())
+                        .earliestMicros()
+                : offsetMicros.orElse(wallOffsetMicros);
+        long newOffsetMicros = possible.clampValue(preferredMicros);
         return new TimeEstimate(OptionalLong.of(newOffsetMicros), TimeBounds.ofExact(newOffsetMicros));
     }
 
@@ -45,13 +53,13 @@ record TimeEstimate(OptionalLong offsetMicros, TimeBounds bounds) {
         return new TimeEstimate(offsetMicros, TimeBounds.ofExact(offsetMicros.orElse(wallOffsetMicros)));
     }
 
-    private static TimeBounds findRackMedian(List<ClockSample> samples) {
-        return TimeBounds.findMedian(IntStream.range(0, Member.RACK_COUNT)
+    private static List<TimeBounds> findRackOffsets(List<ClockSample> samples) {
+        return IntStream.range(0, Member.RACK_COUNT)
                 .mapToObj(rack -> TimeBounds.findMedian(samples.stream()
                         .filter(sample -> sample.rack() == rack)
                         .map(ClockSample::getWallOffset)
                         .toList()))
-                .toList());
+                .toList();
     }
 
     /** Spans the nodes' cluster times. Nodes whose wall clock confirms theirs take precedence, since a faulty clock may drift. */

@@ -23,6 +23,7 @@ public final class LivenessChecker {
             new Condition(Check.P4_PROCESS_IDENTITY, ProcessIdentityChecker::findOutdatedView),
             new Condition(Check.MOVES_FINISHED, ReplicaConditions::findUnfinishedMove),
             new Condition(Check.MEMBERSHIP_SETTLED, MembershipConditions::findUnsettledMember),
+            new Condition(Check.MEMBERSHIP_SETTLED, MembershipConditions::findMemberWithoutTime),
             new Condition(Check.UNIQUE_NAMES, MembershipConditions::findDuplicateName));
     private static final List<Condition> CONVERGED = List.of(
             new Condition(Check.REPLICA_CONVERGENCE, ReplicaConditions::findDivergentRecord),

@@ -45,6 +45,14 @@ final class MembershipConditions {
         return null;
     }
 
+    static @Nullable String findMemberWithoutTime(NodeRegistry nodes) {
+        return nodes.getRunningMembers().stream()
+                .filter(node -> node.getHost().getMetrics().getGauge("cluster_time_established") == 0)
+                .map(node -> node + " has no exact cluster time")
+                .findFirst()
+                .orElse(null);
+    }
+
     static @Nullable String findUnsettledMember(NodeRegistry nodes) {
         List<SimulatedNode> activeNodes = nodes.getActiveNodes();
         Set<NodeId> activeIds = activeNodes.stream().map(SimulatedNode::getId).collect(Collectors.toSet());

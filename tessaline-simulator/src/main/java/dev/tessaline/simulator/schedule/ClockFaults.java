@@ -77,6 +77,10 @@ final class ClockFaults implements NodeObserver {
             SimulatedHost host = node.getHost();
             if (context.parameters.profile() == RunProfile.ONE_FAULTY_RACK || (!confined && random.drawBoolean(0.5))) {
                 context.beginFault("suspend %s with its wall clock".formatted(node), host.suspendWithWallClock());
+                context.beginFault(
+                        "leave the clock of %s uncorrected".formatted(node),
+                        FaultSchedule.WHOLE_RUN_DURATION,
+                        () -> applyRackSkew(node));
             } else {
                 context.beginFault("suspend " + node, host.suspend());
             }

@@ -112,6 +112,17 @@ class ClusterTimeTest {
     }
 
     @Test
+    void aStartOfAllNodesFindsTheTimeAlthoughTwoRacksDisagreeInternally() {
+        SimulatedCluster larger = SimulatedCluster.create(1, 6);
+        List.of("a1", "b1").forEach(name -> larger.getNode(name).getHost().setClockSkew(YEAR.negated()));
+
+        larger.getNodes().getActiveNodes().forEach(SimulatedNode::restart);
+        larger.runFor(SETTLING_TIME);
+
+        assertEveryTime(larger, larger.getSimulation().getTrueTimeMillis(), TOLERANCE_MILLIS);
+    }
+
+    @Test
     void oneWrongClockInEveryRackMovesNoNode() {
         SimulatedCluster large = SimulatedCluster.create(1, 18);
         List.of("a1", "b1", "c1").forEach(name -> large.getNode(name).getHost().setClockSkew(YEAR));

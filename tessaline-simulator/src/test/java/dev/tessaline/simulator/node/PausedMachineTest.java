@@ -83,7 +83,9 @@ class PausedMachineTest {
         this.<WriteResult>sendRequest(coordinator, (service, call) -> service.setNewer(KEY, report, call));
 
         for (String name : List.of("a1", "b1", "c1")) {
-            assertIsPresentTime(readRecord(name).expiresAtMillis() - EXPIRY.millis());
+            assertThat(readRecord(name))
+                    .isNotNull()
+                    .satisfies(record -> assertIsPresentTime(record.expiresAtMillis() - EXPIRY.millis()));
         }
     }
 
