@@ -65,7 +65,8 @@ At first such a key read as absent, which a client cannot tell from a deletion, 
 |---|---|
 | The coordinator refuses reads while it has the marker | Wrong: a node that has just joined coordinates without one. It would also refuse loaded ranges. |
 | Refuse only reads that find no record | Wrong: a late report would be returned although the backup has a later one. |
-| A replica refuses value queries and scans of the ranges that it has not loaded | Built. Any quorum then consists of complete copies. It costs a read one volatile load. Writes query only headers, so they go on. |
+| A replica refuses reads of the ranges that it has not loaded, but serves `SET` and `DEL` | Built first, and wrong. `DEL` counted an unloaded key as absent. And a loaded report with an event time in the future replaced an acknowledged `SET`, whose query had not seen it. |
+| A replica refuses every query and scan of those ranges | Built. Any quorum then consists of complete copies. It costs a query one volatile load. Reports need no query, so a fleet can still report. |
 
 The marker was local, so replacing every node removed it. A transfer's source now describes its unfinished restore, and the receiver
 persists the marker before it merges. The source does so only for unloaded ranges; otherwise a move that races with the end of a

@@ -22,11 +22,11 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Measures the rate of backups and restores, and the latency of clients meanwhile. */
+/** Measures the rate of backups and restores, and the latency of clients during backups. */
 @Command(
         name = "backup",
         description =
-                "Measures full and incremental backups and a restore into a new cluster under the fleet workload, then reads every key back.")
+                "Measures full and incremental backups under the fleet workload, and a restore into a new cluster, then reads every key back.")
 public final class BackupBenchCommand implements Callable<Integer> {
     private static final RespSettings DRIVER_SETTINGS =
             RespSettings.DEFAULT.withRouting(RespSettings.Routing.LISTED_SLOTS);
@@ -111,18 +111,17 @@ public final class BackupBenchCommand implements Callable<Integer> {
     /** Returns the exit code: 0 unless an answer was wrong. */
     private int measure(ClusterSource clusters) throws IOException, InterruptedException {
         List<NodeAddress> source = clusters.startCluster();
-        List<LoadReport> reports = new ArrayList<>();
         try (RespDriver driver = RespDriver.connect(source, DRIVER_SETTINGS)) {
-            reports.add(run.runScript(driver, workload.toWorkload(), generator -> {
+            LoadReport report = run.runScript(driver, workload.toWorkload(), generator -> {
                 generator.preloadKeys();
                 measureBackups(generator, source);
                 List<NodeAddress> target = clusters.startCluster();
                 driver.setHosts(target);
-                reports.add(measureRestore(target));
+                new BackupCommands(location).restoreBackup(target);
                 generator.readBackKeys();
-            }));
+            });
+            return report.violationCount() == 0 ? 0 : 1;
         }
-        return reports.stream().allMatch(report -> report.violationCount() == 0) ? 0 : 1;
     }
 
     private void measureBackups(LoadGenerator generator, List<NodeAddress> nodes)
@@ -142,24 +141,5 @@ public final class BackupBenchCommand implements Callable<Integer> {
         commands.createBackup(nodes, false, () -> generator.stopLoad("incremental backup"));
         // The read-back expects every acknowledged write, so the backup to restore follows the load.
         commands.createBackup(nodes, false, () -> {});
-    }
-
-    /** The load uses other keys than the backup, and starts when the cluster no longer has to be empty. */
-    private LoadReport measureRestore(List<NodeAddress> nodes) throws IOException, InterruptedException {
-        try (RespDriver driver = RespDriver.connect(nodes, DRIVER_SETTINGS)) {
-            return new RunOptions(2).runScript(driver, workload.toWorkload().moveToNextKeys(), generator -> {
-                new BackupCommands(location).restoreBackup(nodes, () -> {
-                    // New nodes are slow under their first load, with or without a restore.
-                    generator.runPhase(
-                            "restore, new nodes", new Pacing.OpenLoop(rate), Duration.ofSeconds(baselineSeconds));
-                    generator.startLoad(new Pacing.OpenLoop(rate));
-                });
-                generator.endPhase("restore");
-                Thread.sleep(Duration.ofSeconds(baselineSeconds));
-                generator.endPhase("after the restore");
-                Thread.sleep(Duration.ofSeconds(baselineSeconds));
-                generator.stopLoad("no restore");
-            });
-        }
     }
 }

@@ -7,17 +7,10 @@ import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Runs {@code tessaline backup} commands for one location, and prints their rates. */
 record BackupCommands(String location) {
-    /** An action that may wait. */
-    interface Listener {
-        void run() throws InterruptedException;
-    }
-
     /** Runs {@code onEnded} as soon as the command has ended. */
     void createBackup(List<NodeAddress> nodes, boolean full, Runnable onEnded)
             throws IOException, InterruptedException {
@@ -35,28 +28,14 @@ record BackupCommands(String location) {
                 megabytes / seconds / nodes.size());
     }
 
-    /** Runs {@code onLoading} once the command has verified the backup and begun to load it. */
-    void restoreBackup(List<NodeAddress> nodes, Listener onLoading) throws IOException, InterruptedException {
+    void restoreBackup(List<NodeAddress> nodes) throws IOException, InterruptedException {
         double megabytesPerNode = fetchMegabytes("record_bytes") * Member.RACK_COUNT / nodes.size();
         long startNanos = System.nanoTime();
-        Process process = Commands.createBuilder(
-                        createCommand("restore", "--from=" + location, "--host=" + nodes.getFirst()))
-                .start();
-        CompletableFuture<Double> duration = process.onExit().thenApply(_ -> getSecondsSince(startNanos));
-        String firstLines = process.inputReader()
-                .lines()
-                .takeWhile(line -> !line.contains("] restoring"))
-                .collect(Collectors.joining("\n"));
-        double verifySeconds = getSecondsSince(startNanos);
-        onLoading.run();
-        String lastLines = process.inputReader().readAllAsString();
-        if (process.waitFor() != 0) {
-            throw new IOException("the restore failed: %s%n%s".formatted(firstLines, lastLines));
-        }
-        double seconds = duration.join();
+        Commands.run(createCommand("restore", "--from=" + location, "--host=" + nodes.getFirst()));
+        double seconds = getSecondsSince(startNanos);
         System.out.printf(
-                "Restore of %,.0f MB per node in %.1f s, of which about %.0f s to verify: %.0f MB/s per node%n",
-                megabytesPerNode, seconds, verifySeconds, megabytesPerNode / seconds);
+                "Restore of %,.0f MB per node in %.1f s, verifying included: %.0f MB/s per node%n",
+                megabytesPerNode, seconds, megabytesPerNode / seconds);
     }
 
     void pruneBackups() throws IOException, InterruptedException {

@@ -54,24 +54,6 @@ public record Workload(
         return new Workload(keyCount, 1.0 / 3, 0, 0.99, 512, 0.3, 1, 0, 1, 0, 16_384, 0, 0);
     }
 
-    /** Returns the same request mix on the keys that follow all of this workload's, without cold keys. */
-    public Workload moveToNextKeys() {
-        return new Workload(
-                keyCount,
-                writeFraction,
-                deleteFraction,
-                zipfExponent,
-                valueSizeBytes,
-                valueSizeSigma,
-                keysPerRead,
-                hotKeyFraction,
-                hotKeyCount,
-                0,
-                coldValueSizeBytes,
-                unconfirmedReadFraction,
-                firstKeyNumber + getTotalKeyCount());
-    }
-
     public int getTotalKeyCount() {
         return keyCount + coldKeyCount;
     }

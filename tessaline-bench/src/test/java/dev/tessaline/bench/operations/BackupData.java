@@ -12,6 +12,7 @@ import redis.clients.jedis.Jedis;
 
 /** The keys of the backup tests. */
 final class BackupData {
+    static final String UNDER_50_KB_WRITTEN = " [1-4]?[0-9](\\.[0-9])? kB written";
     static final long EVENT_TIME_MILLIS = 1_700_000_000_000L;
 
     private BackupData() {}

@@ -59,7 +59,7 @@ class BackupIT {
             jedis.del("session:1");
             assertThat(runBackup("create").assertSuccess())
                     .contains("2,999 keys")
-                    .containsPattern(" [1-4]?[0-9](\\.[0-9])? kB written");
+                    .containsPattern(BackupData.UNDER_50_KB_WRITTEN);
             assertThat(runTessaline("backup", "prune", "--from", location, "--keep=1")
                             .assertSuccess())
                     .contains("Deleted 1 backups");

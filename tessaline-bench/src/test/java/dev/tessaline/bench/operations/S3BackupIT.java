@@ -109,7 +109,7 @@ class S3BackupIT {
             runBackup(SECRET, "create", "--to", LOCATION, host).assertSuccess();
             jedis.del("largest");
             assertThat(runBackup(SECRET, "create", "--to", LOCATION, host).assertSuccess())
-                    .contains(" 0.0 MB written");
+                    .containsPattern(BackupData.UNDER_50_KB_WRITTEN);
             expectedLines = exportKeys(source.getNode(0));
             for (NodeProcess node : source.getNodes()) {
                 assertThat(Files.readString(node.getLogFile())).doesNotContain(SECRET);

@@ -271,7 +271,8 @@ public final class Replica {
         void start() {
             if (!state.acceptsQueries()) {
                 replyNotOwner();
-            } else if (query.isValueRequested() && loadFence.refusesRead(token)) {
+            } else if (loadFence.refusesRead(token)) {
+                // A write needs the loaded record too, or its version could be the lower one.
                 reply(ReplyBody.Status.NOT_RESTORED);
             } else if (query.isValueRequested() && query.knownVersion() == null) {
                 readValue();

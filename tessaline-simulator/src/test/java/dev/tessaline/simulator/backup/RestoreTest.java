@@ -9,6 +9,7 @@ import dev.tessaline.core.backup.RangeRestore;
 import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.Coordinator;
 import dev.tessaline.core.replication.EventTimeWrite;
+import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.ReplicationSettings;
 import dev.tessaline.core.replication.Versions;
 import dev.tessaline.core.replication.WriteResult;
@@ -96,10 +97,37 @@ class RestoreTest {
         cluster.awaitSettled();
         assertReadsRefused("a1");
 
-        List.of("b1", "c1").forEach(name -> driver.startLoads(cluster.getNode(name)));
-        cluster.runFor(Duration.ofSeconds(5));
+        loadRanges("b1", "c1");
 
         assertThat(readKey(key)).isEqualTo(value);
+    }
+
+    @Test
+    void aSetIsRefusedUntilItCanSupersedeTheRecordOfTheBackup() {
+        beginRestore(1, 3);
+        long nowMillis = cluster.getNode("a1")
+                        .getHost()
+                        .getProcess()
+                        .getControlLoop()
+                        .environment()
+                        .clock()
+                        .getWallTimeMicros()
+                / 1000;
+        driver = new RestoreDriver(
+                cluster,
+                List.of(new KeyedValue(key, createReport(nowMillis + 60_000).toRecord(0))));
+        Consumer<Callback<WriteResult>> setKey = callback -> cluster.getNode("a1")
+                .getNode()
+                .getCoordinator(0)
+                .set(key, new byte[] {7}, Expiry.NONE, createCall("a1", callback));
+        List<Exception> failures = new ArrayList<>();
+
+        setKey.accept(Callback.of(_ -> {}, failures::add));
+        driver.complete();
+        assertThat(failures).singleElement().asString().contains("has not loaded this range");
+        cluster.<WriteResult>runCommand("set", setKey::accept);
+
+        assertThat(readKey(key).value()).containsExactly(7);
     }
 
     @Test
@@ -135,6 +163,7 @@ class RestoreTest {
     @Test
     void aKeyThatAClientDeletesDuringAnInterruptionStaysDeleted() {
         beginRestore(1, 3);
+        loadRanges("a1", "b1", "c1");
         cluster.delete("a1", key.toString());
         cluster.getNodes().getAllNodes().forEach(SimulatedNode::restart);
         cluster.runFor(Duration.ofMinutes(5));
@@ -148,8 +177,14 @@ class RestoreTest {
     @Test
     void aKeyStaysDeletedIfNodesThatJoinedDuringAnInterruptionPurgedItsTombstone() {
         beginRestore(1, 3);
+        loadRanges("a1", "b1", "c1");
         List.of("a2", "b2", "c2").forEach(cluster::join);
         cluster.awaitSettled();
+        // A joiner has no marker if all its transfers were of loaded ranges.
+        List.of("a2", "b2", "c2")
+                .forEach(name ->
+                        RestoreDriver.getRestore(cluster.getNode(name)).finish(RestoreDriver.BACKUP_ID, _ -> {}));
+        loadRanges("a1", "b1", "c1");
         records.forEach(record -> cluster.delete("a1", record.key().toString()));
         cluster.runFor(Duration.ofMinutes(5));
 
@@ -248,18 +283,24 @@ class RestoreTest {
         driver.begin();
     }
 
+    private void loadRanges(String... nodeNames) {
+        List.of(nodeNames).forEach(name -> driver.startLoads(cluster.getNode(name)));
+        cluster.runFor(Duration.ofSeconds(5));
+    }
+
     private void assertReadsRefused(String nodeName) {
         assertThat(collectReadFailures(nodeName))
-                .hasSize(2)
+                .hasSize(3)
                 .allSatisfy(failure -> assertThat(failure).hasMessageContaining("has not loaded this range"));
     }
 
-    /** Sends one read and one scan. */
+    /** Sends a GET, a SCAN and a DEL, whose count is a read too. */
     private List<Exception> collectReadFailures(String nodeName) {
         List<Exception> failures = new ArrayList<>();
         Coordinator coordinator = cluster.getNode(nodeName).getNode().getCoordinator(0);
         coordinator.get(key, createCall(nodeName, Callback.of(_ -> {}, failures::add)));
         coordinator.scan(TokenRange.ALL, 10, createCall(nodeName, Callback.of(_ -> {}, failures::add)));
+        coordinator.delete(Key.of("other"), createCall(nodeName, Callback.of(_ -> {}, failures::add)));
         cluster.runFor(ReplicationSettings.DEFAULT.requestTimeout().multipliedBy(2));
         return failures;
     }

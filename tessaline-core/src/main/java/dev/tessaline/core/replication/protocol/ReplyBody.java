@@ -104,7 +104,7 @@ public sealed interface ReplyBody extends Encodable {
         STORAGE_FAILED,
         /** The store was refused because it is late, or its coordinator's time is behind. Since level 2. */
         DEADLINE_PASSED,
-        /** The read or scan was refused because a restore has yet to load its range. Since level 2. */
+        /** The query or scan was refused because a restore has yet to load its range. Since level 2. */
         NOT_RESTORED;
 
         private static final int TAG = 1;
