@@ -56,7 +56,7 @@ thread, from `/proc`; the control loop adds about a seventh.
 | CPU, idle | 1.3% | 0.17% |
 | CPU, one write every 12 s | 14.5% | 0.46-0.73%, with the saved budget already spent |
 | `DBSIZE` after loading 3 M keys | 12% after 12 s, 99% after 32 s (an import) | 99% after 12 s (a restore) |
-| While writes continue | 8% of 100,000 keys, 17 s after the demo's preload | 98% of 4.5 M, 17 s after the last new key |
+| Estimate after `bench` has written 100,000 keys to `demo` | 7,931 | 100,921 |
 
 ## Blocked moves
 
