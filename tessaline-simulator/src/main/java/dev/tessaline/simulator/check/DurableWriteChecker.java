@@ -35,7 +35,8 @@ final class DurableWriteChecker {
     static void checkStoredByTwoRacks(KeyTracker tracker, Version version) {
         List<SimulatedNode> holders = tracker.findHolders(version);
         if (tracker.getQuorums().stream()
-                .noneMatch(quorum -> isHeldByRack(quorum.first(), holders) && isHeldByRack(quorum.second(), holders))) {
+                .noneMatch(quorum -> isHeldByRack(tracker, quorum.first(), version, holders)
+                        && isHeldByRack(tracker, quorum.second(), version, holders))) {
             throw new CheckFailure(
                     Check.P1_DURABLE_WRITE,
                     "key %s completed %s when %s had stored it, which are not two owners with their pending nodes among %s"
@@ -43,9 +44,9 @@ final class DurableWriteChecker {
         }
     }
 
-    private static boolean isHeldByRack(Vote owner, List<SimulatedNode> holders) {
+    private static boolean isHeldByRack(KeyTracker tracker, Vote owner, Version version, List<SimulatedNode> holders) {
         ProcessRef pending = owner.getEntry().pending();
-        return holders.contains(owner.node())
+        return (holders.contains(owner.node()) || tracker.heldAtVoteChange(owner.node(), version))
                 && (pending == null
                         || holders.stream().anyMatch(holder -> holder.getId().equals(pending.node())));
     }

@@ -16,6 +16,7 @@ final class KeyTracker {
 
     private final Key key;
     private final Map<SimulatedNode, Version> highestStoredVersions = new HashMap<>();
+    private final Map<SimulatedNode, Version> versionsAtVoteChange = new HashMap<>();
     private Version completedVersion = NO_VERSION;
     private Version highestPurgeableVersion = NO_VERSION;
     private Version highestTombstoneVersion = NO_VERSION;
@@ -37,6 +38,8 @@ final class KeyTracker {
         votes = Vote.collectVotes(nodes, key.getToken());
         quorums = Quorum.findQuorums(votes);
         voteChangeCount++;
+        VersionedValue value = changedNode.getStoredValue(key);
+        versionsAtVoteChange.put(changedNode, value == null ? NO_VERSION : value.version());
         return true;
     }
 
@@ -61,6 +64,14 @@ final class KeyTracker {
                 .map(Map.Entry::getKey)
                 .sorted(Comparator.comparing(SimulatedNode::getName))
                 .toList();
+    }
+
+    /**
+     * Returns whether {@code node} had {@code version} or a later one on disk when its vote last changed. A disk that was
+     * copied from another host has records that {@link #recordStore} never saw on this one.
+     */
+    boolean heldAtVoteChange(SimulatedNode node, Version version) {
+        return versionsAtVoteChange.getOrDefault(node, NO_VERSION).compareTo(version) >= 0;
     }
 
     /** Returns whether a read may find no value: a delete or an expiry can have followed every completed operation. */

@@ -117,7 +117,10 @@ public final class SimulatedDisk {
 
     /** Discards a random half of the records, and reports corruption at the next opening. */
     public void corrupt() {
+        // Until the node acknowledges a loss of metadata, nothing else tells it where it has records.
+        RangeSet unacknowledgedRanges = salvagedRanges;
         replaceImage(image, DiskCondition.CORRUPT);
+        salvagedRanges = unacknowledgedRanges;
         image.discardRecords(_ -> random.nextBoolean());
     }
 

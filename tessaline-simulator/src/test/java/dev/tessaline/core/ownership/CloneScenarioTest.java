@@ -72,6 +72,20 @@ class CloneScenarioTest {
     }
 
     @Test
+    void cloneServesTheRecordsOfItsSnapshotWithoutStoringThemAgain() {
+        Map<String, Integer> valueIds = scenario.writeKeys(original);
+        scenario.cluster.getLiveness().awaitReplicasConverged();
+        SimulatedNode clone = addClone();
+        scenario.cluster.partition(original.getName());
+        clone.start();
+        scenario.cluster.runUntil("the clone is ready", clone::isReady);
+
+        scenario.ownerB.crash();
+
+        scenario.assertReadable(clone, valueIds);
+    }
+
+    @Test
     void twoRolledBackRacksWaitForTheWritesOfTheThird() {
         DiskImage snapshotA = original.getDisk().getImage().copy();
         DiskImage snapshotB = scenario.ownerB.getDisk().getImage().copy();

@@ -16,6 +16,7 @@ import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Failures that random schedules found, as scenarios: a seed stops reproducing one once any message changes. */
@@ -85,6 +86,22 @@ class FoundSeedRegressionTest {
 
             assertThat(node.getMember().generation()).isGreaterThan(usedGeneration);
         }
+    }
+
+    @Test
+    void recordsWithoutMetadataAreDiscardedAfterASecondCorruption() {
+        IntStream.range(0, 100).forEach(index -> cluster.set("a1", "vehicle" + index));
+        cluster.getLiveness().awaitReplicasConverged();
+        SimulatedNode node = cluster.getNode("b1");
+        node.crash();
+        node.getDisk().corruptMetadata();
+        node.getDisk().corrupt();
+        cluster.join("b2");
+        cluster.runFor(Duration.ofSeconds(10));
+
+        node.start();
+
+        cluster.verifyFinalState();
     }
 
     @Test
