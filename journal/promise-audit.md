@@ -2,9 +2,83 @@
 
 These are model-performed audits, one per release. No auditor had written any of the system. The first wrote a client,
 workload and checker of its own, [`bench audit`](../docs/fault-testing.md#the-independent-audit). Each later one read the changes
-since the last release, extended that check, and wrote the fixes of its findings (except 14), which nobody else has reviewed.
+since the last release, extended that check, and wrote the fixes of its findings (except 14, 26 and 27), which nobody else has reviewed.
 
 A **call** is one key of one command. A complete `SCAN` or `export` counts as a read of each of 10,000 preloaded keys.
+
+## The audit of 0.4.0
+
+Five scenarios are new: `reboots`, `wrong-clocks`, `conflicts`, `backups` and `upgrade`. Future reports now lead by 4 minutes, so only
+`clock-jumps` raises the limit on event times.
+
+| Pass | Commit | Runs | Calls | Keys with no legal order |
+|---|---|---|---|---|
+| First, on four shared vCPUs each | b22042b to bffa794 | Each new scenario twice, `full-disks` and `clock-jumps`, with 10,000 to 70,000 bulk keys; all passed. An earlier form of `reboots` failed (finding 26) and is not counted. | 8,140,074 | 0 |
+| Second, on virtual machines of 6 vCPUs | c8e1dec | All 17 scenarios passed. | Not kept | 0 |
+
+| Promise | Evidence of the first pass |
+|---|---|
+| P1 | 2,625,841 acknowledged writes, read back with one rack killed |
+| P2, P6 | 4,959,196 successful reads, also beside restored disks and in mixed clusters |
+| P3; a disk without a proof needs both witnesses | 7,421 of 7,421 calls failed as they should, the slowest after 1,827 ms |
+| A refusal means not applied | 26,971 refused writes, none with a visible effect |
+| P4 | The generation rose in 170 of 170 comparisons. |
+| P5, with conflicting operators | One token map at most 3,395 ms after each of six heals, and then three equal copies |
+| One rack's clocks change no answer | 204,388 of 204,388 calls were served while clocks jumped. Expiry and reports followed the true time. |
+| A backup has every write acknowledged before it began | 488,677 keys read from four restored clusters |
+
+| Control | Result |
+|---|---|
+| The server of 0.3.0, in `wrong-clocks` | 1,788 keys with no legal order |
+| The server of 0.3.0, in `conflicts` | The token maps still differed after 30 s. |
+| `backups`, with the backup's start recorded 15 s late | 4,192 keys |
+
+Scripts that were not kept repeated the known faults of 0.3.0 on three nodes:
+
+| Input | Result |
+|---|---|
+| A restored disk beside a lagging replica: in both orders of starts, and by `cp -a` over the files | 1,200 errors, then the new values |
+| A torn metadata record on two nodes; no metadata on two nodes | All 200 keys, in the second case after `recover` |
+| Three `init`s at once; a seed of another cluster | One cluster; no join, and the cause in `status` |
+| A report 23 hours ahead; imports with seconds, microseconds, gzip, UTF-16 or an unknown field | Refused with the cause |
+| Five pipelined `SET`s per key through ioredis, while two nodes pause | 45,000 keys in order |
+
+### Findings in 0.4.0
+
+| | Symptom | Cause | Resolution |
+|---|---|---|---|
+| 23 | Simulated: after `recover`, a `DEL` was dated a year ahead, so it would hide its key's reports. | A copy without metadata took its purge bounds from its highest timestamp, which another key had. | [Unknown bounds](torn-writes.md#keeping-the-records). `OperatorExitScenarioTest` failed before. |
+| 24 | Simulated: `recover` erased a late report that two racks held. | The same bounds, when no record is as late as the last purge | The same. Random schedules now damage metadata too, and 5,000 seeds passed. |
+| 25 | After a node restarted while an ioredis `Cluster` was idle, 113 of 914 keys kept an older value despite five `OK`s, with no end. | ioredis sends a lost node's slots to random nodes until it is redirected, and a pipelining connection never was. | A read of a slot that was never local is redirected: 1 of 1,438 keys. `RedirectTest` failed before. |
+| 26 | A rack rebooted during a rebuild, and `/status` never named `confirm-disk`. | The first 100 moves were all the rebuild's. | Its own problem in `status`, by another author. `reboots` requires the command. |
+| 27 | By reading: a nightly job could back up the empty new cluster and prune the real backups. Keys read as absent during a restore. | Both were only caveats in the manual. | Both are refused now, by other authors. |
+
+Finding 25 is only reduced. A client that sends nothing but `SET` is never redirected. And ioredis resends the commands of a closed
+connection after later ones: three graceful restarts and a leave under load left 78 of 137,548 keys with an older value, against 824
+of 159,433 before the fix. The server cannot tell such a resend from a new write.
+
+The takeover from an owner that does not vote was suspected of ending an unproved restart's wait wrongly. It needs two voting
+witnesses, `reboots` passes with and without them, and its 15 s begin again with the owner's restart entry. One cost remains, by reading:
+an owner that needs over 15 s to catch up during a join or leave is fenced, and the moving ranges have two replicas until they are copied.
+
+| Change to a test since 0.3.0 | Verdict |
+|---|---|
+| `DisasterRecovery` accepts a purged tombstone | Weakened: any member without the key satisfied it. Now no member may hold a value. |
+| The audit accepts `TRYAGAIN` and `CLUSTERDOWN`, and raised the limit on event times | Too weak for the new promises. Both are corrected. |
+| `ReportChecker` learns a relative expiry from the first read | Weakened, and left so: it misses a repeat that extends the expiry before that read. `ReportTest` and the audit's retired keys cover that. |
+| `DurableWriteChecker` leaves out a receiver that has a clone | Narrower than P1 requires, since it also exempts one whose clone has exited. The check of two racks is unchanged. |
+| The audit accepts `ERR reply must be at most` | Only for `MGET`, where it is the documented limit, and never in a phase that must be served |
+| Schedules no longer draw `maxPendingBytes` | The setting is gone. Refusals under overload are now tested only outside the simulator. |
+| The `old-disk` fault deletes the proof; simulated rollbacks use default settings | Stricter: the node has less evidence. |
+| `ReportTest`, `ClusterCreationTest`, `SpaceReclaimerTest` | As strict. They expect a new refusal, restart the founder after its reservation, and leave the reserve out of the size. |
+
+This auditor's mistakes:
+
+- The first `reboots` rolled back the owner that was to be taken over. Its peers detected that, so the step tested a reboot during a rebuild.
+- Five of the first 5,000 seeds failed `P4_PROCESS_IDENTITY`, because a simulated disk without metadata did not count as replaced.
+
+Not checked: real reboots, block snapshots and power loss, for which the scenarios delete the proof file; S3; `restore --match`;
+`rebalance` and `--weight` under this checker; a client's resend after a lost reply; and a proof that outlives a run of 0.3.0 on its directory.
 
 ## Runs for 0.3.0
 
@@ -33,7 +107,7 @@ test. At 7190099 one failed, 931065512, by another error of that test; only 300 
 | The server before the fix of finding 16, in `overload` | All six nodes ended with `OutOfMemoryError` |
 | The mutations `inherit-report-history`, `seal-despite-report-history` and `purge-report-tombstones` | Caught by `DeletedKeyScenariosTest`, `PurgeRoundTest` and seed 12 |
 
-## Promises and evidence
+## Promises and evidence for 0.3.0
 
 Counts are from the final pass for 0.3.0, and in the second row from the final power loss. Each of these promises held.
 
@@ -112,7 +186,7 @@ This auditor's mistakes:
 - The first control of finding 16 passed, because 100 MiB per node fitted in the heap.
 - The fix of finding 22 changed what its seed does, so the seed's passing proved nothing until the fix was switched on mid-run.
 
-## Not checked
+## Not checked in 0.3.0
 
 - Anything beyond 11 nodes. Pending ranges were compared once moves had settled, not while they ran.
 - Torn sectors, disks that ignore a sync, and a missing directory sync: the injected power loss keeps every create and
