@@ -17,6 +17,7 @@ import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.simulator.client.SimulatedCall;
 import dev.tessaline.simulator.client.WorkloadSettings;
@@ -40,6 +41,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class RestoreTest {
     private static final long EVENT_TIME_MILLIS = 1_000_000;
+    private static final VersionedValue PLAIN_VALUE =
+            new VersionedValue(new Version(1, 0), new byte[100], VersionedValue.NO_EXPIRY);
 
     private final List<KeyedValue> records = IntStream.range(0, 300)
             .mapToObj(index -> new KeyedValue(
@@ -162,7 +165,7 @@ class RestoreTest {
 
     @Test
     void aKeyThatAClientDeletesDuringAnInterruptionStaysDeleted() {
-        beginRestore(1, 3);
+        beginRestoreOfPlainValues();
         loadRanges("a1", "b1", "c1");
         cluster.delete("a1", key.toString());
         cluster.getNodes().getAllNodes().forEach(SimulatedNode::restart);
@@ -171,12 +174,12 @@ class RestoreTest {
         driver.complete();
 
         assertThat(readKey(key)).isNull();
-        assertThat(readKey(records.getLast().key())).isEqualTo(value);
+        assertThat(readKey(records.getLast().key())).isEqualTo(PLAIN_VALUE);
     }
 
     @Test
     void aKeyStaysDeletedIfNodesThatJoinedDuringAnInterruptionPurgedItsTombstone() {
-        beginRestore(1, 3);
+        beginRestoreOfPlainValues();
         loadRanges("a1", "b1", "c1");
         List.of("a2", "b2", "c2").forEach(cluster::join);
         cluster.awaitSettled();
@@ -281,6 +284,16 @@ class RestoreTest {
         driver = new RestoreDriver(cluster, records);
         cluster.runFor(Duration.ofSeconds(5));
         driver.begin();
+    }
+
+    /** The tombstone of a report is permanent, so a test of purging needs other values. */
+    private void beginRestoreOfPlainValues() {
+        beginRestore(1, 3);
+        driver = new RestoreDriver(
+                cluster,
+                records.stream()
+                        .map(record -> new KeyedValue(record.key(), PLAIN_VALUE))
+                        .toList());
     }
 
     private void loadRanges(String... nodeNames) {
