@@ -45,7 +45,74 @@ The run with values of 512 bytes reached a time limit during its read-back, befo
 
 ## 1,000 processes of 0.1.0
 
+The hosts are 60 virtual machines with 4 AMD EPYC cores each, in three racks, at an MTU of 1,500. Each runs about 17 nodes
+with `--memory 128m`. Their network is a tunnel that uses the same cores, with a round trip of about 3 ms, and processor
+speed can differ twofold between hosts. Faults run under a checked load of 500 requests/s on 210,000 keys. Joins in
+earlier steps raise the size to at most 1,090. The measured version is 0.1.0, which had no replica groups.
+
+| Measure | Target | Median | Worst | Trials |
+|---|---|---|---|---|
+| Gossip and heartbeat payload per quiet node | 1 KB/s | 32 B/s; the same at 100 nodes | 33 B/s | 3 |
+| All peer traffic per idle node, with envelopes | 10 KB/s | 521 B/s; 531 at 100 nodes | 578 B/s | 3 |
+| CPU per idle node | 2% of a core | 1.0% | **2.1%** | 3 |
+| Resident memory per idle node | 256 MB | 114 MB | **353 MB** | 3 |
+| Threads per node | constant | 33; 31 at 100 nodes | 35 | 3 |
+| Last process launched, to all ready with one token map | 60 s | 24.5 s | 27.5 s | 9 |
+| Slowest state change known everywhere, 5 joins and 2 leaves | 3 s | 1.4 s | 1.5 s | 3 |
+| The same, 50 joins and 20 leaves | 3 s | **3.7 s** | **5.9 s** | 4 |
+| Heal to one token map, 30 s partition | 5 s | 1.5 s | 2.5 s | 3 per shape |
+| The same, 5 min partition | 5 s | 1.4 s | 1.5 s | 1 per shape |
+| Crash to DOWN everywhere | 10 s | 5.1 s | 5.2 s | 3 |
+| The same for a whole rack | 10 s | 6.6 s | 6.9 s | 3 |
+| DOWN verdicts and bytes streamed in 5 min of pauses | 0 | 0 | 0 | 3 |
+| Healthy nodes DOWN, with 80% loss or a one-way cut on 1% | 0 | 0 | 0 | 3 per fault |
+| Failed requests during joins and leaves | 0 | 0 | 0 | 3 + 4 |
+| Bytes streamed over the estimated data moved, 5 and 2 | 1.2 | 0.98 | 1.00 | 3 |
+| The same, 50 and 20 | 1.2 | 0.85 | 0.87 | 4 |
+| Fullest node over the mean, after 50 and 20 | 1.10 | 1.047 | 1.049 | 4 |
+| 5 joins and 2 leaves complete | | 19 s | 20 s | 3 |
+| 50 joins and 20 leaves complete | | 85 s | 90 s | 4 |
+| A restarted rack votes on everything again | | 67 s | 71 s | 3 |
+| Outdated generations or extra gossip entries after a rack restart, or after 100 nodes restart twice in 16 s | 0 | 0 | 0 | 3 each |
+
+In the rows per node, the median is that of the trials' means, and the worst is the worst single node. The partitions
+are a rack, half and half, and one-way, with joins and leaves begun on both sides. The data moved is estimated as one mean
+share per joiner and leaver, which counts a range twice if it passes from a leaver to a joiner; the simulator has the
+exact ratio. Pending ranges are a function of the token map, so they agree once a change is known everywhere.
+
+The checker found no violation in the five load runs that reached their final read-back, 4.0 M requests in all. They
+cover every kind of fault above except the crash loop. Three of the 50-and-20 trials and the timed rack restarts have
+no verdict either.
+
+![Traffic per node against cluster size](images/scaling-traffic.png)
+
+![Propagation and detection times against cluster size](images/scaling-times.png)
+
+### Misses and limits
+
+- **50 joins and 20 leaves** saturate these hosts, where a node has under a quarter of a core. Gossip then waits for CPU
+  time, and up to five joiners or leavers were briefly DOWN.
+- **Memory.** Only the node that ran `init` exceeded 143 MB. With a 64 MB heap, the largest node had 162 MB. The present
+  heap sizing has not been measured at this size.
+- **Without replica groups, two failures in different racks** usually cost some ranges their quorum, because each node shares ranges with about
+  500 others. With a tenth of the hosts paused at a time, 1.4% of the requests failed.
+- **A restart of the whole cluster** has not been timed at this size.
+- **Cold coordinators** refused up to 0.3% of the preload, which starts at full speed just after `init`.
+- **A node that hears nobody** regards all others as DOWN, so the rows on loss count the views of healthy nodes. A few
+  survivors of a large cluster may keep showing dead members as UP, if they are not among those members' observers.
+
 Five load runs reached their final read-back. Two further runs ended without a verdict: one with three of the trials of 50 joins and 20
 leaves, and one with the timed rack restarts and the crash loops, during which a host was lost.
 
 The node that ran `init` reached 353 MB in a build whose heap could fill 256 MB before a full collection.
+
+## 1,000 processes of 0.4.0
+
+The run in the manual used a development build with replica groups and the bounded reachability check. Steal time was 0.2% in the one
+sample taken on an idle host. What it leaves open:
+
+- Idle CPU rose from 1.0% to 4.5% of a core. Five minutes later one node used 2.8%: 2.2% on its control loop, mostly receiving
+  datagrams, and 0.4% on the pause meter. Cluster time and the health pings are the new traffic.
+- The restart took 15-18 s until the JVMs answered, and every key was still unavailable at 45 s. Each starting node still polls all
+  members for its earlier processes, which is the remaining exchange per pair of nodes. That this is the cause is a guess; there is no profile.
+- The slower of the two join steps overlapped the load's preload.
