@@ -71,5 +71,23 @@ bin/tessaline simulate scale GROUPS GROUPS_WITH_8_PEERS GROUPS_WITH_32_PEERS TOK
 | 31 | 7.8% | 1.039, 1.118 | 3.42 | 30 | 27 |
 | 261 (independent tokens) | 65% | 1.028, 1.026 | 5.45 | 80 | 35 |
 
+These figures are **measured** with the 24-node command of [performance.md](../docs/performance.md#other-workloads), on otherwise idle 32-vCPU
+AMD EPYC virtual machines. 24 nodes allow 16 peers at most. Commit 874ef9e selects the variants with `-Dtessaline.peers`.
+
+| Nodes | Build | Peers | CPU µs per request, by run | Requests/s, thousands |
+|---|---|---|---|---|
+| 24 | 0.3.0 | 16 | 53.7, 44.1, 36.7 | 389, 495, 584 |
+| 24 | c8e1dec | **2** | 38.8, 30.1, 29.0 | 478, 665, 688 |
+| 24 | 874ef9e | 8 | 35.6 | 594 |
+| 24 | 874ef9e | 16 | 43.2 | 473 |
+| 24 | 874ef9e, independent tokens | 16 | 37.5 | 579 |
+| 3, with an eighth of the keys and concurrency | c8e1dec | 2 | 12.7, 15.2, 13.4 | 187, 161, 179 |
+
+The first two rows alternated on one machine, whose host withheld CPU time in their first runs, and the others on a second. The two rows with 16
+peers show the noise of a single run. No run had a violation, and only the first of 0.3.0 refused requests.
+
+**24 nodes still cost 2.2 times as much per request as three, against a goal of 1.3.** The rest has no profile. The generator's own cost also
+rose, from 6-7 to 9-11 µs, so filling all 32 virtual CPUs may explain a part. Latency after a death and rebuild times were not measured for any variant.
+
 Two peers batch best, and a square needs several joiners per rack before it is complete. The cost is the removal of a dead node: two
 sources feed what 80 did, so it should take about as long as a replacement, which one receiver has always limited.
