@@ -99,3 +99,44 @@ Untried: one task at a time while clients wait, idle priority for these threads,
 On three machines, all SeaweedFS volumes were on one store machine by mistake. A backup with no client load ran at the same 52 MB/s per
 node, so those runs measure the store. Both filled it in their third backup, which failed with the store's error, so there is no restore
 at that size.
+
+## Profile
+
+Three nodes of one core with 1.4 GB each, at 6,000 requests/s, into tmpfs, on a shared host with a load average of 30-60 on 32 cores.
+A node writes 461 MB. The rates include the command's start, which takes 1.5-3 s of about 10.
+
+| Threads | CPU s per node and backup | Shares in a JFR CPU-time profile, with `--memory 1g` |
+|---|---|---|
+| Scan | 1.4-1.6 | 50% opens, seeks and closes iterators and lists log tokens, once per page of 256 KiB; 26% reads large values |
+| Task | 0.7-1.2 | 54% `write`, 11% checksum, 10% copies |
+| Control loop, with its other work | 0.4-0.5 | No method above 6% |
+
+The longest collector pause was 0.07 ms. So the miss has three causes:
+
+- **The rate is the pacing's minimum**, 60 MB/s. Writes exceed its fixed target of 4 ms even without a backup.
+- **A megabyte costs about 5 ms of CPU**, so 150 MB/s takes 0.75 cores. The clients took 0.3 here.
+- **Requests wait for a core**, since backup threads have the priority of the data loops. With idle priority, the p99 hardly rose.
+
+Each variant is one change. They alternated in one cluster per series, except idle priority, which ran last.
+
+| Series | Variant | MB/s per node | p99 without, ms | p99 during, ms |
+|---|---|---|---|---|
+| 1 | Unchanged | 47, 44, 46 | 12, 10, 10 | 15, 16, 17 |
+| | One task, not four | 45, 52, 47 | 11, 7, 9 | 14, 14, 12 |
+| | Files of 1 MiB, not 8 | 45, 43, 44 | 10, 13, 25 | 20, 18, 29 |
+| | Pages of 1 MiB; the scan takes 0.9-1.0 s | 46, 43, 46 | 8, 14, 8 | 30, 25, 32 |
+| | Throttle bursts of 4 ms, not 40 | 42, 44, 47 | 8, 11, 17 | 16, 12, 14 |
+| | A minimum rate of 150 MB/s | 66, 83, 70 | 9, 8, 11 | 36, 21, 34 |
+| | `SCHED_IDLE` for scan and task threads, set from outside | 44, 48, 45 | 10, 12, 9 | 12, 10, 10 |
+| 2 | Unchanged | 49, 56, 56 | 7, 12, 6 | 18, 13, 16 |
+| | One task | 49, 57, 59 | 55, 8, 5 | 11, 9, 11 |
+| | Bursts of 4 ms | 50, 54, 56 | 6, 5, 15 | 16, 15, 11 |
+| | Both | 47, 56, 58 | 7, 5, 7 | 10, 10, 9 |
+
+We kept one task per core: the p99 was lower in all six pairs, by 9-35%, at the same rate. That was not measured with more cores or
+on S3, where a single task cannot scan while it uploads. Shorter bursts were lower in five pairs, but by less. The final build ran at
+44-57 MB/s in four backups, with a p99 of 1.9, 1.0, 1.4 and 2.0 times the usual, so both goals are still missed.
+
+Idle priority kept the p99 within 1.2 times in every run, but is not built. The scan threads also serve `SCAN` and moves, so
+backups would need their own, and a starved thread that holds an engine lock would stall requests. That, and a cursor that stays open
+between pages, are the next steps. Together they might allow a higher minimum rate.

@@ -37,11 +37,15 @@ final class SingleCopyPhase implements Phase {
         ReplicaSummary summary = cluster.fetchSummary(member, new BackupRequest(BackupRequest.Kind.INSPECT));
         if (template.kind() == Task.Kind.CREATE && summary.restoringId() != null) {
             throw new JobException(
-                    "%s has an unfinished restore of backup %s, so a new backup would lack keys; repeat that restore first"
+                    "%s has an unfinished restore of backup %s, so a new backup would lack keys; repeat or abandon that restore first"
                             .formatted(member.name(), summary.restoringId()));
         }
         RangeSet ranges = template.kind() == Task.Kind.VERIFY ? RangeSet.ALL : RangeSet.of(summary.votingRanges());
-        return new Phase.Assignment(queue, ranges, summary.taskSlotCount());
+        // More scans than cores only raise the latency of clients; see "Profile" in journal/backup.md.
+        int slotCount = template.kind() == Task.Kind.CREATE
+                ? Math.min(summary.taskSlotCount(), summary.coreCount())
+                : summary.taskSlotCount();
+        return new Phase.Assignment(queue, ranges, slotCount);
     }
 
     @Override

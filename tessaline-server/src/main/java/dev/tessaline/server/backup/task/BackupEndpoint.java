@@ -100,6 +100,7 @@ public final class BackupEndpoint implements Closeable {
         return new ReplicaSummary(
                 "%016x".formatted(localProcess.getClusterId()),
                 settings.slotCount(),
+                Runtime.getRuntime().availableProcessors(),
                 empty,
                 node.getBackupService().getVotingRanges().getRanges(),
                 restore.getBackupId(),

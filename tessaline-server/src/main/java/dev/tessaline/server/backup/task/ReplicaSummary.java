@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public record ReplicaSummary(
         String clusterId,
         int taskSlotCount,
+        int coreCount,
         boolean empty,
         List<TokenRange> votingRanges,
         @Nullable String restoringId,
