@@ -105,6 +105,7 @@ class ClusterTimeTest {
         cluster.runFor(Duration.ofMinutes(1));
 
         resume.run();
+        assertThat(a1.getNode().getClusterClock().getTime()).isEqualTo(TimeBounds.UNKNOWN);
         Call read = cluster.get("a1", "expiring");
 
         assertThat(read.isSuccessful()).isTrue();
