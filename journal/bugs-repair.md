@@ -11,3 +11,4 @@
 | Seeds 3877 and 65550 of 144,000 (`MOVES_FINISHED`) | At 5,000 B/s, moves were still running at the time limit. | A source's throttle served other nodes' background comparisons and transfers in one queue. | Requests carry a priority. Transfers get seven of every eight turns when both wait. |
 | Checking whether a backup can rely on cursors; then `PurgeRoundTest` | A live record never reached the other replicas, and their cursors said that it had. | A purge round finished while the fetched record was on its way. The receiver refused it as possibly deleted, and still moved its cursor. | A pull fails if it refuses a record that the bounds at its start admitted. |
 | Code review; then `RestoreTest` (`REVIVED_KEY`) | Repeating an interrupted restore brought back keys that clients had deleted. | Only nodes with the restore marker refuse to purge. Three owners lack it if they joined during the interruption, got the last request before the command died, or abandoned the restore first. | The marker holds the purged round of the empty cluster, and a node beyond it refuses the restore. Dropping the records below the purged round instead would lose those that were never loaded. |
+| Random schedules (seed 9301106 at c811f29, `REVIVED_KEY`); then `SalvagedCopyScenarioTest` | A purged key returned after one node lost its metadata, although nobody ran `recover`. | Records of a copy with unknown bounds pass every purge fence, so that a recovery keeps them. Continuous repair ignores its peer's role and fetched them too. The copy had missed the delete and the purge, in which a clone had its role; an old disk does the same. | A source with unknown bounds that does not vote drops background requests for those records. Its peers' repair from it stalls until a takeover or recovery. A check in the receiver would leave 0.3.0 peers exposed, and omitting the records would move a cursor past a late report that a recovery keeps. |

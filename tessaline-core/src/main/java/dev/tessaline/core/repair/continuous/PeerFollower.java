@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Brings the ranges shared with one peer up to date, by the cheapest means that works: a datagram probe, then the change
  * log, then a full comparison. The peer's role is irrelevant, because merging a record that the purged round admits is always
- * safe, and a cursor only speaks of what the peer holds.
+ * safe, and a cursor only speaks of what the peer holds. A peer that has lost its purge bounds sends no records until it votes.
  */
 final class PeerFollower {
     /** A comparison pauses after this many polling intervals, so that the cursors it has created do not expire. */

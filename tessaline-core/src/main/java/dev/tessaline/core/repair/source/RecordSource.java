@@ -23,6 +23,7 @@ import dev.tessaline.core.repair.protocol.CopyState;
 import dev.tessaline.core.repair.protocol.Fingerprints;
 import dev.tessaline.core.repair.protocol.Intervals;
 import dev.tessaline.core.repair.protocol.PeerCursors;
+import dev.tessaline.core.repair.protocol.Priority;
 import dev.tessaline.core.repair.protocol.PurgeBounds;
 import dev.tessaline.core.repair.protocol.RecordBatch;
 import dev.tessaline.core.repair.protocol.ThrottledReply;
@@ -45,7 +46,7 @@ import java.util.function.Consumer;
 
 /**
  * Serves {@link CopyProtocol}. It answers in any role, and reports its state for the receiver to judge. It drops a request
- * when its queue is full or storage fails, and the receiver retries.
+ * when its queue is full, storage fails, or background repair asks for a salvaged record, and the receiver retries.
  */
 public final class RecordSource {
     private static final int MAX_WAITING_REQUESTS = 256;
@@ -60,7 +61,7 @@ public final class RecordSource {
 
     @FunctionalInterface
     private interface ThrottledRead<Q, R> {
-        void run(Q request, Throttle.Permit permit, Consumer<R> reply);
+        void run(Q request, Priority priority, Throttle.Permit permit, Consumer<R> reply);
     }
 
     /** @param transferring tells whether this node sends or receives a transfer */
@@ -89,7 +90,7 @@ public final class RecordSource {
                 CopyProtocol.READ_CHANGES,
                 (_, request, reply) -> copy.getFeed().readChanges(request, Callback.of(reply, _ -> {})));
         registerThrottled(CopyProtocol.READ_CHUNK, this::readChunk);
-        registerThrottled(CopyProtocol.COMPARE, this::compareBlocks);
+        registerThrottled(CopyProtocol.COMPARE, (hashes, _, permit, reply) -> compareBlocks(hashes, permit, reply));
         registerThrottled(CopyProtocol.FETCH, this::fetchRecords);
     }
 
@@ -124,15 +125,18 @@ public final class RecordSource {
             if (sendThrottle.getWaitingCount() < MAX_WAITING_REQUESTS) {
                 sendThrottle.submit(
                         request.priority(),
-                        permit ->
-                                read.run(request.body(), permit, result -> reply.accept(new ThrottledReply<>(result))),
+                        permit -> read.run(
+                                request.body(),
+                                request.priority(),
+                                permit,
+                                result -> reply.accept(new ThrottledReply<>(result))),
                         settings.requestTimeout().dividedBy(2),
                         () -> reply.accept(new ThrottledReply<>(null)));
             }
         });
     }
 
-    private void readChunk(ChunkRequest request, Throttle.Permit permit, Consumer<Chunk> reply) {
+    private void readChunk(ChunkRequest request, Priority priority, Throttle.Permit permit, Consumer<Chunk> reply) {
         States before = captureStates();
         Consumer<Page<KeyedValue>> onPage = page -> {
             long lastToken = page.complete()
@@ -141,10 +145,15 @@ public final class RecordSource {
             RangeSet scanned = Intervals.getPrefix(request.position().ranges(), lastToken);
             List<Interval<CopyState>> states = before.select(scanned);
             if (!states.equals(captureStates().select(scanned))) {
-                readChunk(request, permit, reply);
+                readChunk(request, priority, permit, reply);
                 return;
             }
-            reply.accept(new Chunk(states, page.complete(), createBatch(page.items(), before, permit)));
+            sendBatch(
+                    page.items(),
+                    before,
+                    priority,
+                    permit,
+                    batch -> reply.accept(new Chunk(states, page.complete(), batch)));
         };
         RangeScan.scanRecords(
                 copy.getStore(),
@@ -172,10 +181,15 @@ public final class RecordSource {
                 Callback.of(onPage, _ -> permit.release(0)));
     }
 
-    private void fetchRecords(FetchRequest request, Throttle.Permit permit, Consumer<FetchReply> reply) {
+    private void fetchRecords(
+            FetchRequest request, Priority priority, Throttle.Permit permit, Consumer<FetchReply> reply) {
         States before = captureStates();
-        Consumer<KeyLookup.Result> onResult = result ->
-                reply.accept(new FetchReply(result.keyCount(), createBatch(result.records(), before, permit)));
+        Consumer<KeyLookup.Result> onResult = result -> sendBatch(
+                result.records(),
+                before,
+                priority,
+                permit,
+                batch -> reply.accept(new FetchReply(result.keyCount(), batch)));
         KeyLookup.readRecords(
                 copy.getStore(),
                 request.keys(),
@@ -183,12 +197,25 @@ public final class RecordSource {
                 Callback.of(onResult, _ -> permit.release(0)));
     }
 
-    private RecordBatch createBatch(List<KeyedValue> records, States beforeRead, Throttle.Permit permit) {
+    /**
+     * A salvaged record passes every purge fence, so only a transfer, which validates the role of its source, may receive it.
+     * Omitting it from the batch would move the receiver's cursor past a record that a later recovery keeps.
+     */
+    private void sendBatch(
+            List<KeyedValue> records,
+            States beforeRead,
+            Priority priority,
+            Throttle.Permit permit,
+            Consumer<RecordBatch> reply) {
+        if (priority == Priority.BACKGROUND && records.stream().anyMatch(beforeRead::isSalvaged)) {
+            permit.release(0);
+            return;
+        }
         RecordBatch batch = RecordBatch.of(records, beforeRead.bounds);
         long sizeBytes = batch.getSizeBytes();
         sentBytes.add(sizeBytes);
         permit.release(sizeBytes);
-        return batch;
+        reply.accept(batch);
     }
 
     private States captureStates() {
@@ -197,6 +224,12 @@ public final class RecordSource {
     }
 
     private record States(IntervalSnapshot<ReplicaState> replicas, IntervalSnapshot<PurgeBounds> bounds) {
+        /** Returns whether {@code record} belongs to a copy that lost its purge bounds and has not been recovered. */
+        boolean isSalvaged(KeyedValue record) {
+            long token = record.key().getToken();
+            return bounds.get(token).isUnknown() && !replicas.get(token).voting();
+        }
+
         List<Interval<CopyState>> select(RangeSet ranges) {
             List<Interval<CopyState>> states = new ArrayList<>();
             for (Interval<ReplicaState> replica : Intervals.select(replicas, ranges)) {
