@@ -65,10 +65,10 @@ an owner that needs over 15 s to catch up during a join or leave is fenced, and 
 |---|---|
 | `DisasterRecovery` accepts a purged tombstone | Weakened: any member without the key satisfied it. Now no member may hold a value. |
 | The audit accepts `TRYAGAIN` and `CLUSTERDOWN`, and raised the limit on event times | Too weak for the new promises. Both are corrected. |
-| `ReportChecker` learns a relative expiry from the first read | Weakened, and left so: it misses a repeat that extends the expiry before that read. `ReportTest` and the audit's retired keys cover that. |
-| `DurableWriteChecker` leaves out a receiver that has a clone | Narrower than P1 requires, since it also exempts one whose clone has exited. The check of two racks is unchanged. |
+| `ReportChecker` learns a relative expiry from the first read | Weakened: it missed a repeat that extends the expiry before that read. Now the bound is the latest expiry that any disk holds for the report at its reply, which is exact unless repeats overlap or one was uncertain. The times of the call and the reply are no bound, since cluster time can step backwards between them. `CheckerSensitivityTest` extends an expiry by 1 ms. |
+| `DurableWriteChecker` leaves out a receiver that has a clone | Weakened: it also exempted one whose clone had exited. Now the clone must have run between the write's call and its acknowledgement, since only then can it have answered. |
 | The audit accepts `ERR reply must be at most` | Only for `MGET`, where it is the documented limit, and never in a phase that must be served |
-| Schedules no longer draw `maxPendingBytes` | The setting is gone. Refusals under overload are now tested only outside the simulator. |
+| Schedules no longer draw `maxPendingBytes` | Weakened: the core still refuses a batch, its writes included, if its first read gets no memory. A fifth of the severe runs now delay and refuse those reservations; seeds 1 to 2,000 refuse 1,097 writes and pass. A coordinator edited to apply such a write fails `P3_REPLY_OUTCOME` at seed 45. The server's admission is tested only outside the simulator. |
 | The `old-disk` fault deletes the proof; simulated rollbacks use default settings | Stricter: the node has less evidence. |
 | `ReportTest`, `ClusterCreationTest`, `SpaceReclaimerTest` | As strict. They expect a new refusal, restart the founder after its reservation, and leave the reserve out of the size. |
 

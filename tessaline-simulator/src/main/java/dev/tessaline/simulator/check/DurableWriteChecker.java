@@ -7,18 +7,29 @@ import dev.tessaline.core.store.Version;
 import dev.tessaline.simulator.node.NodeRegistry;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Checks {@link Check#P1_DURABLE_WRITE} on the disks, at the instant of each acknowledgement. */
 final class DurableWriteChecker {
     private DurableWriteChecker() {}
 
-    /** Checks one acknowledgement. Pending nodes count only if no replica changed state during the write. */
-    static void checkWrite(NodeRegistry nodes, KeyTracker tracker, Version version, boolean votesUnchanged) {
+    /**
+     * Checks one acknowledgement. Pending nodes count only if no replica changed state during the write.
+     *
+     * @param ranDuringWrite whether a node had a process at any time between the call and the acknowledgement
+     */
+    static void checkWrite(
+            NodeRegistry nodes,
+            KeyTracker tracker,
+            Version version,
+            boolean votesUnchanged,
+            Predicate<SimulatedNode> ranDuringWrite) {
         List<SimulatedNode> holders = tracker.findHolders(version);
         List<Vote> votes = tracker.getVotes();
         long pendingCount = votesUnchanged
                 ? votes.stream()
-                        .filter(vote -> isUndisputedPending(nodes, votes, vote))
+                        .filter(vote -> isUndisputedPending(nodes, votes, vote)
+                                && !hasOtherProcess(nodes, vote, ranDuringWrite))
                         .count()
                 : 0;
         long replicaCount = Member.RACK_COUNT + pendingCount;
@@ -52,15 +63,15 @@ final class DurableWriteChecker {
     }
 
     /** The other process of a cloned node may answer that it is not receiving, and the node is then not counted. */
-    private static boolean hasOtherHost(NodeRegistry nodes, Vote vote) {
+    private static boolean hasOtherProcess(NodeRegistry nodes, Vote vote, Predicate<SimulatedNode> ranDuringWrite) {
         return nodes.getAllNodes().stream()
+                .filter(ranDuringWrite)
                 .anyMatch(node -> !node.equals(vote.node()) && node.getId().equals(vote.nodeId()));
     }
 
     private static boolean isUndisputedPending(NodeRegistry nodes, List<Vote> votes, Vote candidate) {
         int rack = candidate.node().getRack();
         return candidate.state().role() == Role.PENDING
-                && !hasOtherHost(nodes, candidate)
                 && votes.stream()
                         .allMatch(
                                 vote -> vote.state().descriptor().getEntry(rack).equals(candidate.getEntry()))

@@ -8,6 +8,7 @@ import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.KeyValueService;
+import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
@@ -40,10 +41,11 @@ public final class CheckedClient {
     private final LinearizabilityChecker histories;
     private final ReportClient reportClient;
     private final ScanChecker scanChecker = new ScanChecker();
+    private long overloadedWriteCount;
 
     public CheckedClient(NodeRegistry nodes) {
         connections = new Connections(nodes);
-        reportClient = new ReportClient(connections);
+        reportClient = new ReportClient(nodes, connections);
         monitor = new ReplicaMonitor(nodes);
         histories = new LinearizabilityChecker(nodes.getSimulation().getScheduler()::getTimeNanos);
         nodes.addObserver(monitor);
@@ -55,6 +57,16 @@ public final class CheckedClient {
         var backups = new BackupClient(nodes, monitor, keys);
         backups.startNextRead();
         return backups;
+    }
+
+    /** While {@code overloaded}, reservations of read memory wait, and some fail with OVERLOADED. */
+    public void setOverloaded(boolean overloaded) {
+        connections.setOverloaded(overloaded);
+    }
+
+    /** Returns the number of SETs and DELs that were refused with OVERLOADED. */
+    public long getOverloadedWriteCount() {
+        return overloadedWriteCount;
     }
 
     Connections getConnections() {
@@ -138,6 +150,12 @@ public final class CheckedClient {
             SimulatedNode coordinator, Key key, Call call, BiConsumer<KeyValueService, ClientCall<WriteResult>> write) {
         ReplicaMonitor.Request request = monitor.beginRequest(key);
         connections.sendRequest(coordinator, call, write, result -> request.completeWrite(result.version()));
+        call.addListener(() -> {
+            RequestException failure = call.getFailure();
+            if (failure != null && failure.getKind() == RequestException.Kind.OVERLOADED) {
+                overloadedWriteCount++;
+            }
+        });
         return call;
     }
 

@@ -31,10 +31,15 @@ final class Connections implements NodeObserver {
     private final Duration requestTimeout;
     private final Map<Call, SimulatedNode> openCalls = new LinkedHashMap<>();
     private int callCount;
+    private boolean overloaded;
 
     Connections(NodeRegistry nodes) {
         this.random = nodes.getSimulation().createRandom();
         this.requestTimeout = nodes.getSettings().protocol().replication().requestTimeout();
+    }
+
+    void setOverloaded(boolean overloaded) {
+        this.overloaded = overloaded;
     }
 
     /** Runs {@code request} on a random data loop of {@code node}, and completes {@code call} after {@code onSuccess}. */
@@ -63,7 +68,9 @@ final class Connections implements NodeObserver {
         loop.execute(() -> {
             request.accept(
                     node.getNode().getCoordinator(loopIndex),
-                    new SimulatedCall<T>(environment, requestTimeout, maxReadBytes, callback));
+                    overloaded && random.nextBoolean()
+                            ? new OverloadedCall<T>(environment, requestTimeout, random, callback)
+                            : new SimulatedCall<T>(environment, requestTimeout, maxReadBytes, callback));
             ReplyOutcomeChecker.watchDeadline(loop, requestTimeout, call::isDone);
         });
     }

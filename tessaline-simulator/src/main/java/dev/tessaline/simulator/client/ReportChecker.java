@@ -7,6 +7,7 @@ import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.simulator.check.Check;
 import dev.tessaline.simulator.check.CheckFailure;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,12 +38,13 @@ final class ReportChecker {
         this.key = key;
     }
 
-    Consumer<WriteResult> beginReport(VersionedValue report) {
+    /** {@code acknowledgedReport} returns, at the reply, {@code report} with an upper bound of its expiry. */
+    Consumer<WriteResult> beginReport(VersionedValue report, Supplier<VersionedValue> acknowledgedReport) {
         if (report.expiresAtMillis() != VersionedValue.NO_EXPIRY && isLater(report, highestExpiringReport)) {
             highestExpiringReport = report;
         }
         boolean ordered = reportWasRead;
-        return _ -> recordCompletion(report, ordered);
+        return _ -> recordCompletion(acknowledgedReport.get(), ordered);
     }
 
     Consumer<Boolean> beginRestore() {

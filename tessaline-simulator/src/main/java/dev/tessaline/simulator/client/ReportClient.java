@@ -7,18 +7,23 @@ import dev.tessaline.core.replication.Versions;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.simulator.node.NodeRegistry;
 import dev.tessaline.simulator.node.SimulatedNode;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Starts requests on keys that mix SETNEWER with DEL, expiry and restores, and checks each with a {@link ReportChecker}. */
 public final class ReportClient {
+    private final NodeRegistry nodes;
     private final Connections connections;
     private final Map<Key, ReportChecker> checkers = new HashMap<>();
 
-    ReportClient(Connections connections) {
+    ReportClient(NodeRegistry nodes, Connections connections) {
+        this.nodes = nodes;
         this.connections = connections;
     }
 
@@ -27,8 +32,8 @@ public final class ReportClient {
         Expiry expiry = timeToLiveMillis == 0 ? Expiry.NONE : Expiry.ofTimeToLive(timeToLiveMillis);
         EventTimeWrite report = new EventTimeWrite(eventTimeMillis, new byte[1], expiry);
         Call call = new Call(HistoryChecker.ABSENT);
-        // The coordinator chooses the time of a relative expiry, so the checker learns it from the first read.
-        Consumer<WriteResult> check = getChecker(key).beginReport(report.toRecord(Long.MAX_VALUE));
+        VersionedValue unbounded = report.toRecord(Long.MAX_VALUE);
+        Consumer<WriteResult> check = getChecker(key).beginReport(unbounded, () -> boundExpiry(key, unbounded));
         connections.sendRequest(
                 coordinator, call, (service, callback) -> service.setNewer(key, report, callback), check);
         return call;
@@ -63,6 +68,19 @@ public final class ReportClient {
                     }
                 });
         return call;
+    }
+
+    /**
+     * Returns the stored copy of {@code report} with the latest expiry, or {@code report} if no disk has one. At the reply, a
+     * quorum holds such a copy or a later record, so no later read may exceed that expiry. The coordinator's time at the call
+     * and the reply is no bound, because cluster time can step backwards between them.
+     */
+    private VersionedValue boundExpiry(Key key, VersionedValue report) {
+        return nodes.getAllNodes().stream()
+                .flatMap(node -> Stream.ofNullable(node.getStoredValue(key)))
+                .filter(stored -> !stored.isTombstone() && stored.version().equals(report.version()))
+                .max(Comparator.comparingLong(VersionedValue::expiresAtMillis))
+                .orElse(report);
     }
 
     private ReportChecker getChecker(Key key) {

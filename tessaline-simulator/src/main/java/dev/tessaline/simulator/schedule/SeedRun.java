@@ -22,6 +22,7 @@ public final class SeedRun {
     private static final double CONTESTED_CREATION_PROBABILITY = 0.3;
     private static final double UPGRADED_CLUSTER_PROBABILITY = 0.3;
     private static final int SEEDS_PER_BACKUP_RUN = 4;
+    private static final int SEEDS_PER_OVERLOAD_RUN = 5;
     private static final double DISASTER_PROBABILITY = 0.1;
     private static final Duration UNLIMITED_DAMAGE_FINAL_DURATION = Duration.ofSeconds(15);
 
@@ -93,7 +94,10 @@ public final class SeedRun {
             counts.put("runs with checks against true time", 1L);
         }
         FaultSchedule schedule = new FaultSchedule(context, clocks, workload);
+        cluster.getClient()
+                .setOverloaded(context.parameters.profile().isSevere() && seed % SEEDS_PER_OVERLOAD_RUN == 0);
         schedule.injectFaults(onInjected);
+        cluster.getClient().setOverloaded(false);
         if (backups != null) {
             backups.stop();
             counts.put("backed up ranges", backups.getCheckedRangeCount());
@@ -109,6 +113,7 @@ public final class SeedRun {
         counts.put("profile " + context.parameters.profile(), 1L);
         counts.put("requests successful", workload.getSuccessCount());
         counts.put("requests failed", workload.getFailureCount());
+        counts.put("writes refused as OVERLOADED", cluster.getClient().getOverloadedWriteCount());
     }
 
     private void verifyRecovery(Workload workload, DiskDamage disks) {

@@ -10,8 +10,12 @@ import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.simulator.check.Check;
 import dev.tessaline.simulator.check.CheckFailure;
+import dev.tessaline.simulator.client.ReportClient;
+import dev.tessaline.simulator.disk.DiskImage;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Shows that the checks which no mutation reaches first can fail too. */
@@ -46,6 +50,31 @@ class CheckerSensitivityTest {
         cluster.getNodes().getAllNodes().forEach(node -> node.getDisk().mergeRecord(record));
 
         assertCheckFails(Check.P6_LINEARIZABILITY, () -> cluster.get("a1", "vehicle"));
+    }
+
+    @Test
+    void freshReadCheckFailsWhenAnExpiryIsExtendedBeforeTheReportIsRead() {
+        Key key = Key.of("vehicle");
+        SimulatedNode coordinator = cluster.getNode("a1");
+        ReportClient reports = cluster.getClient().getReportClient();
+        cluster.awaitReply(reports.startReport(coordinator, key, 1000, 0));
+        cluster.awaitReply(reports.startGet(coordinator, key));
+        Map<SimulatedNode, DiskImage> snapshots = new LinkedHashMap<>();
+        for (SimulatedNode node : cluster.getNodes().getAllNodes()) {
+            snapshots.put(node, node.getDisk().getImage().copy());
+        }
+        cluster.awaitReply(reports.startReport(coordinator, key, 2000, 600_000));
+        cluster.runFor(Duration.ofMillis(100));
+        VersionedValue report = coordinator.getStoredValue(key);
+        VersionedValue extended = new VersionedValue(report.version(), report.value(), report.expiresAtMillis() + 1);
+
+        snapshots.forEach((node, snapshot) -> node.restartWithDisk(disk -> {
+            disk.rollBack(snapshot);
+            disk.mergeRecord(new KeyedValue(key, extended));
+        }));
+        cluster.awaitSettled();
+
+        assertCheckFails(Check.P2_FRESH_READ, () -> cluster.awaitReply(reports.startGet(coordinator, key)));
     }
 
     private static void assertCheckFails(Check expected, Runnable action) {
