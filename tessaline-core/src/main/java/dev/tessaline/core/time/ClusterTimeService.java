@@ -213,7 +213,7 @@ public final class ClusterTimeService implements ClusterClock {
                 logLargeStep(state.estimate.bounds(), estimate.bounds());
                 state = new State(estimate, wallOffsetMicros, checkedPeerOffsetMicros);
             }
-            Duration delay = getTime().isKnown() ? ROUND_INTERVAL : UNKNOWN_TIME_RETRY_DELAY;
+            Duration delay = getTime().isExact() ? ROUND_INTERVAL : UNKNOWN_TIME_RETRY_DELAY;
             roundTimer = environment.loop().schedule(delay, ClusterTimeService.this::requestRound);
             roundPending.set(false);
         }

@@ -90,6 +90,20 @@ class ClusterTimeTest {
         assertThat(cluster.get("a1", "expiring").getValueId()).isEqualTo(valueId);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {20_000, 20_700, 21_400, 22_100})
+    void aBoundedTimeIsExactWithinASecondOfTheThirdRacksReturn(int partitionMillis) {
+        a1.getHost().setClockSkew(YEAR);
+        NetworkRule partition = cluster.getNetwork().partition(List.of(c1.getHost()), Set.of(Lane.DATAGRAM));
+        List.of(a1, b1).forEach(SimulatedNode::restart);
+        cluster.runFor(Duration.ofMillis(partitionMillis));
+
+        partition.remove();
+        cluster.runFor(Duration.ofMillis(900));
+
+        assertThat(a1.getNode().getClusterClock().getTime().isExact()).isTrue();
+    }
+
     @Test
     void theTimeFollowsWhenAllClocksAreSteppedEitherWay() {
         for (Duration skew : List.of(YEAR, Duration.ZERO)) {
