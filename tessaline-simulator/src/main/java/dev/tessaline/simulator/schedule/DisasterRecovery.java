@@ -28,8 +28,8 @@ final class DisasterRecovery {
     private final SimulatedCluster cluster;
     private final DiskDamage disks;
 
-    /** The records of restored copies that supersede those of the spared rack, such as an uncertain write that one node had. */
-    private final Map<Key, List<VersionedValue>> laterRecords = new TreeMap<>();
+    /** The records on the damaged disks when the recovery begins. */
+    private final Map<Key, List<VersionedValue>> restoredRecords = new TreeMap<>();
 
     DisasterRecovery(FaultContext context, DiskDamage disks) {
         this.context = context;
@@ -53,11 +53,12 @@ final class DisasterRecovery {
         cluster.acceptDataLoss();
         for (SimulatedNode node : damagedNodes) {
             damageDisk(node, !sparedNodes.isEmpty(), wipeProbability);
-            node.getDisk().getImage().getRecords().forEach((key, value) -> {
-                if (value.supersedes(sparedRecords.get(key))) {
-                    laterRecords.computeIfAbsent(key, _ -> new ArrayList<>()).add(value);
-                }
-            });
+            node.getDisk()
+                    .getImage()
+                    .getRecords()
+                    .forEach((key, value) -> restoredRecords
+                            .computeIfAbsent(key, _ -> new ArrayList<>())
+                            .add(value));
             node.start();
         }
         context.scheduler.schedule(context.random.drawMillis(500, 15_000), this::repeatRecover);
@@ -120,8 +121,21 @@ final class DisasterRecovery {
                 .anyMatch(stored -> stored != null && !stored.isTombstone());
     }
 
+    /**
+     * Returns what merges with the restored copies can make of {@code spared}. A later record, such as an uncertain write that one
+     * node had, replaces it, and the winner takes the report history of an earlier one.
+     */
+    private Stream<VersionedValue> listMergeResults(Key key, VersionedValue spared) {
+        List<VersionedValue> records = Stream.concat(
+                        Stream.of(spared), restoredRecords.getOrDefault(key, List.of()).stream())
+                .toList();
+        return records.stream()
+                .filter(record -> record.equals(spared) || record.supersedes(spared))
+                .flatMap(winner -> records.stream().map(other -> winner.inheritReportHistory(other.version())));
+    }
+
     private void checkRecordSurvives(Key key, VersionedValue value) {
-        if (Stream.concat(Stream.of(value), laterRecords.getOrDefault(key, List.of()).stream())
+        if (listMergeResults(key, value)
                 .noneMatch(record ->
                         context.nodes.getRunningMembers().stream().anyMatch(node -> holdsRecord(node, key, record)))) {
             throw new CheckFailure(
