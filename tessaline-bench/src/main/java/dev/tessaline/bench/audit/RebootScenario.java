@@ -8,6 +8,7 @@ import dev.tessaline.bench.cluster.NodeProcess;
 import dev.tessaline.bench.faults.PrivateNetwork.Loss;
 import dev.tessaline.bench.faults.PrivateNetwork.Partition;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import org.apache.commons.io.function.IOConsumer;
 
@@ -23,7 +24,7 @@ final class RebootScenario {
     }
 
     void injectFaults() throws IOException, InterruptedException {
-        takeOverFromRebootedOwner();
+        joinBesideRebootedOwner();
         rebootBesideDeadRack();
         rebootBesideWipedRack();
         rollBackRackBesideJoiner();
@@ -63,7 +64,7 @@ final class RebootScenario {
         audit.restoreCluster();
     }
 
-    /** Neither a second restart nor the joiner's takeover may let the old copies vote with the rack that lags. */
+    /** Neither a second restart nor a joiner may let the old copies vote with the rack that lags. */
     private void rollBackRackBesideJoiner() throws IOException, InterruptedException {
         List<NodeProcess> restored = audit.getRack(0);
         for (NodeProcess node : restored) {
@@ -84,12 +85,17 @@ final class RebootScenario {
         audit.restoreCluster();
     }
 
-    /** The joiner reaches both witnesses and the owner only one. A witness rack reboots during the takeover. */
-    private void takeOverFromRebootedOwner() throws IOException, InterruptedException {
+    /** The joiner reaches both witnesses and the owner only one. It must wait for the owner, while a witness rack reboots. */
+    private void joinBesideRebootedOwner() throws IOException, InterruptedException {
         List<NodeProcess> owners = audit.getRack(1);
         Partition partition = audit.testbed.getNetwork().createPartition(owners, audit.getRack(2), Loss.BOTH_WAYS);
         rebootNodes(owners);
-        audit.waitUntilLogged(audit.joinNode(1), "started to rebuild");
+        NodeProcess joiner = audit.joinNode(1);
+        audit.cluster.waitUntilMember(joiner, TIMEOUT);
+        sleepSeconds(TAKEOVER_SECONDS);
+        if (Files.readString(joiner.getLogFile()).contains("started to rebuild")) {
+            throw new IllegalStateException("%s took over from an owner whose disk is not full".formatted(joiner));
+        }
         rebootNodes(audit.getRack(0));
         sleepSeconds(10);
         audit.testbed.getNetwork().healPartition(partition);
