@@ -59,7 +59,6 @@ public final class MixedReleases implements NodeObserver {
     }
 
     public void upgradeNode(SimulatedNode node) {
-
         installRelease(node, FeatureLevel.LATEST);
     }
 

@@ -131,7 +131,9 @@ final class DisasterRecovery {
                 .toList();
         return records.stream()
                 .filter(record -> record.equals(spared) || record.supersedes(spared))
-                .flatMap(winner -> records.stream().map(other -> winner.inheritReportHistory(other.version())));
+                .flatMap(winner -> records.stream()
+                        .filter(other -> !other.supersedes(winner))
+                        .map(other -> winner.inheritReportHistory(other.version())));
     }
 
     private void checkRecordSurvives(Key key, VersionedValue value) {

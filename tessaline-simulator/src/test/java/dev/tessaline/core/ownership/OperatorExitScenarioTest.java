@@ -167,7 +167,7 @@ class OperatorExitScenarioTest {
     }
 
     @Test
-    void ownerThatCannotCatchUpCanLeave() {
+    void ownerThatCannotCatchUpOnAFullDiskCanLeave() {
         scenario.ownerA.getDisk().setOnReserve(true);
         scenario.withholdWrites(scenario.ownerA);
         Map<String, Integer> valueIds = scenario.writeKeys(scenario.ownerB);
