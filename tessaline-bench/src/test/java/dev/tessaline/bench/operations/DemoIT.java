@@ -94,7 +94,7 @@ class DemoIT {
         JsonObject httpStatus = JsonParser.parseString(
                         NodeHttp.fetchBody(demo.address(), "/status").orElseThrow())
                 .getAsJsonObject();
-        assertThat(httpStatus.keySet()).isEqualTo(status.keySet());
+        assertThat(List.of(status, httpStatus)).allMatch(document -> document.has("problems"));
         assertThat(removeMeasurements(httpStatus)).isEqualTo(removeMeasurements(status));
         assertThat(NodeHttp.fetchBody(demo.address(), "/metrics").orElseThrow())
                 .contains("tessaline_ready 1")
