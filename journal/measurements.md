@@ -116,3 +116,78 @@ sample taken on an idle host. What it leaves open:
 - The restart took 15-18 s until the JVMs answered, and every key was still unavailable at 45 s. Each starting node still polls all
   members for its earlier processes, which is the remaining exchange per pair of nodes. That this is the cause is a guess; there is no profile.
 - The slower of the two join steps overlapped the load's preload.
+
+## 0.4.0 against 0.3.0
+
+Three virtual machines of 8 vCPUs each ran three alternated pairs of the command in the manual, with `--warm-up 30 --duration 12`, at
+commit f3fae7c. No request failed, and no run had a violation. Steal is per run of about a minute, over all vCPUs.
+
+| Machine | 0.3.0, thousand requests/s | 0.4.0 | Server µs per request, 0.3.0 | 0.4.0 | Steal, s |
+|---|---|---|---|---|---|
+| 1 | 228, 250, 220 | 229, 215, 226 | 18.2, 17.2, 19.1 | 19.4, 20.7, 20.0 | 3.2-12.8 |
+| 2 | 303, 286, 222 | 260, 256, 229 | 14.7, 15.3, 19.6 | 17.6, 17.5, 19.1 | 0.4-4.9 |
+| 3 | 305, 360, 286 | 288, 273, 264 | 14.4, 11.8, 15.4 | 15.8, 16.8, 17.6 | 0.2-0.3 |
+
+One pair of flight recordings, taken side by side on one machine, showed no single cause. The data loops had 7% more samples, spread over
+`ContactTable`, `KeyQueue`, the admission classes and the index's new `TableDirectory`. Nothing was tried against it.
+
+## Fault tests and seeds before 0.4.0
+
+Seeds 931,000,001 to 931,100,000 at commit `7190099`, as 8 runs of `bin/tessaline simulate --seed FIRST --count 12500`. Each
+took 171 to 374 s on a virtual machine with 8 vCPUs. All figures are simulated.
+
+| Measure | Count |
+|---|---|
+| Faults and operator commands | 1,435,162 |
+| Recoveries from the loss of two or three racks | 8,887 |
+| Requests: successful, and answered with an error | 61,469,782 and 5,771,649 |
+| Virtual time | 60 days |
+| Lost writes, stale reads, revived keys and other wrong answers | 0 |
+| Seeds that fail any check | 1, whose last write the test sent to a node that had left. It passes with the test of `f6bc51e`. |
+
+### Results on one machine
+
+On a busy, shared 32-vCPU AMD EPYC virtual machine, with
+`--node-java-options=-XX:TieredStopAtLevel=1` to save CPU. Every run passed with no violation. Requests
+include the preload and the read-backs.
+
+| `bin/tessaline bench ...` | Server commit | Faults | Requests | Failed |
+|---|---|---|---|---|
+| `faults --seed 60 --duration 3600 --rate 1500 --memory 256m` | 204fee1 | 424 | 5,625,997 | 2,290,647 |
+| `faults --duration 1200 --rate 1500 --memory 256m`, seeds 101, 102 and 103 | d24944f | 456 | 6,080,757 | 2,277,556 |
+| `faults --seed 7 --duration 780 --nodes 4 --rate 2500 --keys 200000 --cold-keys 20000 --value-size 2000 --write-fraction 0.6 --delete-fraction 0.4 --memory 256m` | 97be81c | 91 | 2,447,698 | 820,489 |
+| `scenario churn kill-node kill-rack two-replicas-down kill-all empty-disk old-disk remove-node --nodes 12 --keys 2000000 --hold 10` | ef85cdb | | 15,058,281 | 141,294 |
+| `scenario churn kill-node kill-rack old-disk remove-node --nodes 12 --keys 2000000 --hold 10` | 0ba91bb | | 6,627,198 | 48,579 |
+
+Many requests fail under the fault runner because its clients keep calling dead nodes, and overlapping
+faults often leave no majority. In the 60-minute run each kind of fault occurred 17 to 25 times, 54 nodes
+joined, and 14,147 writes and deletes were uncertain. Its 38 rounds settled in a median of 7.7 s, and in
+70 s at worst. These commits precede 0.2.0, and their `slow-disk` fault did not delay the log. Commit ef85cdb also
+predates the present storage engine.
+
+### Results on 15 machines
+
+Nine founding nodes and five joining nodes ran on virtual machines of 2 vCPUs each (commit 1788043,
+`--memory 640m`). The faults were applied to the machines, while one more machine ran:
+
+```sh
+bin/tessaline bench --host FOUNDERS --routing plain --pipeline 256 --keys 600000 --cold-keys 300000 \
+  --cold-value-size 1024 --zipf 0.3 --write-fraction 0.5 --delete-fraction 0.1 --hot-key-fraction 0.1 \
+  --hot-keys 16 --unconfirmed-read-fraction 0.2 --rate 6000 --warm-up 0 --duration 360 --history history.gz
+```
+
+| Time (s) | Fault |
+|---|---|
+| 3, 35 | Power loss of one machine, then of a rack |
+| 70, 105 | Power loss of all nine |
+| 145-180 | One disk limited to 10 operations/s; no request failed |
+| 190-230 | One machine destroyed, and replaced by a blank one |
+| 270-315 | Five joins and two leaves during a rack partition, a one-way partition and another rack partition |
+
+The 4,216,014 requests had no violation. Every move finished, the twelve remaining nodes reported one
+token map, and each rack held the same 842,706 records by count and checksum. A second run cut the power of
+all nine under load and read every key back before any further write, again with no violation.
+
+This power loss is emulated: it drops unsynced data from the page cache and keeps direct writes. It tests
+that a record is written before it is acknowledged, and the syncs of tables and metadata. It does not test
+that the log's `O_DSYNC` flushes a drive's own cache.

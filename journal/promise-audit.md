@@ -15,6 +15,16 @@ Five scenarios are new: `reboots`, `wrong-clocks`, `conflicts`, `backups` and `u
 |---|---|---|---|---|
 | First, on four shared vCPUs each | b22042b to bffa794 | Each new scenario twice, `full-disks` and `clock-jumps`, with 10,000 to 70,000 bulk keys; all passed. An earlier form of `reboots` failed (finding 26) and is not counted. | 8,140,074 | 0 |
 | Second, on virtual machines of 6 vCPUs | c8e1dec | All 17 scenarios passed. | Not kept | 0 |
+| Third, after the last product change | 6b59bfd | All 17 scenarios, and four power losses on six machines with their proofs deleted | 13,637,700 | 0 |
+
+Two runs of the third pass were repeated:
+
+- `reboots` waited in vain for a takeover from a rebooted owner, which now needs a full disk. It now requires that none starts. That lost
+  one case on real processes: a witness rack that reboots during a takeover from a live owner. It needs a variant with full disks.
+- The first power losses struck during the audit's preparation, which expects no faults. That run was stopped before its verdict.
+
+One of 105,000 seeds then failed, 40061419, by an error in `DisasterRecovery`: the recovered value had inherited a report history from a
+restored copy, which changes one bit of its version. The check now computes that merge, and all 105,000 pass.
 
 | Promise | Evidence of the first pass |
 |---|---|
