@@ -16,10 +16,12 @@ public enum FeatureLevel implements Encodable {
     /** The formats of release 0.3.0. */
     LEVEL_1(1),
     /** The formats of release 0.4.0. */
-    LEVEL_2(2);
+    LEVEL_2(2),
+    /** The formats of release 0.5.0. */
+    LEVEL_3(3);
 
     /** The highest level that this release supports. */
-    public static final FeatureLevel LATEST = LEVEL_2;
+    public static final FeatureLevel LATEST = LEVEL_3;
 
     private final int number;
 

@@ -8,6 +8,7 @@ import dev.tessaline.core.node.identity.PeerProgressTable;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.readiness.Readiness;
 import dev.tessaline.core.replication.Coordinator;
+import dev.tessaline.core.replication.RequestHealth;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.store.DiskInspection;
 import dev.tessaline.core.store.MetadataStore;
@@ -67,6 +68,10 @@ public final class Node {
     /** Returns the coordinator that is confined to data loop {@code loopIndex}. */
     public Coordinator getCoordinator(int loopIndex) {
         return services.getCoordinator(loopIndex);
+    }
+
+    public RequestHealth getRequestHealth() {
+        return services.getRequestHealth();
     }
 
     public LocalHealth getHealth() {

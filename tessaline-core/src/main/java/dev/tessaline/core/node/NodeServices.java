@@ -12,6 +12,7 @@ import dev.tessaline.core.readiness.Readiness;
 import dev.tessaline.core.repair.RepairService;
 import dev.tessaline.core.replication.Coordinator;
 import dev.tessaline.core.replication.Replica;
+import dev.tessaline.core.replication.RequestHealth;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.RangeSet;
@@ -28,6 +29,7 @@ import java.util.stream.IntStream;
 /** Constructs and connects the protocol components of a node. They stay passive until {@link #start}. */
 final class NodeServices {
     private final PublishedRanges publishedRanges = new PublishedRanges();
+    private final RequestHealth requestHealth = new RequestHealth();
     private final Supplier<List<NodeAddress>> seedSource;
     private final RangeSet salvagedRanges;
     private final LocalHealth health;
@@ -135,6 +137,10 @@ final class NodeServices {
 
     RepairService getRepair() {
         return repair;
+    }
+
+    RequestHealth getRequestHealth() {
+        return requestHealth;
     }
 
     LocalHealth getHealth() {

@@ -15,6 +15,11 @@ public interface KeyValueService {
     /** Returns how far an event time may be ahead of cluster time. Any thread may call this method. */
     Duration getMaxEventTimeLead();
 
+    /** Starts {@code request}, which the caller must not use until one of its callbacks runs. */
+    default void submit(KeyRequest request) {
+        KeyRequestAdapter.submit(this, request);
+    }
+
     /** Reads a key. The result is null if the key is absent, deleted or expired, so it is never a tombstone. */
     void get(Key key, ClientCall<@Nullable VersionedValue> call);
 

@@ -20,16 +20,25 @@ public final class KeyTokens {
     private KeyTokens() {}
 
     public static long computeToken(byte[] key) {
-        return getFirstToken(computeSlot(key)) | (HASHER.hashBytesToLong(key) & HASH_MASK);
+        return computeToken(key, key.length);
+    }
+
+    /** Returns the token of the key in the first {@code length} bytes of {@code key}. */
+    public static long computeToken(byte[] key, int length) {
+        return getFirstToken(computeSlot(key, length)) | (HASHER.hashBytesToLong(key, 0, length) & HASH_MASK);
     }
 
     /** Returns CRC16 of the key, or of its first non-empty {@code {tag}}, modulo the slot count. */
     public static int computeSlot(byte[] key) {
-        int start = findByte(key, '{', 0) + 1;
-        int end = findByte(key, '}', start);
-        if (!isHashTag(key, start, end)) {
+        return computeSlot(key, key.length);
+    }
+
+    private static int computeSlot(byte[] key, int length) {
+        int start = findByte(key, '{', 0, length) + 1;
+        int end = findByte(key, '}', start, length);
+        if (!isHashTag(length, start, end)) {
             start = 0;
-            end = key.length;
+            end = length;
         }
         int crc = 0;
         for (int index = start; index < end; index++) {
@@ -40,12 +49,12 @@ public final class KeyTokens {
 
     /** Returns whether {@code key} has a hash tag. Every key that starts with it is then in the same slot. */
     public static boolean hasHashTag(byte[] key) {
-        int start = findByte(key, '{', 0) + 1;
-        return isHashTag(key, start, findByte(key, '}', start));
+        int start = findByte(key, '{', 0, key.length) + 1;
+        return isHashTag(key.length, start, findByte(key, '}', start, key.length));
     }
 
-    private static boolean isHashTag(byte[] key, int start, int end) {
-        return end < key.length && end > start;
+    private static boolean isHashTag(int keyLength, int start, int end) {
+        return end < keyLength && end > start;
     }
 
     public static int getSlot(long token) {
@@ -60,9 +69,9 @@ public final class KeyTokens {
         return ((long) slot << HASH_BITS) ^ Long.MIN_VALUE;
     }
 
-    private static int findByte(byte[] key, char value, int fromIndex) {
+    private static int findByte(byte[] key, char value, int fromIndex, int length) {
         int index = fromIndex;
-        while (index < key.length && key[index] != value) {
+        while (index < length && key[index] != value) {
             index++;
         }
         return index;

@@ -16,6 +16,42 @@ import org.jspecify.annotations.Nullable;
  * that was visible when it was requested. Failures are {@link StorageException}s.
  */
 public interface RecordStore {
+    /** Hints that the keys with the first {@code count} of {@code tokens} are read next, so that their cache misses overlap. */
+    default void prefetch(long[] tokens, int count) {}
+
+    /**
+     * Reads the record of the key in {@code record} into it, or returns false if that needs the disk. The value is loaded only
+     * if it has at most {@code maxValueBytes}. If that is 0, only the header is requested, and the length of a value may be
+     * reported as 0.
+     */
+    default boolean tryRead(RecordBuffer record, int maxValueBytes) {
+        return false;
+    }
+
+    /**
+     * Like {@link #tryRead}, but may use the disk. Storage owns {@code record} until {@code completion} runs, in a later task.
+     * The read fails if it has not started by {@code deadlineNanos}.
+     */
+    default void read(RecordBuffer record, int maxValueBytes, long deadlineNanos, Completion completion) {
+        read(
+                record.toKey(),
+                Callback.<@Nullable VersionedValue>of(
+                        value -> {
+                            record.setRecord(value);
+                            completion.onComplete(null);
+                        },
+                        completion::onComplete));
+    }
+
+    /**
+     * Merges each of {@code records} with one request to the commit queue, not atomically. Storage owns {@code records} until
+     * {@code completion} runs, in a later task and after those of the session's earlier mutations, also if it fails or is
+     * empty. The write fails if it has not started by {@code deadlineNanos}.
+     */
+    default void write(PackedRecords records, long deadlineNanos, Completion completion) {
+        writeAll(records.toList(), completion);
+    }
+
     void read(Key key, Callback<@Nullable VersionedValue> callback);
 
     /** Reads a record without its value. */

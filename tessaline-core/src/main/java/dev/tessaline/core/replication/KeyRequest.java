@@ -1,0 +1,99 @@
+package dev.tessaline.core.replication;
+
+import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.store.RecordBuffer;
+import dev.tessaline.core.store.VersionedValue;
+
+/**
+ * A reusable request on one key, and the receiver of its result. The caller calls one of the {@code prepare} methods, puts the
+ * key and the value of a write into {@link #getRecord}, and submits it. Exactly one callback runs, from which on the caller owns
+ * the request again. The coordinator has no limits of its own, so the caller bounds how many requests run at once.
+ */
+public abstract class KeyRequest {
+    /** The command of a request. */
+    public enum Kind {
+        /** On success the record has a value, or none if the key is absent, deleted or expired. */
+        GET,
+        SET,
+        DELETE,
+        /**
+         * Stores a report unless the key holds a later record; success does not say which happened. A SET or DEL counts as an
+         * event at its own version's timestamp. Repeating the request has no further effect.
+         */
+        SET_NEWER
+    }
+
+    private final RecordBuffer record = new RecordBuffer();
+    private Kind kind = Kind.GET;
+    private long expiryMillis;
+    private boolean expiryRelative;
+    private long eventTimeMillis;
+    private long deadlineNanos;
+
+    public final void prepareGet() {
+        prepare(Kind.GET, VersionedValue.NO_EXPIRY, false);
+    }
+
+    /** The parameters are those of {@link Expiry}. */
+    public final void prepareSet(long newExpiryMillis, boolean relative) {
+        prepare(Kind.SET, newExpiryMillis, relative);
+    }
+
+    public final void prepareDelete() {
+        prepare(Kind.DELETE, VersionedValue.NO_EXPIRY, false);
+    }
+
+    public final void prepareSetNewer(long newEventTimeMillis, long newExpiryMillis, boolean relative) {
+        prepare(Kind.SET_NEWER, newExpiryMillis, relative);
+        eventTimeMillis = newEventTimeMillis;
+    }
+
+    private void prepare(Kind newKind, long newExpiryMillis, boolean relative) {
+        kind = newKind;
+        expiryMillis = newExpiryMillis;
+        expiryRelative = relative;
+    }
+
+    /** Sets the time, on the loop's monotonic clock, by which the request must have its result. */
+    public final void setDeadlineNanos(long newDeadlineNanos) {
+        deadlineNanos = newDeadlineNanos;
+    }
+
+    public final long getDeadlineNanos() {
+        return deadlineNanos;
+    }
+
+    /** Returns the key and the value of a write. After a success it has the result of a read, or the version of a write. */
+    public final RecordBuffer getRecord() {
+        return record;
+    }
+
+    public final Kind getKind() {
+        return kind;
+    }
+
+    public final Expiry getExpiry() {
+        return new Expiry(expiryMillis, expiryRelative);
+    }
+
+    public final long getEventTimeMillis() {
+        return eventTimeMillis;
+    }
+
+    /**
+     * Returns the size of the largest value that the request has room to read. It is positive. A read that shares the query of
+     * an earlier request on its key can get a larger value.
+     */
+    public abstract int getMaxReadBytes();
+
+    /**
+     * Raises {@link #getMaxReadBytes} to at least {@code valueBytes}, or fails with a {@link RequestException}. {@code
+     * completion} runs in a later task of the loop, before the deadline. At most one reservation may be pending.
+     */
+    public abstract void reserveReadBytes(int valueBytes, Completion completion);
+
+    /** {@code keyExisted} tells whether the query phase of a SET or DEL found a value; this test is not atomic with the write. */
+    public abstract void onSuccess(boolean keyExisted);
+
+    public abstract void onFailure(RequestException cause);
+}

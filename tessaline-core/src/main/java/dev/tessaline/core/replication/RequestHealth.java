@@ -1,0 +1,55 @@
+package dev.tessaline.core.replication;
+
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Running totals of how client requests fare on this node, for the controllers that steer load by them. Data loops add to
+ * them once per batch or turn; any thread may sample them.
+ */
+public final class RequestHealth {
+    /** What is timed. */
+    public enum Stage {
+        /** A query or store round that this node coordinated, from its start to its quorum. */
+        ROUND,
+        /** A round that this node coordinated, from its start to its timeout. */
+        FAILED_ROUND,
+        /** A query, from entering a peer's queue to that peer's reply: the links and both data loops, without a disk. */
+        PEER_QUERY,
+        /** A store on the local replica for any coordinator, from its arrival until it is durable. */
+        LOCAL_STORE
+    }
+
+    /** The number of events and the sum of their durations. Sums may overflow, so only differences have a meaning. */
+    public record Total(long count, long durationNanos) {
+        public static final Total ZERO = new Total(0, 0);
+
+        public Total subtract(Total earlier) {
+            return new Total(count - earlier.count, durationNanos - earlier.durationNanos);
+        }
+    }
+
+    private record Adders(LongAdder count, LongAdder durationNanos) {}
+
+    private final Map<Stage, Adders> totals = new EnumMap<>(Stage.class);
+
+    public RequestHealth() {
+        for (Stage stage : Stage.values()) {
+            totals.put(stage, new Adders(new LongAdder(), new LongAdder()));
+        }
+    }
+
+    /** Adds {@code count} events that took {@code durationNanos} in all. */
+    public void addEvents(Stage stage, long count, long durationNanos) {
+        Adders adders = Objects.requireNonNull(totals.get(stage));
+        adders.count.add(count);
+        adders.durationNanos.add(durationNanos);
+    }
+
+    public Total getTotal(Stage stage) {
+        Adders adders = Objects.requireNonNull(totals.get(stage));
+        return new Total(adders.count.sum(), adders.durationNanos.sum());
+    }
+}

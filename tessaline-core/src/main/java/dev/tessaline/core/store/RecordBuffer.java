@@ -1,0 +1,213 @@
+package dev.tessaline.core.store;
+
+import dev.tessaline.core.ring.KeyTokens;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A reusable key and its record, with which the request path allocates nothing. Not thread-safe.
+ *
+ * <p>A small value is copied into an array that this buffer reuses. A large one has an array of its exact size, which nobody
+ * modifies once it is filled, so buffers share it instead of copying it.
+ */
+public final class RecordBuffer {
+    public static final int MAX_REUSED_VALUE_BYTES = 4096;
+
+    /** The value length of a tombstone. */
+    public static final int TOMBSTONE = -1;
+
+    /** The value length of a key without a record. */
+    public static final int ABSENT = -2;
+
+    private static final int INITIAL_KEY_BYTES = 32;
+    private static final int VALUE_ALIGNMENT_BYTES = 512;
+    private static final byte[] NO_BYTES = {};
+
+    private long token;
+    private byte[] key = new byte[INITIAL_KEY_BYTES];
+    private int keyLength;
+    private long timestampMicros;
+    private long writeId;
+    private long expiresAtMillis;
+    private int valueLength = ABSENT;
+    private boolean valueLoaded;
+    private byte[] reusedValue = NO_BYTES;
+    private byte @Nullable [] sharedValue;
+
+    /** Returns the array into whose start the caller copies a key of {@code length} bytes, before it sets the token. */
+    public byte[] prepareKey(int length) {
+        if (key.length < length) {
+            key = new byte[length];
+        }
+        keyLength = length;
+        return key;
+    }
+
+    /** Sets the token from the bytes of the key. */
+    public void computeToken() {
+        token = KeyTokens.computeToken(key, keyLength);
+    }
+
+    public void setKey(long newToken, byte[] source, int offset, int length) {
+        token = newToken;
+        System.arraycopy(source, offset, prepareKey(length), 0, length);
+    }
+
+    public void setKey(Key source) {
+        setKey(source.getToken(), source.getBytes(), 0, source.getBytes().length);
+    }
+
+    public void copyKey(RecordBuffer source) {
+        setKey(source.token, source.key, 0, source.keyLength);
+    }
+
+    public long getToken() {
+        return token;
+    }
+
+    /** Returns an array that starts with the key. */
+    public byte[] getKeyBytes() {
+        return key;
+    }
+
+    public int getKeyLength() {
+        return keyLength;
+    }
+
+    public boolean hasSameKey(RecordBuffer other) {
+        return token == other.token && Arrays.equals(key, 0, keyLength, other.key, 0, other.keyLength);
+    }
+
+    public Key toKey() {
+        return new Key(token, Arrays.copyOf(key, keyLength));
+    }
+
+    /** Removes the record, and with it the reference to a large value. */
+    public void setAbsent() {
+        setHeader(0, 0, VersionedValue.NO_EXPIRY, ABSENT);
+    }
+
+    /** Sets a record whose value is not loaded. {@code newValueLength} may be {@link #TOMBSTONE} or {@link #ABSENT}. */
+    public void setHeader(long newTimestampMicros, long newWriteId, long newExpiresAtMillis, int newValueLength) {
+        setVersion(newTimestampMicros, newWriteId, newExpiresAtMillis);
+        valueLength = newValueLength;
+        valueLoaded = false;
+        dropSharedValue();
+    }
+
+    /** Sets the version and the expiry, and keeps the value. */
+    public void setVersion(long newTimestampMicros, long newWriteId, long newExpiresAtMillis) {
+        timestampMicros = newTimestampMicros;
+        writeId = newWriteId;
+        expiresAtMillis = newExpiresAtMillis;
+    }
+
+    /** Returns the array into whose start the caller copies a value of {@code length} bytes. */
+    public byte[] prepareValue(int length) {
+        if (length > MAX_REUSED_VALUE_BYTES) {
+            byte[] value = new byte[length];
+            shareValue(value);
+            return value;
+        }
+        if (reusedValue.length < length) {
+            reusedValue = new byte[Math.ceilDiv(length, VALUE_ALIGNMENT_BYTES) * VALUE_ALIGNMENT_BYTES];
+        }
+        valueLength = length;
+        valueLoaded = true;
+        dropSharedValue();
+        return reusedValue;
+    }
+
+    /** Makes all of {@code value}, which nobody modifies, the value. */
+    public void shareValue(byte[] value) {
+        sharedValue = value;
+        valueLength = value.length;
+        valueLoaded = true;
+    }
+
+    /** Copies the record of {@code source} without its key. */
+    public void copyRecord(RecordBuffer source) {
+        setHeader(source.timestampMicros, source.writeId, source.expiresAtMillis, source.valueLength);
+        if (source.sharedValue != null) {
+            shareValue(source.sharedValue);
+        } else if (source.valueLoaded) {
+            System.arraycopy(source.reusedValue, 0, prepareValue(valueLength), 0, valueLength);
+        }
+    }
+
+    /** Sets the record; null means that the key has none. */
+    public void setRecord(@Nullable VersionedValue record) {
+        if (record == null) {
+            setAbsent();
+            return;
+        }
+        setHeader(record.version().timestampMicros(), record.version().writeId(), record.expiresAtMillis(), TOMBSTONE);
+        if (record.value() != null) {
+            shareValue(record.value());
+        }
+    }
+
+    public boolean isAbsent() {
+        return valueLength == ABSENT;
+    }
+
+    public boolean isTombstone() {
+        return valueLength == TOMBSTONE;
+    }
+
+    /** Returns whether the record has a value, loaded or not. */
+    public boolean hasValue() {
+        return valueLength >= 0;
+    }
+
+    public boolean isValueLoaded() {
+        return valueLoaded;
+    }
+
+    /** Returns whether {@link #getValueBytes} is exactly the value and never changes, so that it may be retained. */
+    public boolean isValueShared() {
+        return sharedValue != null;
+    }
+
+    /** Returns an array that starts with the value, if that is loaded. */
+    public byte[] getValueBytes() {
+        return sharedValue != null ? sharedValue : reusedValue;
+    }
+
+    /** Returns the length of the value, {@link #TOMBSTONE} or {@link #ABSENT}. */
+    public int getValueLength() {
+        return valueLength;
+    }
+
+    public long getTimestampMicros() {
+        return timestampMicros;
+    }
+
+    public long getWriteId() {
+        return writeId;
+    }
+
+    public long getExpiresAtMillis() {
+        return expiresAtMillis;
+    }
+
+    public Version getVersion() {
+        return new Version(timestampMicros, writeId);
+    }
+
+    /** Returns an immutable copy of the record, or null if there is none. A value that is not loaded becomes empty. */
+    public @Nullable VersionedValue toRecord() {
+        if (!hasValue()) {
+            return isAbsent() ? null : VersionedValue.createTombstone(getVersion());
+        }
+        byte[] value = sharedValue != null ? sharedValue : Arrays.copyOf(reusedValue, valueLoaded ? valueLength : 0);
+        return new VersionedValue(getVersion(), value, expiresAtMillis);
+    }
+
+    private void dropSharedValue() {
+        // The test avoids the collector's store barrier.
+        if (sharedValue != null) {
+            sharedValue = null;
+        }
+    }
+}
