@@ -119,6 +119,7 @@ public final class CredentialOptions {
         if (secrets.isEmpty()) {
             throw new ConfigurationException("%s %s is empty".formatted(flag, file));
         }
+        rejectComments(flag, file, secrets, List.of("#"));
         if (secrets.size() > MAX_SECRETS_PER_FILE) {
             throw new ConfigurationException(
                     "%s %s has %d lines; expected one secret, or one per line for the old and the new secret"
@@ -132,16 +133,23 @@ public final class CredentialOptions {
 
     /** Rejects two {@code lines} of which one is easy to guess because it was not meant as a secret of its own. */
     private static void checkLinesAreSecrets(String flag, Path file, List<String> lines) {
-        if (lines.stream().anyMatch(line -> line.startsWith("#") && line.contains(" "))) {
-            throw new ConfigurationException(
-                    "%s %s has a comment, but each line is accepted as a secret; delete the comment"
-                            .formatted(flag, file));
-        }
+        rejectComments(flag, file, lines, List.of(";", "//"));
         if (lines.getLast().length() < lines.getFirst().length()
                 && WRAPPED_BASE64_PATTERN.matcher(String.join("\n", lines)).matches()) {
             throw new ConfigurationException(
                     "%s %s looks like one Base64 value on two lines, but each line is accepted as a secret; pass an existing value in its environment variable, or create one with `openssl rand -hex 32`"
                             .formatted(flag, file));
+        }
+    }
+
+    /** A line with one of {@code prefixes} is not skipped, because it could also be a secret that clients use. */
+    private static void rejectComments(String flag, Path file, List<String> lines, List<String> prefixes) {
+        for (String prefix : prefixes) {
+            if (lines.stream().anyMatch(line -> line.startsWith(prefix))) {
+                throw new ConfigurationException(
+                        "%s %s has a comment, a line that starts with '%s'; delete it, or pass a secret with that prefix in its environment variable"
+                                .formatted(flag, file, prefix));
+            }
         }
     }
 }

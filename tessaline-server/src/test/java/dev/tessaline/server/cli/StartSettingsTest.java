@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.OptionSpec;
 
@@ -176,6 +177,25 @@ class StartSettingsTest {
         assertThat(credentials.clusterSecrets()).containsExactly("from-environment");
         assertThat(credentials.passwords().admin().getFirst()).matches("[0-9a-f]{64}");
         assertThat(credentials.toString()).doesNotContain("from-");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "#prod\nsecret",
+                "secret\n  #old",
+                "#\nsecret",
+                "# password goes here",
+                ";prod\nsecret",
+                "//prod\nsecret"
+            })
+    void commentIsNeverASecret(String text) throws IOException {
+        Path file = writeFile(text);
+
+        for (String secret : List.of("password", "read-only-password", "admin-password", "cluster-secret")) {
+            assertThatThrownBy(() -> loadWithRequiredFlags("--%s-file=%s".formatted(secret, file)))
+                    .hasMessageContaining("has a comment");
+        }
     }
 
     @Test
