@@ -1,6 +1,5 @@
 package dev.tessaline.core.node;
 
-import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.node.identity.Candidate;
 import dev.tessaline.core.node.identity.ClusterRoster;
@@ -12,6 +11,7 @@ import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.TokenAllocator;
 import dev.tessaline.core.ring.TokenMap;
+import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.ring.TokenSetAllocator;
 import dev.tessaline.core.runtime.Callback;
 import java.time.Duration;
@@ -45,12 +45,14 @@ final class ClusterCreation {
     }
 
     /** Advances creation and reports its state. The caller repeats the call until the phase is final. */
-    void initialize(int expectedCount, Callback<InitProgress> callback) {
+    void initialize(int expectedCount, TokenScheme scheme, Callback<InitProgress> callback) {
         CandidateSearch.findCandidates(context, discovery.getCandidates(), candidates -> {
             try {
                 if (discovery.canCreateCluster() && candidates.size() >= expectedCount) {
                     checkFounders(candidates, expectedCount);
-                    reservations.startAttemptIfIdle(candidates, () -> startDistribution(createGenesis(candidates)));
+                    checkWeights(candidates, scheme);
+                    reservations.startAttemptIfIdle(
+                            candidates, () -> startDistribution(createGenesis(candidates, scheme)));
                 }
                 callback.onSuccess(getProgress(candidates.size()));
             } catch (AdminException e) {
@@ -107,26 +109,39 @@ final class ClusterCreation {
         }
     }
 
+    private static void checkWeights(List<Candidate> candidates, TokenScheme scheme) throws AdminException {
+        for (Candidate candidate : candidates) {
+            if (scheme == TokenScheme.INDEPENDENT && candidate.weight() != 1) {
+                throw new AdminException("--weight must be 1 with independent tokens, got %d for node %s"
+                        .formatted(candidate.weight(), candidate.name()));
+            }
+        }
+    }
+
     private static List<String> listRackNames(List<Candidate> candidates) {
         return candidates.stream().map(Candidate::rackName).distinct().sorted().toList();
     }
 
-    private ClusterRoster createGenesis(List<Candidate> candidates) {
+    private ClusterRoster createGenesis(List<Candidate> candidates, TokenScheme scheme) {
         ClusterIdentity cluster = new ClusterIdentity(
                 context.environment().random().nextLong(1, Long.MAX_VALUE), listRackNames(candidates));
         List<Member> founders = new ArrayList<>();
-        boolean grouped = context.localProcess().getSupportedLevel().isAtLeast(FeatureLevel.LEVEL_2);
-        int tokensPerSet =
+        TokenMap map = TokenMap.EMPTY;
+        int tokenLimit =
                 candidates.stream().mapToInt(Candidate::tokenCount).max().orElseThrow();
         for (Candidate candidate : candidates) {
             int rack = cluster.rackNames().indexOf(candidate.rackName());
+            TokenMap previousMap = map;
             founders.add(candidate.createMember(
                     cluster,
                     0,
                     NodeState.NORMAL,
-                    id -> grouped
-                            ? new TokenSetAllocator(founders, rack, tokensPerSet).chooseSets(candidate.weight())
-                            : TokenAllocator.chooseTokens(TokenMap.of(founders), id, rack, candidate.tokenCount())));
+                    id -> scheme == TokenScheme.GROUPED
+                            ? new TokenSetAllocator(founders, rack, tokenLimit).chooseSets(candidate.weight())
+                            : TokenAllocator.chooseTokens(previousMap, id, rack, candidate.tokenCount())));
+            if (scheme == TokenScheme.INDEPENDENT) {
+                map = map.withMember(founders.getLast());
+            }
         }
         return new ClusterRoster(cluster, founders, true);
     }

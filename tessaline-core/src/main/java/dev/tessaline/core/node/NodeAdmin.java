@@ -16,6 +16,7 @@ import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenMap;
 import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.Key;
@@ -64,8 +65,8 @@ public final class NodeAdmin {
     }
 
     /** Creates a cluster of {@code expectedCount} blank nodes. The caller repeats the call until the phase is final. */
-    public void initialize(int expectedCount, Callback<InitProgress> callback) {
-        creation.initialize(expectedCount, callback);
+    public void initialize(int expectedCount, TokenScheme scheme, Callback<InitProgress> callback) {
+        creation.initialize(expectedCount, scheme, callback);
     }
 
     /** Returns whether the node votes on every range that it should own. */

@@ -13,11 +13,12 @@ public sealed interface NodeTokens extends Encodable permits TokenChoices, Token
         return header == TokenSets.FORMAT_TAG ? TokenSets.decodeBody(reader) : TokenChoices.decodeBody(reader, header);
     }
 
+    /** Returns the length of {@link #computeTokens}. */
     int getTokenCount();
 
     /** Returns the size of the node's fair share, relative to the other nodes of its rack. */
     int getWeight();
 
-    /** Returns the tokens of node {@code id} at which a range can end, in any order. */
+    /** Returns the tokens of node {@code id}, in any order. */
     long[] computeTokens(NodeId id);
 }

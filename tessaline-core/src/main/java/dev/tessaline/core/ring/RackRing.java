@@ -90,7 +90,7 @@ final class RackRing {
     private static boolean hasTokens(Member member, int rack) {
         return member.rack() == rack
                 && !member.state().isDeparted()
-                && member.tokens().getTokenCount() > 0;
+                && !member.tokens().equals(TokenChoices.NONE);
     }
 
     private boolean isCurrent(Member member, int rack) {

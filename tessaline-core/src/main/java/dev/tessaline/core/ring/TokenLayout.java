@@ -20,14 +20,11 @@ import java.util.stream.Stream;
  * owner, and an arc's previous owner is the next node clockwise, where requests look for it during a join. Of the
  * donor's arcs it cuts the one that best evens out what each set would inherit from another.
  *
- * <p>A set's tokens form one run of adjacent tokens at the end of each arc. Runs never overlap, so only the last token of
- * a run can end a range, and the ring stores no other. journal/replica-groups.md has the measurements.
+ * <p>A set has one token at the end of each arc, and no more arcs than its share has slots.
+ * journal/replica-groups.md has the measurements.
  */
 final class TokenLayout {
     static final int MAX_SET_COUNT = KeyTokens.SLOT_COUNT;
-
-    /** Bounds the successors of a vacant set. Fewer would each get more data, and more would add peers to its group. */
-    private static final int MAX_ARC_COUNT = 80;
 
     /** A node whose set the other racks do not hold has two peers per donor. */
     private static final int MAX_DONOR_COUNT = 64;
@@ -61,12 +58,12 @@ final class TokenLayout {
         addShare(first);
     }
 
-    static TokenLayout getInstance(int tokensPerSet) {
-        return INSTANCES.computeIfAbsent(Math.min(tokensPerSet, MAX_ARC_COUNT), TokenLayout::new);
+    static TokenLayout getInstance(int tokenLimit) {
+        return INSTANCES.computeIfAbsent(Math.min(tokenLimit, TokenSets.MAX_TOKENS_PER_SET), TokenLayout::new);
     }
 
-    /** Returns the last token of each run. Where several sets have a run in one slot, the highest index comes first. */
-    synchronized long[] computeRunEnds(int setIndex) {
+    /** Returns the tokens of a set. Where several sets have a token in one slot, the highest index comes first. */
+    synchronized long[] computeTokens(int setIndex) {
         while (shares.size() <= setIndex) {
             addShare(takeNextShare());
         }
@@ -143,7 +140,7 @@ final class TokenLayout {
         return Hashing.xxh3_64().hashLongToLong((long) first << Integer.SIZE | second);
     }
 
-    /** The {@code slotCount} slots up to {@code lastSlot} that the sets computed so far have left to one run. */
+    /** The {@code slotCount} slots up to {@code lastSlot} that the sets computed so far have left to one token. */
     private static final class Arc {
         final int setIndex;
         final int lastSlot;

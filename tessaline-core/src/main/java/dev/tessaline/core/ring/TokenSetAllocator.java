@@ -16,20 +16,20 @@ import java.util.function.ToIntFunction;
  */
 public final class TokenSetAllocator {
     private final List<Member> rackMembers;
-    private final int tokensPerSet;
+    private final int tokenLimit;
     private final boolean rackGrouped;
 
-    /** {@code defaultTokensPerSet} applies only if no member of any rack has token sets. */
-    public TokenSetAllocator(Collection<Member> members, int rack, int defaultTokensPerSet) {
+    /** {@code defaultTokenLimit} applies only if no member of any rack has token sets. */
+    public TokenSetAllocator(Collection<Member> members, int rack, int defaultTokenLimit) {
         this.rackMembers = members.stream()
                 .filter(member -> member.rack() == rack && !member.state().isDeparted())
                 .sorted(Comparator.comparing(Placement::of, Placement.PRECEDENCE))
                 .toList();
-        this.tokensPerSet = members.stream()
-                .mapToInt(member -> member.tokens() instanceof TokenSets sets ? sets.tokensPerSet() : 0)
+        this.tokenLimit = members.stream()
+                .mapToInt(member -> member.tokens() instanceof TokenSets sets ? sets.tokenLimit() : 0)
                 .filter(count -> count > 0)
                 .max()
-                .orElse(defaultTokensPerSet);
+                .orElse(defaultTokenLimit);
         this.rackGrouped = (rackMembers.isEmpty() ? members : rackMembers)
                 .stream().anyMatch(member -> member.tokens() instanceof TokenSets);
     }
@@ -85,12 +85,12 @@ public final class TokenSetAllocator {
             indexes.add(heldIndexes.nextClearBit(0));
             heldIndexes.set(indexes.getLast());
         }
-        return new TokenSets(tokensPerSet, indexes);
+        return new TokenSets(tokenLimit, indexes);
     }
 
     /** Sets of another size, which concurrent conversions can produce, belong to another layout and do not count. */
     private List<Integer> listIndexes(Member member) {
-        return member.tokens() instanceof TokenSets sets && sets.tokensPerSet() == tokensPerSet
+        return member.tokens() instanceof TokenSets sets && sets.tokenLimit() == tokenLimit
                 ? sets.indexes()
                 : List.of();
     }

@@ -14,6 +14,14 @@ import org.junit.jupiter.api.Test;
 
 class TokenSetsTest {
     @Test
+    void tokenCountIsTheNumberOfTokensOnTheRing() {
+        assertThat(new TokenSets(16, List.of(0, 1)).getTokenCount()).isEqualTo(32);
+        assertThat(new TokenSets(256, List.of(0)).getTokenCount()).isEqualTo(80);
+        // The share of the 333rd set is 16,384 / 333 slots.
+        assertThat(new TokenSets(256, List.of(332)).getTokenCount()).isEqualTo(49);
+    }
+
+    @Test
     void everyRackSizeIsBalanced() {
         TokenMap map = TokenMap.EMPTY;
         for (Member member : createRack(340)) {

@@ -5,6 +5,8 @@ public enum AdminOperation {
     STATUS(0),
     /** Takes the expected node count. */
     INIT(1),
+    /** Like {@link #INIT}, for a cluster without replica groups. */
+    INIT_INDEPENDENT(1),
     /** Takes a key. */
     LOCATE(1),
     PLAN_LEAVE(0),

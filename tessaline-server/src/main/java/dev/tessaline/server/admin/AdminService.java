@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tessaline.core.node.AdminException;
 import dev.tessaline.core.node.NodeAdmin;
 import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.Key;
@@ -77,10 +78,11 @@ public final class AdminService implements AdminHandler {
         String text = new String(argument, UTF_8);
         return switch (operation) {
             case STATUS -> result -> admin.getStatus(status -> result.complete(StatusDocument.of(status)));
-            case INIT -> {
+            case INIT, INIT_INDEPENDENT -> {
+                TokenScheme scheme = operation == AdminOperation.INIT ? TokenScheme.GROUPED : TokenScheme.INDEPENDENT;
                 int expectedCount = parseNodeCount(text);
-                yield result ->
-                        admin.initialize(expectedCount, Callback.of(result::complete, result::completeExceptionally));
+                yield result -> admin.initialize(
+                        expectedCount, scheme, Callback.of(result::complete, result::completeExceptionally));
             }
             case LOCATE -> {
                 Key key = Key.of(argument);

@@ -41,8 +41,8 @@ record AdminClient(NodeClient client) {
         }
     }
 
-    InitProgress advanceInitialization(int expectedCount) {
-        return Json.decodeDocument(executeOperation(AdminOperation.INIT, expectedCount), InitProgress.class);
+    InitProgress advanceInitialization(AdminOperation operation, int expectedCount) {
+        return Json.decodeDocument(executeOperation(operation, expectedCount), InitProgress.class);
     }
 
     List<RebalanceShare> fetchRebalancePlan() {

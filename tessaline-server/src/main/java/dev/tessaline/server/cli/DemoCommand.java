@@ -2,6 +2,7 @@ package dev.tessaline.server.cli;
 
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
+import dev.tessaline.server.admin.AdminOperation;
 import dev.tessaline.server.admin.StatusDocument;
 import dev.tessaline.server.client.ClientSettings;
 import dev.tessaline.server.client.NodeClient;
@@ -87,7 +88,7 @@ final class DemoCommand implements Callable<Integer> {
             AdminClient admin = new AdminClient(client);
             StatusDocument status = admin.tryFetchStatus().orElse(null);
             if (status != null && !status.initialized()) {
-                admin.advanceInitialization(nodes.size());
+                admin.advanceInitialization(AdminOperation.INIT, nodes.size());
             }
             if (status == null
                     || nodes.stream()

@@ -2,6 +2,7 @@ package dev.tessaline.server.cli;
 
 import dev.tessaline.core.health.OperatorText;
 import dev.tessaline.core.node.status.InitProgress;
+import dev.tessaline.server.admin.AdminOperation;
 import dev.tessaline.server.admin.StatusDocument;
 import dev.tessaline.server.client.NodeClient;
 import java.util.Optional;
@@ -20,6 +21,15 @@ final class InitCommand extends ClientCommand {
             description = "Number of founding nodes; they must be in exactly three racks.")
     private int expectedCount;
 
+    // A rebuild then has about 80 sources instead of 2. It is off because messages batch worse and most pairs of
+    // failures
+    // take a quorum; turn it on where the time of a removal matters more. See journal/replica-groups.md.
+    @Option(
+            names = "--independent-tokens",
+            description =
+                    "Give each node --tokens tokens of its own, 256 by default, instead of forming replica groups.")
+    private boolean independentTokens;
+
     @Mixin
     private final ProgressWaiter waiter = new ProgressWaiter();
 
@@ -31,7 +41,8 @@ final class InitCommand extends ClientCommand {
                 admin.tryFetchStatus().isPresent() || waiter.getElapsedTime().toSeconds() >= CONNECT_TIMEOUT_SECONDS
                         ? Optional.empty()
                         : Optional.of("waiting for the node to accept connections"));
-        waiter.waitUntilDone(() -> describeProgress(admin.advanceInitialization(expectedCount)));
+        AdminOperation operation = independentTokens ? AdminOperation.INIT_INDEPENDENT : AdminOperation.INIT;
+        waiter.waitUntilDone(() -> describeProgress(admin.advanceInitialization(operation, expectedCount)));
         waiter.waitUntilDone(
                 () -> StatusFormatter.describeUnreadyNodes(admin.fetchStatus(), StatusDocument.NodeRow::isUp));
         System.out.printf(

@@ -76,7 +76,8 @@ public final class NodeOptions {
             names = "--tokens",
             paramLabel = "COUNT",
             defaultValue = "" + TokenChoices.MAX_TOKEN_COUNT,
-            description = "Ring tokens that this node takes when it joins. Default: ${DEFAULT-VALUE}.")
+            description = "Ring tokens of this node, if they are independent. Replica groups use at most "
+                    + TokenSets.MAX_TOKENS_PER_SET + " per unit of weight. Default: ${DEFAULT-VALUE}.")
     private int tokenCount;
 
     @Option(

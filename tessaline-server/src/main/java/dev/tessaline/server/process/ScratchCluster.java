@@ -3,6 +3,7 @@ package dev.tessaline.server.process;
 import dev.tessaline.core.node.status.InitProgress;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
+import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.EventLog;
 import dev.tessaline.server.config.NodeOptions;
@@ -97,7 +98,8 @@ final class ScratchCluster implements Closeable {
         Callback<InitProgress> ignoreResult = Callback.of(_ -> {}, _ -> {});
         runtime.getLoops()
                 .getControlLoop()
-                .execute(() -> runtime.getNode().getAdmin().initialize(Member.RACK_COUNT, ignoreResult));
+                .execute(() ->
+                        runtime.getNode().getAdmin().initialize(Member.RACK_COUNT, TokenScheme.GROUPED, ignoreResult));
     }
 
     private NodeRuntime startNode(int rack, NodeAddress address, ResourceScope scope) throws IOException {

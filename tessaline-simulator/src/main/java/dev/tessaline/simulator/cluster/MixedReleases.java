@@ -2,6 +2,7 @@ package dev.tessaline.simulator.cluster;
 
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.simulator.check.Check;
 import dev.tessaline.simulator.check.CheckFailure;
@@ -9,7 +10,6 @@ import dev.tessaline.simulator.environment.Packet;
 import dev.tessaline.simulator.environment.SimulatedHost;
 import dev.tessaline.simulator.node.NodeObserver;
 import dev.tessaline.simulator.node.SimulatedNode;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,8 +25,6 @@ public final class MixedReleases implements NodeObserver {
             1, 2, 3, 4, 5, 6, 7, 16, 17, 18, 19, 20, 21, 22, 32, 48, 49, 80, 81, 82, 83, 112, 113, 114, 115, 116, 117,
             118);
 
-    private static final Duration LEVEL_RAISE_DURATION = Duration.ofSeconds(5);
-
     private final List<SimulatedNode> founders;
     private final Set<NodeId> upgradedIds = new HashSet<>();
     private final Set<SimulatedNode> raisedNodes = new HashSet<>();
@@ -37,21 +35,13 @@ public final class MixedReleases implements NodeObserver {
 
     /** Initializes {@code cluster} with {@code founderCount} old nodes. Nodes that are added later run the new release. */
     public static MixedReleases initializeCluster(SimulatedCluster cluster, int founderCount) {
-        cluster.initialize(founderCount, FeatureLevel.LEVEL_1);
+        cluster.initialize(founderCount, TokenScheme.INDEPENDENT, FeatureLevel.LEVEL_1);
         cluster.awaitSettled();
         MixedReleases releases = new MixedReleases(cluster);
         cluster.getNodes().addObserver(releases);
         cluster.getNetwork().addSendListener(releases::recordSender);
         cluster.getNetwork().drop(MixedReleases::isUnknownToOldRelease);
         return releases;
-    }
-
-    /** Initializes {@code cluster} with old nodes and upgrades them all, which leaves them with independent tokens. */
-    public static void initializeUpgradedCluster(SimulatedCluster cluster, int founderCount) {
-        MixedReleases releases = initializeCluster(cluster, founderCount);
-        releases.founders.forEach(releases::upgradeNode);
-        cluster.runFor(LEVEL_RAISE_DURATION);
-        cluster.awaitSettled();
     }
 
     public static boolean runsOldRelease(SimulatedHost host) {

@@ -6,6 +6,7 @@ import dev.tessaline.core.node.NodeAdmin;
 import dev.tessaline.core.node.status.ClusterStatus;
 import dev.tessaline.core.node.status.InitProgress;
 import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.Key;
@@ -83,10 +84,14 @@ public final class SimulatedCluster {
 
     /** Starts {@code founderCount} blank nodes, spread over the racks, and runs {@code init} to its end. */
     public void initialize(int founderCount) {
-        initialize(founderCount, FeatureLevel.LATEST);
+        initialize(founderCount, TokenScheme.GROUPED);
     }
 
-    void initialize(int founderCount, FeatureLevel supportedLevel) {
+    public void initialize(int founderCount, TokenScheme scheme) {
+        initialize(founderCount, scheme, FeatureLevel.LATEST);
+    }
+
+    void initialize(int founderCount, TokenScheme scheme, FeatureLevel supportedLevel) {
         for (int index = 0; index < founderCount; index++) {
             nodes.addNode(nodes.createName(index % Member.RACK_COUNT)).getHost().setSupportedLevel(supportedLevel);
         }
@@ -95,7 +100,7 @@ public final class SimulatedCluster {
         InitProgress progress;
         do {
             runFor(INIT_POLL_INTERVAL);
-            progress = runCommand("init", callback -> admin.initialize(founderCount, callback));
+            progress = runCommand("init", callback -> admin.initialize(founderCount, scheme, callback));
         } while (progress.phase() != InitProgress.Phase.DONE);
     }
 

@@ -5,6 +5,7 @@ import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.TokenChoices;
 import dev.tessaline.core.ring.TokenMap;
+import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Version;
@@ -35,7 +36,13 @@ final class FullNodeScenarios {
     private final List<KeyedValue> records = new ArrayList<>();
 
     FullNodeScenarios(long seed, int nodeCount) {
-        this.cluster = createCluster(seed, nodeCount, TokenChoices.MAX_TOKEN_COUNT);
+        this(seed, nodeCount, TokenScheme.GROUPED);
+    }
+
+    FullNodeScenarios(long seed, int nodeCount, TokenScheme scheme) {
+        this.cluster = new SimulatedCluster(seed, createSettings(TokenChoices.MAX_TOKEN_COUNT));
+        cluster.initialize(nodeCount, scheme);
+        cluster.awaitSettled();
         this.creationTime = cluster.getSimulation().getScheduler().getTime();
         storeRecords(nodeCount * RECORDS_PER_NODE);
     }

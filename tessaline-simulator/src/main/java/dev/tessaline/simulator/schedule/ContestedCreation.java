@@ -1,6 +1,7 @@
 package dev.tessaline.simulator.schedule;
 
 import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.simulator.check.Check;
 import dev.tessaline.simulator.check.CheckFailure;
@@ -67,6 +68,7 @@ final class ContestedCreation {
                     .getAdmin()
                     .initialize(
                             context.parameters.founderCount(),
+                            TokenScheme.GROUPED,
                             Callback.of(_ -> {}, refusal -> context.log("init refused: " + refusal.getMessage())));
         }
         context.scheduler.schedule(random.drawMillis(20, 1000), () -> repeatInit(initiator));

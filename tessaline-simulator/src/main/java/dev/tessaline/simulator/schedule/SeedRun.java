@@ -1,10 +1,10 @@
 package dev.tessaline.simulator.schedule;
 
+import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.simulator.check.Check;
 import dev.tessaline.simulator.check.CheckFailure;
 import dev.tessaline.simulator.client.BackupClient;
 import dev.tessaline.simulator.client.Workload;
-import dev.tessaline.simulator.cluster.MixedReleases;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.environment.Packet;
 import dev.tessaline.simulator.node.SimulatedNode;
@@ -20,7 +20,7 @@ public final class SeedRun {
     private static final int WATCHED_TOKEN_COUNT = 4;
     private static final double UPGRADE_PROBABILITY = 0.15;
     private static final double CONTESTED_CREATION_PROBABILITY = 0.3;
-    private static final double UPGRADED_CLUSTER_PROBABILITY = 0.3;
+    private static final double INDEPENDENT_TOKENS_PROBABILITY = 0.3;
     private static final int SEEDS_PER_BACKUP_RUN = 4;
     private static final int SEEDS_PER_OVERLOAD_RUN = 5;
     private static final double DISASTER_PROBABILITY = 0.1;
@@ -73,9 +73,10 @@ public final class SeedRun {
                 && context.random.drawBoolean(CONTESTED_CREATION_PROBABILITY)) {
             new ContestedCreation(context).createCluster();
             counts.put("contested creations", 1L);
-        } else if (context.random.drawBoolean(UPGRADED_CLUSTER_PROBABILITY)) {
-            MixedReleases.initializeUpgradedCluster(cluster, context.parameters.founderCount());
-            counts.put("upgraded clusters without replica groups", 1L);
+        } else if (context.random.drawBoolean(INDEPENDENT_TOKENS_PROBABILITY)) {
+            cluster.initialize(context.parameters.founderCount(), TokenScheme.INDEPENDENT);
+            cluster.awaitSettled();
+            counts.put("clusters without replica groups", 1L);
         } else {
             cluster.initialize(context.parameters.founderCount());
             cluster.awaitSettled();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tessaline.core.node.NodeListener.StopReason;
 import dev.tessaline.core.node.status.InitProgress;
 import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.environment.NetworkRule;
 import java.time.Duration;
@@ -133,7 +134,7 @@ class ClusterChoiceTest {
     }
 
     private InitProgress initialize(SimulatedNode node) {
-        return cluster.runCommand("init", callback -> node.getAdmin().initialize(3, callback));
+        return cluster.runCommand("init", callback -> node.getAdmin().initialize(3, TokenScheme.GROUPED, callback));
     }
 
     private SimulatedNode startJoiner(String clusterName, String... seedNames) {

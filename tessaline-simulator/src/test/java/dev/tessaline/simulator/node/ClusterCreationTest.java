@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessaline.core.node.status.InitProgress;
 import dev.tessaline.core.node.status.InitProgress.Phase;
+import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.simulator.check.SingleClusterChecker;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
@@ -64,7 +65,7 @@ class ClusterCreationTest {
     void concurrentInitsCreateOneCluster() {
         startBlankNodes("a1", "b1", "c1");
         for (SimulatedNode node : cluster.getNodes().getAllNodes()) {
-            node.getAdmin().initialize(3, Callback.of(_ -> {}, _ -> {}));
+            node.getAdmin().initialize(3, TokenScheme.GROUPED, Callback.of(_ -> {}, _ -> {}));
         }
         cluster.awaitSettled();
 
@@ -161,6 +162,8 @@ class ClusterCreationTest {
 
     private InitProgress initialize(String nodeName, int expectedCount) {
         return cluster.runCommand(
-                "init", callback -> cluster.getNode(nodeName).getAdmin().initialize(expectedCount, callback));
+                "init",
+                callback ->
+                        cluster.getNode(nodeName).getAdmin().initialize(expectedCount, TokenScheme.GROUPED, callback));
     }
 }

@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessaline.core.node.AdminException;
+import dev.tessaline.core.node.status.InitProgress;
 import dev.tessaline.core.node.status.RebalanceShare;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.TokenChoices;
+import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.ring.TokenSets;
 import dev.tessaline.simulator.cluster.MixedReleases;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.disk.SimulatedDisk;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -55,8 +58,9 @@ class ReplicaGroupTest {
     }
 
     @Test
-    void upgradedClusterKeepsIndependentTokensAndRejectsAWeight() {
-        MixedReleases.initializeUpgradedCluster(cluster, 3);
+    void clusterKeepsIndependentTokensAndRejectsAWeight() {
+        cluster.initialize(3, TokenScheme.INDEPENDENT);
+        cluster.awaitSettled();
         SimulatedNode joiner = cluster.join("a2");
         SimulatedNode weighted = cluster.getNodes().addNode("b2");
         weighted.setWeight(2);
@@ -69,8 +73,22 @@ class ReplicaGroupTest {
     }
 
     @Test
+    void initWithIndependentTokensRejectsAWeightedFounder() {
+        Stream.of("a1", "b1", "c1").forEach(cluster.getNodes()::addNode);
+        cluster.getNode("b1").setWeight(2);
+        cluster.getNodes().getAllNodes().forEach(SimulatedNode::start);
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThatThrownBy(() -> cluster.<InitProgress>runCommand(
+                        "init",
+                        callback -> cluster.getNode("a1").getAdmin().initialize(3, TokenScheme.INDEPENDENT, callback)))
+                .hasMessageContaining("--weight must be 1 with independent tokens, got 2 for node b1");
+    }
+
+    @Test
     void rackFinishesItsConversionAfterACrashOfAllNodes() throws AdminException {
-        MixedReleases.initializeUpgradedCluster(cluster, 9);
+        cluster.initialize(9, TokenScheme.INDEPENDENT);
+        cluster.awaitSettled();
         int valueId = cluster.set("a1", "vehicle").getValueId();
         assertThat(listUnbalancedRacks()).containsExactly("a", "b", "c");
         cluster.getNode("a3").crash();

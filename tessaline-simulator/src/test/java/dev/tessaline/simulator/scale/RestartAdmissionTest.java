@@ -3,7 +3,7 @@ package dev.tessaline.simulator.scale;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.messaging.Lane;
-import dev.tessaline.simulator.cluster.MixedReleases;
+import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.environment.Packet;
@@ -39,7 +39,8 @@ class RestartAdmissionTest {
 
     private static SimulatedCluster createClusterWithManyPeers() {
         SimulatedCluster cluster = new SimulatedCluster(1, FullNodeScenarios.createSettings(24));
-        MixedReleases.initializeUpgradedCluster(cluster, 120);
+        cluster.initialize(120, TokenScheme.INDEPENDENT);
+        cluster.awaitSettled();
         return cluster;
     }
 

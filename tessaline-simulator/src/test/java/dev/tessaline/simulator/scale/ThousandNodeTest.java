@@ -2,11 +2,16 @@ package dev.tessaline.simulator.scale;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.TokenScheme;
+import dev.tessaline.simulator.cluster.SimulatedCluster;
+import dev.tessaline.simulator.node.SimulatedNode;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** The guarantees that break only at scale, at 1,000 nodes with 256 tokens each. */
+/** The guarantees that break only at scale, at 1,000 nodes. Each has 256 independent tokens, except in the FULL_* scenario, which has replica groups. */
 @Tag("slow")
 class ThousandNodeTest {
     private static final long SEED = 1;
@@ -19,6 +24,29 @@ class ThousandNodeTest {
 
         assertThat(measurements).allMatch(Measurement::isWithinLimit);
         assertThat(measurements.getFirst().value()).isLessThan(1.2 * smallClusterRate);
+    }
+
+    @Test
+    void nodesWith256IndependentTokensDoNotExchangeTheFullState() {
+        SimulatedCluster cluster = new SimulatedCluster(SEED, FullNodeScenarios.createSettings(256));
+        cluster.initialize(CLUSTER_SIZE, TokenScheme.INDEPENDENT);
+        cluster.awaitSettled();
+        List<Member> members = cluster.getNode("a1").getView().getMembers();
+        assertThat(members.stream()
+                        .flatMapToLong(member -> Arrays.stream(member.tokens().computeTokens(member.id())))
+                        .distinct()
+                        .count())
+                .isEqualTo(256_000);
+
+        TrafficMeter meter = new TrafficMeter(cluster.getSimulation(), CLUSTER_SIZE);
+        int valueId = cluster.set("a1", "vehicle").getValueId();
+        cluster.leave(cluster.getTarget("vehicle", 1).getName());
+        SimulatedNode joiner = cluster.join(cluster.getNodes().createName(0));
+        cluster.awaitSettled();
+
+        // The tokens alone are 128,000 bytes of state, and there is at least one round per second.
+        assertThat(meter.measureRate(10_000)).matches(Measurement::isWithinLimit);
+        assertThat(cluster.get(joiner.getName(), "vehicle").getValueId()).isEqualTo(valueId);
     }
 
     @Test
