@@ -75,7 +75,7 @@ an owner that needs over 15 s to catch up during a join or leave is fenced, and 
 |---|---|
 | `DisasterRecovery` accepts a purged tombstone | Weakened: any member without the key satisfied it. Now no member may hold a value. |
 | The audit accepts `TRYAGAIN` and `CLUSTERDOWN`, and raised the limit on event times | Too weak for the new promises. Both are corrected. |
-| `ReportChecker` learns a relative expiry from the first read | Weakened: it missed a repeat that extends the expiry before that read. Now the bound is the latest expiry that any disk holds for the report at its reply, which is exact unless repeats overlap or one was uncertain. The times of the call and the reply are no bound, since cluster time can step backwards between them. `CheckerSensitivityTest` extends an expiry by 1 ms. |
+| `ReportChecker` learns a relative expiry from the first read | Weakened: it missed a repeat that extends the expiry before that read. Now the bound is the latest expiry that any disk holds for the report at its reply, which is exact unless repeats overlap or one was uncertain. The times of the call and the reply are no bound, since cluster time can step backwards between them. `CheckerSensitivityTest` extends an expiry by 1 ms. That was still wrong: the expected value came from the product, and a doubled time to live passed 300 of 300 seeds. Since 0.5.0 the bound is the reply's time by the fastest wall clock so far, which cluster time never exceeds, and that mutant fails at seed 1. The comparison with the disks remains as `StoredExpiryChecker`, because it is tighter while clocks are minutes ahead. |
 | `DurableWriteChecker` leaves out a receiver that has a clone | Weakened: it also exempted one whose clone had exited. Now the clone must have run between the write's call and its acknowledgement, since only then can it have answered. |
 | The audit accepts `ERR reply must be at most` | Only for `MGET`, where it is the documented limit, and never in a phase that must be served |
 | Schedules no longer draw `maxPendingBytes` | Weakened: the core still refuses a batch, its writes included, if its first read gets no memory. A fifth of the severe runs now delay and refuse those reservations; seeds 1 to 2,000 refuse 1,097 writes and pass. A coordinator edited to apply such a write fails `P3_REPLY_OUTCOME` at seed 45. The server's admission is tested only outside the simulator. |

@@ -3,11 +3,12 @@ package dev.tessaline.simulator.client;
 import dev.tessaline.checker.Outcome;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.simulator.check.Check;
 import dev.tessaline.simulator.check.CheckFailure;
+import dev.tessaline.simulator.environment.WallClockRange;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,10 +18,12 @@ import org.jspecify.annotations.Nullable;
  *   <li>A report that was read or restored disappears only through a DEL that did not precede it, or through an expiry.
  *   <li>Once a report has been read, no read goes back before a completed read, report or DEL, whatever was purged since.
  *   <li>The expiry of a report never moves to a later time, and a report that was found absent does not return.
+ *   <li>A report expires within the bounds of {@link ReportExpiries}, counted from the reply that first acknowledged it.
  * </ul>
  */
 final class ReportChecker {
     private final Key key;
+    private final ReportExpiries expiries;
     private long tick;
 
     /** The DELs that are in progress or uncertain. */
@@ -29,22 +32,26 @@ final class ReportChecker {
     private long lastDeleteEndTick;
     private long presentSinceTick;
     private boolean reportWasRead;
-    private @Nullable VersionedValue highestExpiringReport;
 
     /** The record that every read from now on must find or exceed. */
     private @Nullable VersionedValue completed;
 
-    ReportChecker(Key key) {
+    ReportChecker(Key key, WallClockRange clocks) {
         this.key = key;
+        this.expiries = new ReportExpiries(clocks);
     }
 
-    /** {@code acknowledgedReport} returns, at the reply, {@code report} with an upper bound of its expiry. */
-    Consumer<WriteResult> beginReport(VersionedValue report, Supplier<VersionedValue> acknowledgedReport) {
-        if (report.expiresAtMillis() != VersionedValue.NO_EXPIRY && isLater(report, highestExpiringReport)) {
-            highestExpiringReport = report;
-        }
+    /** Returns whether the key is known to have held a report, so that its records are never forgotten. */
+    boolean hasReadReport() {
+        return reportWasRead;
+    }
+
+    /** A {@code timeToLiveMillis} of 0 means no expiry. */
+    Consumer<WriteResult> beginReport(Version version, byte[] value, long timeToLiveMillis) {
+        expiries.recordCall(version, timeToLiveMillis);
         boolean ordered = reportWasRead;
-        return _ -> recordCompletion(acknowledgedReport.get(), ordered);
+        return _ -> recordCompletion(
+                new VersionedValue(version, value, expiries.computeLatestExpiry(timeToLiveMillis)), ordered);
     }
 
     Consumer<Boolean> beginRestore() {
@@ -73,23 +80,25 @@ final class ReportChecker {
         return value -> {
             if (value == null) {
                 checkAbsence(presentTick, minimum);
-            } else if (minimum != null && isLater(minimum, value)) {
+                return;
+            }
+            expiries.checkExpiry(key, value);
+            if (minimum != null && isLater(minimum, value)) {
                 throw new CheckFailure(
                         minimum.isTombstone() ? Check.REVIVED_KEY : Check.P2_FRESH_READ,
                         "a read of key %s returned %s with expiry %d after %s with expiry %d had completed"
                                 .formatted(key, value, value.expiresAtMillis(), minimum, minimum.expiresAtMillis()));
-            } else {
-                reportWasRead = true;
-                presentSinceTick = Math.max(presentSinceTick, startTick);
-                recordCompletion(value, true);
             }
+            reportWasRead = true;
+            presentSinceTick = Math.max(presentSinceTick, startTick);
+            recordCompletion(value, true);
         };
     }
 
     private void checkAbsence(long presentTick, @Nullable VersionedValue minimum) {
-        boolean mayHaveExpired = highestExpiringReport != null
-                && (minimum == null || highestExpiringReport.version().compareTo(minimum.version()) >= 0);
-        if (presentTick > lastDeleteEndTick && unresolvedDeleteCount == 0 && !mayHaveExpired) {
+        if (presentTick > lastDeleteEndTick
+                && unresolvedDeleteCount == 0
+                && !expiries.mayHaveExpired(minimum == null ? null : minimum.version())) {
             throw new CheckFailure(
                     Check.P1_DURABLE_WRITE, "key %s lost its report without a DEL or an expiry".formatted(key));
         }

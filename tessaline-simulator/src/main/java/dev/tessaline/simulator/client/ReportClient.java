@@ -6,24 +6,26 @@ import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.Versions;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.simulator.environment.WallClockRange;
 import dev.tessaline.simulator.node.NodeRegistry;
 import dev.tessaline.simulator.node.SimulatedNode;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Starts requests on keys that mix SETNEWER with DEL, expiry and restores, and checks each with a {@link ReportChecker}. */
 public final class ReportClient {
-    private final NodeRegistry nodes;
+    private final WallClockRange clocks;
+    private final StoredExpiryChecker storedExpiries;
     private final Connections connections;
     private final Map<Key, ReportChecker> checkers = new HashMap<>();
 
     ReportClient(NodeRegistry nodes, Connections connections) {
-        this.nodes = nodes;
+        this.clocks = nodes.getSimulation().getWallClockRange();
+        this.storedExpiries = new StoredExpiryChecker(nodes);
         this.connections = connections;
     }
 
@@ -32,8 +34,14 @@ public final class ReportClient {
         Expiry expiry = timeToLiveMillis == 0 ? Expiry.NONE : Expiry.ofTimeToLive(timeToLiveMillis);
         EventTimeWrite report = new EventTimeWrite(eventTimeMillis, new byte[1], expiry);
         Call call = new Call(HistoryChecker.ABSENT);
-        VersionedValue unbounded = report.toRecord(Long.MAX_VALUE);
-        Consumer<WriteResult> check = getChecker(key).beginReport(unbounded, () -> boundExpiry(key, unbounded));
+        // Only the hash that orders reports with equal event times, which is unspecified, comes from the product.
+        Version version =
+                new Version(eventTimeMillis * 1000, report.toRecord(0).version().writeId());
+        ReportChecker checker = getChecker(key);
+        Consumer<WriteResult> check = checker.beginReport(version, report.value(), timeToLiveMillis);
+        if (checker.hasReadReport()) {
+            check = check.andThen(_ -> storedExpiries.recordAcknowledgement(key, version));
+        }
         connections.sendRequest(
                 coordinator, call, (service, callback) -> service.setNewer(key, report, callback), check);
         return call;
@@ -59,9 +67,11 @@ public final class ReportClient {
     public Call startGet(SimulatedNode coordinator, Key key) {
         Call call = new Call(HistoryChecker.ABSENT);
         Consumer<@Nullable VersionedValue> check = getChecker(key).beginRead();
+        Consumer<@Nullable VersionedValue> checkStoredExpiry = storedExpiries.beginRead(key);
         connections.<@Nullable VersionedValue>sendRequest(
                 coordinator, call, (service, callback) -> service.get(key, callback), value -> {
                     check.accept(value);
+                    checkStoredExpiry.accept(value);
                     if (value != null) {
                         call.setValueId((int)
                                 Versions.getEventTimeMillis(value.version()).orElseThrow());
@@ -70,20 +80,7 @@ public final class ReportClient {
         return call;
     }
 
-    /**
-     * Returns the stored copy of {@code report} with the latest expiry, or {@code report} if no disk has one. At the reply, a
-     * quorum holds such a copy or a later record, so no later read may exceed that expiry. The coordinator's time at the call
-     * and the reply is no bound, because cluster time can step backwards between them.
-     */
-    private VersionedValue boundExpiry(Key key, VersionedValue report) {
-        return nodes.getAllNodes().stream()
-                .flatMap(node -> Stream.ofNullable(node.getStoredValue(key)))
-                .filter(stored -> !stored.isTombstone() && stored.version().equals(report.version()))
-                .max(Comparator.comparingLong(VersionedValue::expiresAtMillis))
-                .orElse(report);
-    }
-
     private ReportChecker getChecker(Key key) {
-        return checkers.computeIfAbsent(key, ReportChecker::new);
+        return checkers.computeIfAbsent(key, _ -> new ReportChecker(key, clocks));
     }
 }

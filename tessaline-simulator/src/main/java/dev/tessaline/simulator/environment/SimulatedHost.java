@@ -65,7 +65,8 @@ public final class SimulatedHost {
         long startNanos = simulation.getScheduler().getTimeNanos();
         Runnable resume = suspend();
         return () -> {
-            clockSkewNanos -= simulation.getScheduler().getTimeNanos() - startNanos;
+            setClockSkew(
+                    Duration.ofNanos(clockSkewNanos - (simulation.getScheduler().getTimeNanos() - startNanos)));
             resume.run();
         };
     }
@@ -73,6 +74,7 @@ public final class SimulatedHost {
     /** Steps the wall clock to the true time plus {@code skew}. */
     public void setClockSkew(Duration skew) {
         clockSkewNanos = skew.toNanos();
+        simulation.getWallClockRange().recordSkew(clockSkewNanos);
     }
 
     public long getWallTimeMicros() {

@@ -17,6 +17,7 @@ public final class Simulation {
     private final Scheduler scheduler = new Scheduler();
     private final SplittableRandom random;
     private final SimulatedNetwork network;
+    private final WallClockRange wallClockRange = new WallClockRange(this::getTrueTimeMillis);
     private @Nullable Consumer<String> logListener;
 
     public Simulation(long seed) {
@@ -35,6 +36,10 @@ public final class Simulation {
     /** Returns the Unix time that a correct clock shows. */
     public long getTrueTimeMillis() {
         return SimulatedHost.START_WALL_TIME_MICROS / 1000 + scheduler.getTime().toMillis();
+    }
+
+    public WallClockRange getWallClockRange() {
+        return wallClockRange;
     }
 
     public Scheduler getScheduler() {
