@@ -54,6 +54,21 @@ Now the reply to a query carries the replica's time, which can only trigger a ro
 expiry, which has no query, keeps the deadline. It goes to the local rack after another has accepted it, so it waits for the slower of
 two remote syncs. A query before it would cost two more messages. Neither cost was measured.
 
+### A restart during the pause
+
+With one rack down and another paused for 31 s, a node of the third restarted and adopted the paused rack's time. A deleted key returned,
+and `EX 25` lasted 5-8 s. The samples are the same as when the restarted rack's clock is ahead, which must not stop writes.
+
+| Option | Outcome |
+|---|---|
+| A kept time never overrules a later wall clock | Safe, but a dead rack and one clock that is ahead then refuse every SET after a restart or a jump. |
+| Trust a rack in which several machines agree | One hypervisor can pause them all. |
+| The restarted node corroborates the kept time (chosen) | It persists cluster time minus each of its clocks, about once per boot. The monotonic offset survives a restart of the process, and the wall offset a reboot with a clock that was wrong before. |
+
+A remembered time never sets the time, so an outdated one costs only availability. Two racks whose monotonic clocks stop for the same
+duration, to within a second, still look like one jump of a wall clock. Random schedules had avoided the case, and now stop the wall
+clock of the faulty rack in every profile.
+
 ## Reports
 
 A replica now answers a new report with the version that superseded it, at the cost of one header lookup. Counting in the storage

@@ -54,7 +54,8 @@ final class NodeServices {
                 () -> context.localProcess().getSupportedLevel().getNumber());
         membership = new MembershipService(
                 settings.membership(), environment, control.transport(), control.dispatcher(), context.metadata());
-        clusterTime = new ClusterTimeService(environment, context.rpc(), context.localProcess(), membership, health);
+        clusterTime = new ClusterTimeService(
+                environment, context.rpc(), context.localProcess(), membership, context.metadata(), health);
         repair = new RepairService(
                 settings.repair(),
                 environment,

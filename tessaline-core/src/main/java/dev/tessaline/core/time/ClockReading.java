@@ -6,20 +6,26 @@ import dev.tessaline.core.wire.Empty;
 import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
+import java.util.List;
 import java.util.OptionalLong;
 
 /**
- * A node's clocks at one instant. Layout: {@code wallTimeMicros:8 hasClusterTime:1 clusterTimeMicros:8?}.
+ * A node's clocks at one instant. Layout: {@code wallTimeMicros:8 hasClusterTime:1 clusterTimeMicros:8?
+ * rememberedTimesMicros:list?}.
  *
  * @param clusterTimeMicros empty if the process has never had an exact cluster time
+ * @param rememberedTimesMicros the {@link RememberedTime}. It is omitted if empty, as it is below level 3.
  */
-record ClockReading(long wallTimeMicros, OptionalLong clusterTimeMicros) implements Encodable {
+record ClockReading(long wallTimeMicros, OptionalLong clusterTimeMicros, List<Long> rememberedTimesMicros)
+        implements Encodable {
     static final RpcMethod<Empty, ClockReading> READ_CLOCKS =
             new RpcMethod<>(33, Lane.DATAGRAM, Empty::decode, ClockReading::decode);
 
     static ClockReading decode(WireReader reader) {
         return new ClockReading(
-                readTime(reader), reader.readBoolean() ? OptionalLong.of(readTime(reader)) : OptionalLong.empty());
+                readTime(reader),
+                reader.readBoolean() ? OptionalLong.of(readTime(reader)) : OptionalLong.empty(),
+                reader.getRemainingBytes() == 0 ? List.of() : reader.readList(ClockReading::readTime));
     }
 
     private static long readTime(WireReader reader) {
@@ -31,5 +37,9 @@ record ClockReading(long wallTimeMicros, OptionalLong clusterTimeMicros) impleme
         writer.writeLong(wallTimeMicros);
         writer.writeBoolean(clusterTimeMicros.isPresent());
         clusterTimeMicros.ifPresent(writer::writeLong);
+        if (!rememberedTimesMicros.isEmpty()) {
+            writer.writeVarInt(rememberedTimesMicros.size());
+            rememberedTimesMicros.forEach(writer::writeLong);
+        }
     }
 }

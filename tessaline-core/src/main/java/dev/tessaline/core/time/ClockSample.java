@@ -1,5 +1,8 @@
 package dev.tessaline.core.time;
 
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * A reading that a node of {@code rack} took between two readings of the local monotonic clock. Its offsets are relative to
  * that clock, and a delay only widens them.
@@ -20,6 +23,17 @@ record ClockSample(int rack, long requestMicros, ClockReading reading, long repl
     /** Returns the distance between the node's wall clock and its cluster time, which must be present. */
     long getWallClockErrorMicros() {
         return Math.abs(reading.wallTimeMicros() - reading.clusterTimeMicros().orElseThrow());
+    }
+
+    /** Returns the distance from {@code offsets} to the nearest of the node's wall clock, cluster time and remembered times. */
+    long getDistanceMicros(TimeBounds offsets) {
+        List<Long> timesMicros = new ArrayList<>(reading.rememberedTimesMicros());
+        timesMicros.add(reading.wallTimeMicros());
+        reading.clusterTimeMicros().ifPresent(timesMicros::add);
+        return timesMicros.stream()
+                .mapToLong(timeMicros -> getOffset(timeMicros).getDistanceMicros(offsets))
+                .min()
+                .orElseThrow();
     }
 
     private TimeBounds getOffset(long timeMicros) {

@@ -9,6 +9,7 @@ import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Environment;
+import dev.tessaline.core.store.MetadataStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +41,7 @@ public final class ClusterTimeService implements ClusterClock {
     private final Rpc rpc;
     private final LocalProcess localProcess;
     private final ClusterView cluster;
+    private final RememberedTime rememberedTime;
 
     /** True while a round is running or has been requested, and before the start. */
     private final AtomicBoolean roundPending = new AtomicBoolean(true);
@@ -61,12 +63,18 @@ public final class ClusterTimeService implements ClusterClock {
     }
 
     public ClusterTimeService(
-            Environment environment, Rpc rpc, LocalProcess localProcess, ClusterView cluster, LocalHealth health) {
+            Environment environment,
+            Rpc rpc,
+            LocalProcess localProcess,
+            ClusterView cluster,
+            MetadataStore metadata,
+            LocalHealth health) {
         this.environment = environment;
         this.clock = environment.clock();
         this.rpc = rpc;
         this.localProcess = localProcess;
         this.cluster = cluster;
+        this.rememberedTime = new RememberedTime(metadata);
         new ClockMonitor(this::getWallClockError).register(environment.metrics(), health);
         rpc.register(ClockReading.READ_CLOCKS, (_, _, reply) -> reply.accept(readClocks()));
     }
@@ -170,7 +178,8 @@ public final class ClusterTimeService implements ClusterClock {
                 state.getValidEstimate(wallTimeMicros - monotonicMicros).offsetMicros();
         return new ClockReading(
                 wallTimeMicros,
-                offsetMicros.isPresent() ? OptionalLong.of(monotonicMicros + offsetMicros.getAsLong()) : offsetMicros);
+                offsetMicros.isPresent() ? OptionalLong.of(monotonicMicros + offsetMicros.getAsLong()) : offsetMicros,
+                offsetMicros.isPresent() ? List.of() : rememberedTime.getTimesMicros(monotonicMicros, wallTimeMicros));
     }
 
     private long getMonotonicMicros() {
@@ -212,6 +221,9 @@ public final class ClusterTimeService implements ClusterClock {
                 }
                 logLargeStep(state.estimate.bounds(), estimate.bounds());
                 state = new State(estimate, wallOffsetMicros, checkedPeerOffsetMicros);
+                if (estimate.bounds().isExact() && localProcess.isActive(FeatureLevel.LEVEL_3)) {
+                    rememberedTime.update(estimate.bounds().earliestMicros(), wallOffsetMicros);
+                }
             }
             Duration delay = getTime().isExact() ? ROUND_INTERVAL : UNKNOWN_TIME_RETRY_DELAY;
             roundTimer = environment.loop().schedule(delay, ClusterTimeService.this::requestRound);

@@ -50,6 +50,11 @@ public record TimeBounds(long earliestMicros, long latestMicros) {
         return latestMicros - earliestMicros;
     }
 
+    /** Returns the width of the gap between the two intervals, which is 0 if they overlap. */
+    long getDistanceMicros(TimeBounds other) {
+        return Math.max(0, Math.max(earliestMicros - other.latestMicros, other.earliestMicros - latestMicros));
+    }
+
     long clampValue(long micros) {
         return Math.clamp(micros, earliestMicros, latestMicros);
     }

@@ -16,6 +16,8 @@ import java.util.stream.IntStream;
  * If there are none, as after a start of all nodes, or if they disagree too, the time is only bounded. If the median is wide
  * although every rack answers, clocks are wrong in several racks and waiting would not help, so the median of all nodes decides.
  *
+ * <p>A pause can stop all clocks of a rack, so the time that one rack has kept is only a lower bound until the other corroborates it.
+ *
  * @param offsetMicros the last exact offset, or empty if there has been none
  * @param bounds the offsets that are possible now
  */
@@ -32,10 +34,14 @@ record TimeEstimate(OptionalLong offsetMicros, TimeBounds bounds) {
     TimeEstimate applySamples(List<ClockSample> samples, long wallOffsetMicros) {
         List<TimeBounds> racks = findRackOffsets(samples);
         TimeBounds possible = TimeBounds.findMedian(racks);
+        boolean allRacksAnswered = racks.stream().allMatch(TimeBounds::isKnown);
         if (possible.isKnown() && possible.getWidthMicros() > TOLERANCE_MICROS) {
-            possible = possible.clampBounds(findClusterOffsets(samples));
+            TimeBounds kept = possible.clampBounds(findClusterOffsets(samples));
+            possible = allRacksAnswered || isCorroborated(kept, samples)
+                    ? kept
+                    : new TimeBounds(kept.earliestMicros(), possible.latestMicros());
         }
-        if (possible.getWidthMicros() > TOLERANCE_MICROS && !racks.stream().allMatch(TimeBounds::isKnown)) {
+        if (possible.getWidthMicros() > TOLERANCE_MICROS && !allRacksAnswered) {
             return new TimeEstimate(offsetMicros, possible);
         }
         // Delays alone widen the median of three racks by at most the tolerance on each side.
@@ -60,6 +66,16 @@ record TimeEstimate(OptionalLong offsetMicros, TimeBounds bounds) {
                         .map(ClockSample::getWallOffset)
                         .toList()))
                 .toList();
+    }
+
+    /** Returns whether nodes of two racks have a time that agrees with {@code offsets}. */
+    private static boolean isCorroborated(TimeBounds offsets, List<ClockSample> samples) {
+        return samples.stream()
+                        .filter(sample -> sample.getDistanceMicros(offsets) <= TOLERANCE_MICROS)
+                        .map(ClockSample::rack)
+                        .distinct()
+                        .count()
+                > 1;
     }
 
     /** Spans the nodes' cluster times. Nodes whose wall clock confirms theirs take precedence, since a faulty clock may drift. */

@@ -69,13 +69,13 @@ final class ClockFaults implements NodeObserver {
     }
 
     /**
-     * Any rack may be suspended, because that leaves its wall clocks correct. The wall clock may stop too if the other racks have no
-     * faults, since a node that starts without a third rack would adopt the old time.
+     * Any rack may be suspended, because that leaves its wall clocks correct. The wall clock may stop too wherever it may be wrong.
      */
     void suspendHost(SimulatedNode node) {
         if (node.isRunning()) {
             SimulatedHost host = node.getHost();
-            if (context.parameters.profile() == RunProfile.ONE_FAULTY_RACK || (!confined && random.drawBoolean(0.5))) {
+            if (context.parameters.profile() == RunProfile.ONE_FAULTY_RACK
+                    || ((!confined || node.getRack() == faultyRack) && random.drawBoolean(0.5))) {
                 context.beginFault("suspend %s with its wall clock".formatted(node), host.suspendWithWallClock());
                 context.beginFault(
                         "leave the clock of %s uncorrected".formatted(node),

@@ -15,6 +15,7 @@ import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.simulator.client.SimulatedCall;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import java.time.Duration;
@@ -100,11 +101,53 @@ class PausedMachineTest {
         }
     }
 
+    @Test
+    void theTimeIsOnlyBoundedIfTheOnlyOtherRackRestartsDuringThePause() {
+        cluster.getNode("c1").crash();
+
+        pauseRack(Duration.ofSeconds(31), cluster.getNode("b1")::restart);
+
+        assertTimeIsBoundedUntilTheThirdRackReturns();
+    }
+
+    @Test
+    void theTimeIsOnlyBoundedIfTheOnlyOtherRackIsSuspendedDuringThePause() {
+        cluster.getNode("c1").crash();
+
+        pauseRack(Duration.ofSeconds(20), () -> {
+            Runnable resume = cluster.getNode("b1").getHost().suspend();
+            cluster.runFor(Duration.ofSeconds(11));
+            resume.run();
+        });
+
+        assertTimeIsBoundedUntilTheThirdRackReturns();
+    }
+
+    private void assertTimeIsBoundedUntilTheThirdRackReturns() {
+        cluster.runFor(Duration.ofSeconds(10));
+        for (SimulatedNode node : cluster.getNodes().getRunningMembers()) {
+            TimeBounds time = node.getNode().getClusterClock().getTime();
+            assertIsPresentTime(time.getLatestMillis());
+            assertThat(time.isExact()).as("the time of %s is exact", node).isFalse();
+        }
+
+        cluster.getNode("c1").restart();
+        cluster.runFor(Duration.ofSeconds(10));
+        for (SimulatedNode node : cluster.getNodes().getRunningMembers()) {
+            assertIsPresentTime(node.getNode().getClusterClock().getTime().getEarliestMillis());
+        }
+    }
+
     private void pauseRack(Duration duration) {
+        pauseRack(duration, () -> {});
+    }
+
+    private void pauseRack(Duration duration, Runnable onPaused) {
         cluster.runFor(Duration.ofSeconds(5));
         List<Runnable> resumeActions = cluster.getNodes().getActiveNodes(0).stream()
                 .map(node -> node.getHost().suspendWithWallClock())
                 .toList();
+        onPaused.run();
         cluster.runFor(duration);
         resumeActions.forEach(Runnable::run);
     }

@@ -1,0 +1,75 @@
+package dev.tessaline.core.time;
+
+import dev.tessaline.core.store.MetadataBatch;
+import dev.tessaline.core.store.MetadataStore;
+import dev.tessaline.core.wire.Encodable;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.core.wire.WireWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The last exact cluster time, relative to each local clock. It outlives a jump of the wall clock and a restart, after which
+ * either clock may be the wrong one. So it never sets the time, and only corroborates one that another rack has kept. Confined
+ * to the control loop.
+ */
+final class RememberedTime {
+    private static final String KEY = "time/v1/offsets";
+
+    /** Offsets are constant on healthy clocks, so this limit causes about one write per boot. */
+    private static final long MAX_UNSAVED_CHANGE_MICROS = 250_000;
+
+    private final MetadataStore metadata;
+    private @Nullable Offsets offsets;
+    private @Nullable Offsets savedOffsets;
+    private boolean saving;
+
+    /** Cluster time minus each clock. Layout: {@code monotonicMicros:8 wallMicros:8}. */
+    private record Offsets(long monotonicMicros, long wallMicros) implements Encodable {
+        static Offsets decode(WireReader reader) {
+            return new Offsets(reader.readLong(), reader.readLong());
+        }
+
+        boolean isCloseTo(@Nullable Offsets other) {
+            return other != null
+                    && Math.abs(monotonicMicros - other.monotonicMicros) <= MAX_UNSAVED_CHANGE_MICROS
+                    && Math.abs(wallMicros - other.wallMicros) <= MAX_UNSAVED_CHANGE_MICROS;
+        }
+
+        @Override
+        public void encode(WireWriter writer) {
+            writer.writeLong(monotonicMicros);
+            writer.writeLong(wallMicros);
+        }
+    }
+
+    RememberedTime(MetadataStore metadata) {
+        this.metadata = metadata;
+        byte[] entry = metadata.load(KEY).get(KEY);
+        this.offsets = entry == null ? null : Offsets.decode(new WireReader(entry));
+        this.savedOffsets = offsets;
+    }
+
+    /** Returns the present time by each clock, or nothing if this node has never had an exact time. */
+    List<Long> getTimesMicros(long monotonicMicros, long wallTimeMicros) {
+        return offsets == null
+                ? List.of()
+                : List.of(monotonicMicros + offsets.monotonicMicros, wallTimeMicros + offsets.wallMicros);
+    }
+
+    /** Takes the offsets of an exact cluster time and of the wall clock from the monotonic clock. */
+    void update(long clusterOffsetMicros, long wallOffsetMicros) {
+        Offsets current = new Offsets(clusterOffsetMicros, clusterOffsetMicros - wallOffsetMicros);
+        offsets = current;
+        if (saving || current.isCloseTo(savedOffsets) || !metadata.isDiskWritable()) {
+            return;
+        }
+        saving = true;
+        MetadataBatch batch = new MetadataBatch();
+        batch.put(KEY, current);
+        metadata.write(batch, failure -> {
+            saving = false;
+            savedOffsets = failure == null ? current : null;
+        });
+    }
+}
