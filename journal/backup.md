@@ -75,9 +75,27 @@ Loaded ranges are not persisted, so a restart refuses more than it must.
 
 ## Undoing an overwrite
 
-`--match` uses the coordinator, so it needs no proof of its own. A report is stored just above the record that it replaces. If that record
+A report is stored just above the record that it replaces. If that record
 had an event time in the future, reports stay ignored until then. Lifting them over it would need a query for each `SETNEWER`, so we
 only warn; the limit on event times bounds the wait.
+
+### Writes of a job that has ended
+
+We believed that `--match` needed no proof of its own, since it sent ordinary writes. But a node that was paused went on with its batch
+after the command had ended, and 23-350 of 30,000 keys reverted. These options were argued, and only the last was built.
+
+| Option | Verdict |
+|---|---|
+| A deadline or a lease per batch | Wrong: a node can pause after the check, also with its clocks. |
+| A job epoch in each store, which replicas persist and refuse once the job has ended | Not enough. The paused node is a replica that missed the end: it stores locally, and repair spreads the record. A killed command ends no epoch. It also needs new wire and disk formats. |
+| The purge fence as that epoch | Raising it needs all three replicas. |
+| Fix the version just above the record that was read, and prove by challenge and response that the read preceded the job's end | Built (`KeyReplacer`). Replicas already compare, persist and move versions. |
+
+Two jobs that read the same record would tie, so a replacement is stored twice, and the second version exceeds the first of any other
+job. That is three rounds per changed key, as before. Clients' writes step 3 microseconds above what they find, to leave the room.
+
+One order is left to event times. After a job that did not succeed, a paused node's store can still hide a report that it would also
+have hidden had it been prompt: one that is not later than the backup's, or a `RESTOREREPORT` that shares the timestamp of a key that was restored before.
 
 ## Pacing
 

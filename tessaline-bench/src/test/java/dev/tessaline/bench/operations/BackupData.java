@@ -3,11 +3,13 @@ package dev.tessaline.bench.operations;
 import static dev.tessaline.bench.operations.ProgramResult.formatHostFlag;
 import static dev.tessaline.bench.operations.ProgramResult.runTessaline;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.bench.cluster.NodeProcess;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import redis.clients.jedis.Jedis;
 
 /** The keys of the backup tests. */
@@ -32,6 +34,13 @@ final class BackupData {
             pipeline.set(new byte[] {0, -1}, new byte[0]);
             pipeline.del("vehicle:0");
             pipeline.del("session:0");
+        }
+    }
+
+    static void setKeys(Jedis jedis, String[] keys, String value) {
+        try (var pipeline = jedis.pipelined()) {
+            Stream.of(keys).forEach(key -> pipeline.set(key, value));
+            assertThat(pipeline.syncAndReturnAll()).containsOnly("OK");
         }
     }
 

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -141,6 +142,35 @@ class BackupIT {
                         .assertSuccess())
                 .contains("Abandoned the restore of backup 000001-");
         assertThat(exportKeys(cluster.getNode(0))).isEmpty();
+    }
+
+    @Test
+    void aNodeThatWasPausedInARestoreReplacesNoLaterWrite() throws Exception {
+        startCluster(3);
+        String[] keys =
+                IntStream.range(0, 30_000).mapToObj(index -> "key:" + index).toArray(String[]::new);
+        try (Jedis jedis = connect(cluster.getNode(0))) {
+            BackupData.setKeys(jedis, keys, "backed up");
+            runBackup("create").assertSuccess();
+            BackupData.setKeys(jedis, keys, "bad");
+            AdminCommand restore =
+                    cluster.startCommand(cluster.getNode(0), "backup", "restore", "--from=" + location, "--match=*");
+            Polling.waitUntil(
+                    "a key is restored",
+                    TIMEOUT,
+                    () -> jedis.mget(Arrays.copyOf(keys, 300)).contains("backed up"));
+            cluster.getNode(2).pause();
+            restore.awaitSuccess(TIMEOUT);
+            BackupData.setKeys(jedis, keys, "later");
+
+            cluster.getNode(2).resume();
+            cluster.waitUntilSettled(TIMEOUT);
+
+            assertThat(exportKeys(cluster.getNode(2)))
+                    .hasSize(keys.length)
+                    .filteredOn(line -> !line.contains("later"))
+                    .isEmpty();
+        }
     }
 
     private void interruptRestore(String activityName) throws Exception {

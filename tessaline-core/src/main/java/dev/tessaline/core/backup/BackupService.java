@@ -55,9 +55,9 @@ public final class BackupService {
     }
 
     /** Runs {@link KeyReplacer#replaceKeys} on the next data loop. */
-    public void replaceKeys(List<KeyedValue> records, Callback<KeyReplacer.Result> callback) {
+    public void replaceKeys(List<KeyedValue> records, WritePermits permits, Callback<KeyReplacer.Result> callback) {
         nextReplacerIndex = (nextReplacerIndex + 1) % replacers.size();
-        replacers.get(nextReplacerIndex).replaceKeys(records, callback);
+        replacers.get(nextReplacerIndex).replaceKeys(records, permits, callback);
     }
 
     /** Charges {@code byteCount} to the rate of {@code policy}, and runs {@code nextStep} when that rate allows. */

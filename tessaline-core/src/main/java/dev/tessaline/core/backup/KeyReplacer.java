@@ -1,37 +1,48 @@
 package dev.tessaline.core.backup;
 
-import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.Coordinator;
-import dev.tessaline.core.replication.EventTimeWrite;
-import dev.tessaline.core.replication.Expiry;
+import dev.tessaline.core.replication.RequestException;
+import dev.tessaline.core.replication.StoredRecord;
 import dev.tessaline.core.replication.Versions;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.Completions;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.runtime.EventLoop;
-import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.time.ClusterClock;
+import dev.tessaline.core.time.TimeBounds;
+import dev.tessaline.core.wire.Empty;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives keys of a live cluster the state that a backup holds. It acts as a client of one data loop's coordinator, so every
- * promise about a client's write holds for a replacement. A key that has that state already is only read.
+ * Gives keys of a live cluster the state that a backup holds, through one data loop's coordinator. A key that has that state
+ * already is only read.
+ *
+ * <p>A node can pause at any instant, and resume after its job has ended. What fences its stores out then is their version,
+ * which replicas compare, persist and move like any other:
+ *
+ * <ol>
+ *   <li>The node reads the key, which leaves its record on a quorum.
+ *   <li>It obtains a {@linkplain WritePermits permit}. So the read precedes the end of the job, and a client's write after that
+ *       end finds that record or a later one, and goes {@link Versions#WRITE_STEP_MICROS} higher.
+ *   <li>It stores the backup's record under a provisional version that is less far above the record. However late the store
+ *       arrives, it loses to that write, or meets the purge fence if the write was a DEL.
+ *   <li>It obtains another permit, and stores the record under the next version. That one exceeds whatever a paused node of
+ *       an earlier job, with another backup, may have derived from the same read.
+ * </ol>
  */
 public final class KeyReplacer {
     private static final int MAX_RUNNING_KEY_COUNT = 64;
-
-    /** A report with this expiry leaves only a permanent tombstone. */
-    private static final Expiry LONG_EXPIRED = Expiry.ofUnixTime(1);
 
     private static final int MAX_ATTEMPT_COUNT = 20;
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
@@ -66,101 +77,151 @@ public final class KeyReplacer {
     }
 
     /** Any thread may call this method, and {@code callback} runs on the data loop. A failure may have replaced some keys. */
-    void replaceKeys(List<KeyedValue> records, Callback<Result> callback) {
-        loop.execute(new Batch(records, callback)::start);
+    void replaceKeys(List<KeyedValue> records, WritePermits permits, Callback<Result> callback) {
+        loop.execute(new Batch(records, permits, callback)::startAttempt);
     }
 
-    private static boolean hasSameState(@Nullable VersionedValue current, VersionedValue expected) {
-        return current != null
-                && Arrays.equals(current.value(), expected.value())
-                && current.expiresAtMillis() == expected.expiresAtMillis()
-                && Versions.getEventTimeMillis(current.version())
-                        .equals(Versions.getEventTimeMillis(expected.version()));
+    /** The progress of one key. */
+    private static final class KeyState {
+        final KeyedValue expected;
+
+        /** What the first read found. */
+        @Nullable
+        Result result;
+
+        /** What the last read planned. */
+        @Nullable
+        Replacement replacement;
+
+        boolean done;
+
+        KeyState(KeyedValue expected) {
+            this.expected = expected;
+        }
     }
 
-    private void replaceKey(Key key, VersionedValue expected, Callback<Result> callback) {
-        Consumer<@Nullable VersionedValue> onRead = current -> {
-            boolean bothAbsent = current == null
-                    && (expected.isTombstone() || Expiry.isExpired(expected.expiresAtMillis(), clock.getTime()));
-            // A read cannot tell whether an absent key has the tombstone that rejects late reports.
-            if (bothAbsent ? !expected.version().hasReportHistory() : hasSameState(current, expected)) {
-                callback.onSuccess(Result.UNCHANGED_KEY);
-            } else {
-                long replacedMicros = current == null ? 0 : current.version().timestampMicros();
-                writeRecord(
-                        key, expected, bothAbsent ? Result.UNCHANGED_KEY : new Result(1, 1, replacedMicros), callback);
+    private void readKey(KeyState state, Completion completion) {
+        VersionedValue expected = state.expected.value();
+        Consumer<StoredRecord> onRead = stored -> {
+            TimeBounds now = clock.getTime();
+            if (!now.isKnown()) {
+                completion.onComplete(RequestException.createClusterTimeError());
+                return;
             }
+            VersionedValue current = stored.value();
+            if (state.result == null) {
+                state.result = Replacement.hasSameState(current, expected, now)
+                        ? Result.UNCHANGED_KEY
+                        : new Result(
+                                1, 1, current == null ? 0 : current.version().timestampMicros());
+            }
+            state.replacement = Replacement.planReplacement(stored, expected, now);
+            state.done = state.replacement == null;
+            completion.onComplete(null);
         };
-        coordinator.get(key, calls.<@Nullable VersionedValue>createCall(onRead, callback::onFailure));
-    }
-
-    private void writeRecord(Key key, VersionedValue record, Result result, Callback<Result> callback) {
-        byte[] value = record.value();
-        Expiry expiry = Expiry.ofUnixTime(record.expiresAtMillis());
-        OptionalLong eventTimeMillis = Versions.getEventTimeMillis(record.version());
-        if (value == null) {
-            var retirement =
-                    new EventTimeWrite(record.version().timestampMicros() / 1000 + 1, new byte[0], LONG_EXPIRED);
-            coordinator.replaceWithReport(key, retirement, completeWith(result, callback));
-        } else if (eventTimeMillis.isPresent()) {
-            coordinator.replaceWithReport(
-                    key,
-                    new EventTimeWrite(eventTimeMillis.getAsLong(), value, expiry),
-                    completeWith(result, callback));
-        } else {
-            coordinator.set(key, value, expiry, completeWith(result, callback));
-        }
-    }
-
-    private <T> ClientCall<T> completeWith(Result result, Callback<Result> callback) {
-        return calls.createCall(_ -> callback.onSuccess(result), callback::onFailure);
-    }
-
-    /** Runs several sequences of keys, each of which takes the next key when its previous one is done. */
-    private final class Batch {
-        private final Iterator<KeyedValue> records;
-        private final Completion onSequenceEnded;
-        private Result total = Result.EMPTY;
-        private boolean failed;
-
-        Batch(List<KeyedValue> records, Callback<Result> callback) {
-            this.records = records.iterator();
-            this.onSequenceEnded = Completions.joinAll(MAX_RUNNING_KEY_COUNT, failure -> {
-                if (failure == null) {
-                    callback.onSuccess(total);
-                } else {
-                    callback.onFailure(failure);
-                }
-            });
-        }
-
-        void start() {
-            IntStream.range(0, MAX_RUNNING_KEY_COUNT).forEach(_ -> replaceNextKey());
-        }
-
-        private void replaceNextKey() {
-            if (records.hasNext() && !failed) {
-                runAttempt(records.next(), 1);
+        coordinator.readRecord(state.expected.key(), calls.createCall(onRead, failure -> {
+            if (ReplacerCalls.isOverloaded(failure)) {
+                loop.schedule(RETRY_DELAY, () -> readKey(state, completion));
             } else {
-                onSequenceEnded.onComplete(null);
+                completion.onComplete(failure);
+            }
+        }));
+    }
+
+    private void storeKey(KeyState state, boolean provisional, Completion completion) {
+        Replacement replacement = Objects.requireNonNull(state.replacement);
+        VersionedValue expected = state.expected.value();
+        Version version = provisional ? replacement.provisionalVersion() : replacement.finalVersion();
+        Consumer<Empty> onStored = _ -> {
+            state.done = !provisional;
+            completion.onComplete(null);
+        };
+        coordinator.storeRecord(
+                state.expected.key(),
+                new VersionedValue(version, expected.value(), expected.expiresAtMillis()),
+                replacement.sourceReplicatedRound(),
+                calls.createCall(onStored, completion::onComplete));
+    }
+
+    /** Takes keys through the steps together, so that they share their permits. A key whose step fails starts again. */
+    private final class Batch {
+        private final List<KeyState> remainingKeys = new ArrayList<>();
+        private final WritePermits permits;
+        private final Callback<Result> callback;
+        private Result total = Result.EMPTY;
+        private int failedAttemptCount;
+        private @Nullable Exception lastFailure;
+
+        Batch(List<KeyedValue> records, WritePermits permits, Callback<Result> callback) {
+            records.forEach(record -> remainingKeys.add(new KeyState(record)));
+            this.permits = permits;
+            this.callback = callback;
+        }
+
+        void startAttempt() {
+            runStep(remainingKeys, KeyReplacer.this::readKey, readKeys -> storeKeys(readKeys, true));
+        }
+
+        private void storeKeys(List<KeyState> keys, boolean provisional) {
+            if (keys.isEmpty()) {
+                finishAttempt();
+                return;
+            }
+            Completion onPermitted = Completions.continueWith(
+                    failure -> callback.onFailure(Objects.requireNonNull(failure)),
+                    () -> runStep(
+                            keys,
+                            (key, completion) -> storeKey(key, provisional, completion),
+                            storedKeys -> storeKeys(storedKeys, false)));
+            permits.requestPermit(failure -> loop.execute(() -> onPermitted.onComplete(failure)));
+        }
+
+        /** Passes to {@code nextStep} the keys for which {@code step} succeeded, and that are not done. */
+        private void runStep(
+                List<KeyState> keys, BiConsumer<KeyState, Completion> step, Consumer<List<KeyState>> nextStep) {
+            List<KeyState> continuingKeys = new ArrayList<>();
+            Iterator<KeyState> waitingKeys = keys.iterator();
+            Completion onSequenceEnded = Completions.joinAll(MAX_RUNNING_KEY_COUNT, failure -> {
+                lastFailure = failure == null ? lastFailure : failure;
+                nextStep.accept(continuingKeys);
+            });
+            for (int index = 0; index < MAX_RUNNING_KEY_COUNT; index++) {
+                runSequence(waitingKeys, step, continuingKeys, onSequenceEnded);
             }
         }
 
-        private void runAttempt(KeyedValue record, int attemptNumber) {
-            Consumer<Result> onReplaced = result -> {
-                total = total.add(result);
-                loop.execute(this::replaceNextKey);
-            };
-            replaceKey(record.key(), record.value(), Callback.of(onReplaced, failure -> {
-                if (attemptNumber < MAX_ATTEMPT_COUNT) {
-                    loop.schedule(
-                            RETRY_DELAY,
-                            () -> runAttempt(record, attemptNumber + (ReplacerCalls.isOverloaded(failure) ? 0 : 1)));
-                } else {
-                    failed = true;
-                    onSequenceEnded.onComplete(failure);
+        /** Takes one key after the other, until none is waiting or one fails. */
+        private void runSequence(
+                Iterator<KeyState> waitingKeys,
+                BiConsumer<KeyState, Completion> step,
+                List<KeyState> continuingKeys,
+                Completion outcome) {
+            if (!waitingKeys.hasNext()) {
+                outcome.onComplete(null);
+                return;
+            }
+            KeyState key = waitingKeys.next();
+            step.accept(key, Completions.continueWith(outcome, () -> {
+                if (!key.done) {
+                    continuingKeys.add(key);
                 }
+                loop.execute(() -> runSequence(waitingKeys, step, continuingKeys, outcome));
             }));
+        }
+
+        private void finishAttempt() {
+            total = remainingKeys.stream()
+                    .filter(key -> key.done)
+                    .map(key -> Objects.requireNonNull(key.result))
+                    .reduce(total, Result::add);
+            failedAttemptCount = remainingKeys.removeIf(key -> key.done) ? 0 : failedAttemptCount + 1;
+            if (remainingKeys.isEmpty()) {
+                callback.onSuccess(total);
+            } else if (failedAttemptCount < MAX_ATTEMPT_COUNT) {
+                loop.schedule(RETRY_DELAY, this::startAttempt);
+            } else {
+                callback.onFailure(Objects.requireNonNull(lastFailure));
+            }
         }
     }
 }

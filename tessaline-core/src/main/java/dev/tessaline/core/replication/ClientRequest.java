@@ -3,6 +3,7 @@ package dev.tessaline.core.replication;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.time.TimeBounds;
+import dev.tessaline.core.wire.Empty;
 import org.jspecify.annotations.Nullable;
 
 /** A request on one key. */
@@ -29,9 +30,17 @@ sealed interface ClientRequest {
         EventTimeWrite write();
     }
 
-    /** With {@code replacesValue}, a later value yields to the report as a deleted key always does. */
-    record Restore(long queryDeadlineNanos, EventTimeWrite write, boolean replacesValue, ClientCall<Boolean> call)
-            implements WithEventTime {}
+    /** A request that needs a batch of its own. */
+    sealed interface Unbatched extends ClientRequest {}
+
+    record ReadRecord(long queryDeadlineNanos, ClientCall<StoredRecord> call) implements Unbatched {}
+
+    record StoreRecord(
+            long queryDeadlineNanos, VersionedValue value, long sourceReplicatedRound, ClientCall<Empty> call)
+            implements Unbatched {}
+
+    record Restore(long queryDeadlineNanos, EventTimeWrite write, ClientCall<Boolean> call)
+            implements WithEventTime, Unbatched {}
 
     record SetNewer(long queryDeadlineNanos, EventTimeWrite write, ClientCall<WriteResult> call)
             implements WithEventTime {}

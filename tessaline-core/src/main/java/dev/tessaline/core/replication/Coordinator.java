@@ -12,6 +12,7 @@ import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.time.ClusterClock;
+import dev.tessaline.core.wire.Empty;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -95,17 +96,19 @@ public final class Coordinator implements KeyValueService {
 
     @Override
     public void restoreReport(Key key, EventTimeWrite report, ClientCall<Boolean> call) {
-        submitRestore(key, report, false, call);
-    }
-
-    /** Like {@link #restoreReport}, but it also replaces a later value, and accepts any event time that a record can have. */
-    public void replaceWithReport(Key key, EventTimeWrite report, ClientCall<Boolean> call) {
-        submitRestore(key, report, true, call);
-    }
-
-    private void submitRestore(Key key, EventTimeWrite report, boolean replacesValue, ClientCall<Boolean> call) {
         checkValueLength(report.value());
-        queue.submitRequest(key, new ClientRequest.Restore(getQueryDeadlineNanos(call), report, replacesValue, call));
+        queue.submitRequest(key, new ClientRequest.Restore(getQueryDeadlineNanos(call), report, call));
+    }
+
+    /** Reads the record of {@code key} without regard to the time. */
+    public void readRecord(Key key, ClientCall<StoredRecord> call) {
+        queue.submitRequest(key, new ClientRequest.ReadRecord(getQueryDeadlineNanos(call), call));
+    }
+
+    /** Stores {@code value}, whose version follows from a {@link #readRecord} under {@code sourceReplicatedRound}. */
+    public void storeRecord(Key key, VersionedValue value, long sourceReplicatedRound, ClientCall<Empty> call) {
+        queue.submitRequest(
+                key, new ClientRequest.StoreRecord(getQueryDeadlineNanos(call), value, sourceReplicatedRound, call));
     }
 
     @Override
@@ -121,6 +124,8 @@ public final class Coordinator implements KeyValueService {
         Operation operation = switch (batch.getRequests().getFirst()) {
             case ClientRequest.SetNewer _ -> new SetNewerOperation(rounds, timeAdmission, ignoredReports, batch);
             case ClientRequest.Restore _ -> new RestoreOperation(rounds, timeAdmission, batch);
+            case ClientRequest.ReadRecord _, ClientRequest.StoreRecord _ ->
+                new RecordOperation(rounds, timeAdmission, batch);
             case ClientRequest.Get _, ClientRequest.Write _ ->
                 new RegisterOperation(rounds, timeAdmission, versions, batch);
         };

@@ -57,7 +57,7 @@ final class KeyQueue {
             return write.expiry().equals(Expiry.NONE);
         }
 
-        if (previous instanceof ClientRequest.Restore || next instanceof ClientRequest.Restore) {
+        if (previous instanceof ClientRequest.Unbatched || next instanceof ClientRequest.Unbatched) {
             return false;
         }
         return (previous instanceof ClientRequest.SetNewer) == (next instanceof ClientRequest.SetNewer);

@@ -52,8 +52,8 @@ final class RestoreOperation extends Operation {
         if (foundMicros < version.timestampMicros()) {
             return version;
         }
-        if (request.replacesValue() || found.isTombstone() || Expiry.isExpired(found.expiresAtMillis(), now)) {
-            return Versions.createRestoredVersion(version, foundMicros + 1);
+        if (found.isTombstone() || Expiry.isExpired(found.expiresAtMillis(), now)) {
+            return Versions.createRestoredVersion(version, foundMicros + Versions.WRITE_STEP_MICROS);
         }
         if (isSameReport(found, report)) {
             return found.version();

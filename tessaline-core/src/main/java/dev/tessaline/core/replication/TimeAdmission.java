@@ -82,8 +82,8 @@ final class TimeAdmission {
 
     private @Nullable RequestException findRefusal(
             ClientRequest request, @Nullable VersionedValue found, TimeBounds now) {
-        boolean fromBackup = request instanceof ClientRequest.Restore restore && restore.replacesValue();
-        if (request instanceof ClientRequest.WithEventTime event && !fromBackup) {
+
+        if (request instanceof ClientRequest.WithEventTime event) {
             long eventTimeMillis = event.write().eventTimeMillis();
             long maxMillis = getMaxEventTimeMillis(now);
             if (eventTimeMillis < 0 || eventTimeMillis > maxMillis) {
@@ -109,7 +109,7 @@ final class TimeAdmission {
             return true;
         }
         return switch (request) {
-            case ClientRequest.Get _ -> false;
+            case ClientRequest.Get _, ClientRequest.ReadRecord _, ClientRequest.StoreRecord _ -> false;
             case ClientRequest.Write write ->
                 isUndecided(write.expiry(), now)
                         || (found != null && found.version().hasReportHistory())

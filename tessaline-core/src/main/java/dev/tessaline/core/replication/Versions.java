@@ -18,6 +18,9 @@ import java.util.OptionalLong;
  * </pre>
  */
 public final class Versions {
+    /** A client's write is at least this far above the record that it found. A job's write is closer, so it loses. */
+    public static final long WRITE_STEP_MICROS = 3;
+
     static final int EVENT_TIME_BITS = 43;
 
     private static final int RESTORED_HASH_BITS = Long.SIZE - 1 - EVENT_TIME_BITS;
@@ -41,7 +44,7 @@ public final class Versions {
     }
 
     /** Returns a version that keeps the event time of {@code report}, but is ordered at {@code minTimestampMicros}. */
-    static Version createRestoredVersion(Version report, long minTimestampMicros) {
+    public static Version createRestoredVersion(Version report, long minTimestampMicros) {
         long eventTimeMillis = report.timestampMicros() / MICROS_PER_MILLI;
         long hash = report.writeId() & ((1L << RESTORED_HASH_BITS) - 1);
         return new Version(
@@ -69,6 +72,7 @@ public final class Versions {
         WriteKind kind =
                 latest != null && latest.version().hasReportHistory() ? WriteKind.AFTER_REPORT : WriteKind.PLAIN;
         return new Version(
-                Math.max(nowMicros, query.highestTimestampMicros() + 1), kind.createWriteId(nextWriteId++ << 1));
+                Math.max(nowMicros, query.highestTimestampMicros() + WRITE_STEP_MICROS),
+                kind.createWriteId(nextWriteId++ << 1));
     }
 }

@@ -24,6 +24,8 @@ public enum Check {
     SCAN_COMPLETENESS,
     /** A backup of a range holds every write that completed before it began, or a later one. */
     BACKUP_COMPLETENESS,
+    /** No write of a restore replaces one that began after the restore had ended. */
+    ENDED_RESTORE,
     /** While the clocks of at most one rack are wrong, a key expires neither early nor late by true time. */
     EXPIRY_TIME,
     /** Under the same condition, a report takes effect exactly if its event time is after the true time of a DEL. */

@@ -80,7 +80,10 @@ final class ProcessFaults {
     }
 
     private void pauseLoops(String description, List<SimulatedLoop> loops) {
-        Duration duration = context.drawFaultDuration();
+        pauseLoops(description, loops, context.drawFaultDuration());
+    }
+
+    void pauseLoops(String description, List<SimulatedLoop> loops, Duration duration) {
         loops.forEach(loop -> loop.eventLoop().pause(duration));
         context.beginFault(
                 "pause " + description,

@@ -4,6 +4,7 @@ import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.simulator.check.Check;
 import dev.tessaline.simulator.check.CheckFailure;
 import dev.tessaline.simulator.client.BackupClient;
+import dev.tessaline.simulator.client.RestoreClient;
 import dev.tessaline.simulator.client.Workload;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.environment.Packet;
@@ -22,6 +23,7 @@ public final class SeedRun {
     private static final double CONTESTED_CREATION_PROBABILITY = 0.3;
     private static final double INDEPENDENT_TOKENS_PROBABILITY = 0.3;
     private static final int SEEDS_PER_BACKUP_RUN = 4;
+    private static final int SEEDS_PER_RESTORE_RUN = 7;
     private static final int SEEDS_PER_OVERLOAD_RUN = 5;
     private static final double DISASTER_PROBABILITY = 0.1;
     private static final Duration UNLIMITED_DAMAGE_FINAL_DURATION = Duration.ofSeconds(15);
@@ -97,7 +99,12 @@ public final class SeedRun {
         FaultSchedule schedule = new FaultSchedule(context, clocks, workload);
         cluster.getClient()
                 .setOverloaded(context.parameters.profile().isSevere() && seed % SEEDS_PER_OVERLOAD_RUN == 0);
+        RestoreClient restores = seed % SEEDS_PER_RESTORE_RUN == 0 ? RestoreFaults.startRestores(context) : null;
         schedule.injectFaults(onInjected);
+        if (restores != null) {
+            restores.stop();
+            counts.put("reads after a restore", restores.getCheckedReadCount());
+        }
         cluster.getClient().setOverloaded(false);
         if (backups != null) {
             backups.stop();

@@ -332,7 +332,10 @@ class RestoreTest {
                 callback -> cluster.getNode("a1")
                         .getNode()
                         .getBackupService()
-                        .replaceKeys(List.of(new KeyedValue(key, replacement)), callback));
+                        .replaceKeys(
+                                List.of(new KeyedValue(key, replacement)),
+                                permit -> permit.onComplete(null),
+                                callback));
     }
 
     private void sendReport(long eventTimeMillis) {

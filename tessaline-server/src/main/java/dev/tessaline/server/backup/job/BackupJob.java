@@ -79,7 +79,7 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
     public void restoreCluster(BackupCluster cluster, Manifest backup) throws IOException, InterruptedException {
         Collection<ReplicaSummary> summaries = inspectMembers(cluster);
         long initialPurgedRound = checkRestorable(summaries, backup);
-        var beginRequest = new BackupRequest(BackupRequest.Kind.BEGIN_RESTORE, backup.id(), initialPurgedRound, null);
+        var beginRequest = new BackupRequest(BackupRequest.Kind.BEGIN_RESTORE, backup.id(), initialPurgedRound);
         sendToAllMembers(cluster, beginRequest);
         try {
             verifyOnNodes(cluster, backup);
@@ -127,7 +127,7 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
     }
 
     private static void finishRestore(BackupCluster cluster, String backupId) throws IOException {
-        sendToAllMembers(cluster, new BackupRequest(BackupRequest.Kind.FINISH_RESTORE, backupId, 0, null));
+        sendToAllMembers(cluster, new BackupRequest(BackupRequest.Kind.FINISH_RESTORE, backupId, 0));
     }
 
     private static Collection<ReplicaSummary> inspectMembers(BackupCluster cluster) throws IOException {

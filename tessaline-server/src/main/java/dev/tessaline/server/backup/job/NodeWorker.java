@@ -4,6 +4,7 @@ import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.server.backup.task.BackupRequest;
 import dev.tessaline.server.backup.task.MemberList;
+import dev.tessaline.server.backup.task.Task;
 import dev.tessaline.server.backup.task.TaskStatus;
 import dev.tessaline.server.client.ClientException;
 import dev.tessaline.server.client.NodeClient;
@@ -72,11 +73,14 @@ final class NodeWorker {
 
     /** Returns the prefix of {@code range} that is done, or null if the task failed. It throws if the node is unresponsive. */
     private @Nullable TokenRange runTask(NodeClient client, TokenRange range) throws IOException {
-        var request = new BackupRequest(BackupRequest.Kind.RUN_TASK, null, 0, phase.createTask(range));
+        Task task = phase.createTask(range);
+        long permitChallenge = 0;
         long processedBytes = 0;
         long lastProgressNanos = System.nanoTime();
         while (System.nanoTime() - lastProgressNanos < PhaseRunner.PROGRESS_TIMEOUT.toNanos()) {
-            TaskStatus status = BackupCluster.sendRequest(client, request, TaskStatus.class);
+            TaskStatus status =
+                    BackupCluster.sendRequest(client, new BackupRequest(task, permitChallenge), TaskStatus.class);
+            permitChallenge = status.permitChallenge();
             if (status.processedBytes() > processedBytes) {
                 progress.addBytes(status.processedBytes() - processedBytes);
                 processedBytes = status.processedBytes();

@@ -57,13 +57,21 @@ public final class BackupEndpoint implements Closeable {
                 String backupId = requireBackupId(request);
                 yield summarizeAfter(completion -> restore.finish(backupId, completion));
             }
-            case RUN_TASK -> tasks.pollTask(requireField(request.task(), "task"));
+            case RUN_TASK -> pollTask(requireField(request.task(), "task"), request.answeredChallenge());
         };
     }
 
     @Override
     public void close() {
         tasks.close();
+    }
+
+    private CompletableFuture<TaskStatus> pollTask(Task task, @Nullable Long answeredChallenge) {
+        if (task.kind() == Task.Kind.REPLACE && answeredChallenge == null) {
+            return CompletableFuture.completedFuture(
+                    TaskRunner.createFailure("--match needs the command of release 0.5.0 or later", true));
+        }
+        return tasks.pollTask(task, Objects.requireNonNullElse(answeredChallenge, PermitExchange.NO_CHALLENGE));
     }
 
     /** The parser's message could quote a credential, so it is dropped. */
@@ -99,6 +107,7 @@ public final class BackupEndpoint implements Closeable {
     private ReplicaSummary createSummary(boolean empty) {
         return new ReplicaSummary(
                 "%016x".formatted(localProcess.getClusterId()),
+                localProcess.isActive(FeatureLevel.LEVEL_3),
                 settings.slotCount(),
                 Runtime.getRuntime().availableProcessors(),
                 empty,

@@ -8,14 +8,24 @@ import org.jspecify.annotations.Nullable;
  * @param backupId for BEGIN_RESTORE and FINISH_RESTORE
  * @param initialPurgedRound for BEGIN_RESTORE
  * @param task for RUN_TASK
+ * @param answeredChallenge for RUN_TASK, the {@link TaskStatus#permitChallenge} of the last reply, or 0; null from release 0.4.0
  */
 public record BackupRequest(
         Kind kind,
         @Nullable String backupId,
         long initialPurgedRound,
-        @Nullable Task task) {
+        @Nullable Task task,
+        @Nullable Long answeredChallenge) {
     public BackupRequest(Kind kind) {
-        this(kind, null, 0, null);
+        this(kind, null, 0, null, null);
+    }
+
+    public BackupRequest(Kind kind, String backupId, long initialPurgedRound) {
+        this(kind, backupId, initialPurgedRound, null, null);
+    }
+
+    public BackupRequest(Task task, long answeredChallenge) {
+        this(Kind.RUN_TASK, null, 0, task, answeredChallenge);
     }
 
     /** What to do, and what the reply is. */
@@ -26,7 +36,7 @@ public record BackupRequest(
         INSPECT,
         BEGIN_RESTORE,
         FINISH_RESTORE,
-        /** Starts the task unless it is running. Replies with a {@link TaskStatus} when it ends, or after a second. */
+        /** Starts the task unless it is running. Replies with a {@link TaskStatus} when it ends or needs a permit, or after a second. */
         RUN_TASK
     }
 }

@@ -7,11 +7,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a node can do for a backup or restore; {@link LocalRestore} defines the ranges and rounds of a restore.
  *
+ * @param fencingWrites whether every member orders the writes of clients after those of an ended job
  * @param taskSlotCount the tasks that it runs at a time
  * @param restoringId the backup of its unfinished restore
  */
 public record ReplicaSummary(
         String clusterId,
+        boolean fencingWrites,
         int taskSlotCount,
         int coreCount,
         boolean empty,

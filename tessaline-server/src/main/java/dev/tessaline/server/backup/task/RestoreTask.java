@@ -38,8 +38,8 @@ record RestoreTask(Task task, TaskControl control, ObjectStore store) {
         List<KeyReplacer.Result> results = new ArrayList<>();
         forEachChunk(
                 key -> pattern.matches(key.getBytes()),
-                records -> results.add(
-                        control.awaitResult(callback -> control.getService().replaceKeys(records, callback))));
+                records -> results.add(control.awaitResult(
+                        callback -> control.getService().replaceKeys(records, control.getPermits(), callback))));
         return results.stream().reduce(KeyReplacer.Result.EMPTY, KeyReplacer.Result::add);
     }
 

@@ -27,6 +27,7 @@ final class TaskControl {
     private final Executor controlLoop;
     private final StreamingRate.Policy policy;
     private final AtomicLong processedBytes = new AtomicLong();
+    private final PermitExchange permits = new PermitExchange();
     private volatile long lastPollNanos = System.nanoTime();
 
     TaskControl(BackupService service, Executor controlLoop, StreamingRate.Policy policy) {
@@ -57,6 +58,10 @@ final class TaskControl {
     /** Shows that the task is not stuck, although it has no records yet. Any thread may call this method. */
     void recordProgress() {
         processedBytes.incrementAndGet();
+    }
+
+    PermitExchange getPermits() {
+        return permits;
     }
 
     long getProcessedBytes() {

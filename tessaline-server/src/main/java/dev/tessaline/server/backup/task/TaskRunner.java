@@ -39,7 +39,8 @@ final class TaskRunner implements AutoCloseable {
 
     private record Run(TaskControl control, CompletableFuture<TaskStatus> outcome) {
         TaskStatus getStatus() {
-            return outcome.getNow(new TaskStatus(control.getProcessedBytes(), null, null));
+            return outcome.getNow(new TaskStatus(
+                    control.getProcessedBytes(), control.getPermits().getChallenge(), null, null));
         }
     }
 
@@ -58,7 +59,7 @@ final class TaskRunner implements AutoCloseable {
     }
 
     /** See {@link BackupRequest.Kind#RUN_TASK}. */
-    synchronized CompletableFuture<TaskStatus> pollTask(Task task) {
+    synchronized CompletableFuture<TaskStatus> pollTask(Task task, long answeredChallenge) {
         runs.values().removeIf(run -> run.outcome.isDone() && run.control.isAbandoned());
         if (!runs.containsKey(task.id()) && threads.getQueue().size() >= MAX_TASK_COUNT) {
             return CompletableFuture.completedFuture(
@@ -72,8 +73,7 @@ final class TaskRunner implements AutoCloseable {
             return new Run(control, CompletableFuture.supplyAsync(() -> runTask(task, control), threads));
         });
         run.control.recordPoll();
-        return run.outcome
-                .copy()
+        return CompletableFuture.anyOf(run.outcome, run.control.getPermits().grantPermit(answeredChallenge))
                 .completeOnTimeout(run.getStatus(), POLL_DURATION.toMillis(), TimeUnit.MILLISECONDS)
                 .thenApply(_ -> run.getStatus());
     }
@@ -130,7 +130,7 @@ final class TaskRunner implements AutoCloseable {
         };
     }
 
-    private static TaskStatus createFailure(String message, boolean permanent) {
+    static TaskStatus createFailure(String message, boolean permanent) {
         return new TaskStatus(0, null, new TaskStatus.Failure(message, permanent));
     }
 }

@@ -9,11 +9,17 @@ import org.jspecify.annotations.Nullable;
  * How far a {@link Task} has come. It is running while it has neither a result nor a failure.
  *
  * @param processedBytes rises while the task makes progress
+ * @param permitChallenge if not 0, the task waits until a poll repeats this number
  */
 public record TaskStatus(
         long processedBytes,
+        long permitChallenge,
         @Nullable Result result,
         @Nullable Failure failure) {
+    TaskStatus(long processedBytes, @Nullable Result result, @Nullable Failure failure) {
+        this(processedBytes, PermitExchange.NO_CHALLENGE, result, failure);
+    }
+
     /**
      * The outcome of a task.
      *

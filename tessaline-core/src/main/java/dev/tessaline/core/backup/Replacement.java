@@ -1,0 +1,100 @@
+package dev.tessaline.core.backup;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.tessaline.core.replication.Expiry;
+import dev.tessaline.core.replication.StoredRecord;
+import dev.tessaline.core.replication.Versions;
+import dev.tessaline.core.store.Version;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.store.WriteKind;
+import dev.tessaline.core.time.ClusterClock;
+import dev.tessaline.core.time.TimeBounds;
+import java.util.Arrays;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The two versions under which a key gets its record from a backup. {@link KeyReplacer} explains why they are safe.
+ *
+ * @param sourceReplicatedRound of the read from which the versions follow
+ */
+record Replacement(Version provisionalVersion, Version finalVersion, long sourceReplicatedRound) {
+    /** Exceeds the difference between the times of any two coordinators that accept writes. */
+    private static final long CLOCK_MARGIN_MICROS = 3 * ClusterClock.TOLERANCE.toMillis() * 1000;
+
+    /** The lowest bit of a write id that {@link WriteKind} leaves free. */
+    private static final long PROVISIONAL_FLAG = 2;
+
+    /** Returns whether {@code stored} reads like {@code expected} at {@code now}. */
+    static boolean hasSameState(@Nullable VersionedValue stored, VersionedValue expected, TimeBounds now) {
+        if (stored == null || isAbsent(stored, now)) {
+            return isAbsent(expected, now);
+        }
+        return Arrays.equals(stored.value(), expected.value())
+                && stored.expiresAtMillis() == expected.expiresAtMillis()
+                && Versions.getEventTimeMillis(stored.version())
+                        .equals(Versions.getEventTimeMillis(expected.version()));
+    }
+
+    /** Returns null if {@code stored} needs no write to become and stay {@code expected}. {@code now} must be known. */
+    static @Nullable Replacement planReplacement(StoredRecord stored, VersionedValue expected, TimeBounds now) {
+        VersionedValue current = stored.value();
+        if (hasSameState(current, expected, now) && isSettled(current, expected, now)) {
+            return null;
+        }
+        // The first report of a new key may have any event time.
+        long currentMicros = current != null
+                ? current.version().withoutPendingErasure().timestampMicros()
+                : expected.version().hasReportHistory() ? 0 : stored.purgedRound();
+        // The backup of another cluster can be ahead of the key. Its timestamp rejects late reports, but one in the
+        // future
+        // would also supersede later writes.
+        long timestampMicros = Math.max(
+                currentMicros + 1,
+                Math.min(expected.version().timestampMicros(), now.earliestMicros() - CLOCK_MARGIN_MICROS));
+        Version provisional = createVersion(current, expected, timestampMicros, PROVISIONAL_FLAG);
+        return new Replacement(
+                provisional,
+                createVersion(current, expected, provisional.timestampMicros() + 1, 0),
+                stored.sourceReplicatedRound());
+    }
+
+    /** A record that reads as expected may still lack a report history, depend on the clock, or precede a paused job's store. */
+    private static boolean isSettled(@Nullable VersionedValue current, VersionedValue expected, TimeBounds now) {
+        if (current == null || current.version().isPendingErasure()) {
+            return !expected.version().hasReportHistory();
+        }
+        Version version = current.version();
+        if (version.equals(createVersion(current, expected, version.timestampMicros(), PROVISIONAL_FLAG))) {
+            return false;
+        }
+        boolean rejectsLateReports = !expected.version().hasReportHistory()
+                || (version.hasReportHistory()
+                        && version.timestampMicros() >= expected.version().timestampMicros());
+        return !isAbsent(current, now) || (current.isTombstone() && rejectsLateReports);
+    }
+
+    /** The write id is a hash of {@code expected}, so every node that repeats a replacement stores the same records. */
+    private static Version createVersion(
+            @Nullable VersionedValue current, VersionedValue expected, long timestampMicros, long flag) {
+        byte[] value = expected.value();
+        long hash = value == null
+                ? 0
+                : Hashing.xxh3_64()
+                        .hashLongLongToLong(Hashing.xxh3_64().hashBytesToLong(value), expected.expiresAtMillis());
+        long uniqueBits = (hash << 2) | flag;
+        OptionalLong eventTimeMillis = Versions.getEventTimeMillis(expected.version());
+        if (value != null && eventTimeMillis.isPresent()) {
+            return Versions.createRestoredVersion(
+                    new Version(eventTimeMillis.getAsLong() * 1000, uniqueBits), timestampMicros);
+        }
+        boolean hasHistory = expected.version().hasReportHistory()
+                || (current != null && current.version().hasReportHistory());
+        return new Version(
+                timestampMicros, (hasHistory ? WriteKind.AFTER_REPORT : WriteKind.PLAIN).createWriteId(uniqueBits));
+    }
+
+    private static boolean isAbsent(VersionedValue record, TimeBounds now) {
+        return record.isTombstone() || Expiry.isExpired(record.expiresAtMillis(), now);
+    }
+}
