@@ -2,13 +2,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import redis.clients.jedis.CommandArguments;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.Pipeline;
 import redis.clients.jedis.Response;
-import redis.clients.jedis.commands.ProtocolCommand;
 import redis.clients.jedis.exceptions.JedisDataException;
-import redis.clients.jedis.util.SafeEncoder;
+import redis.clients.jedis.params.SetParams;
 
 /**
  * Keeps the latest state of each vehicle although its reports arrive out of order and twice. With {@code bin/tessaline
@@ -19,17 +19,26 @@ import redis.clients.jedis.util.SafeEncoder;
  * In a release archive the class path is {@code lib/*}.
  */
 public final class FleetTracker {
-    private static final ProtocolCommand SETNEWER = () -> SafeEncoder.encode("SETNEWER");
     private static final int VEHICLE_COUNT = 500;
     private static final int REPORTS_PER_VEHICLE = 5;
     private static final long REPORT_INTERVAL_MILLIS = 27_000;
-    private static final String RETENTION_SECONDS = "86400";
+    private static final long RETENTION_SECONDS = 86_400;
     private static final int MAX_ATTEMPT_COUNT = 10;
     private static final long RETRY_DELAY_MILLIS = 200;
 
     private record Report(String key, long eventTimeMillis, int speedKmh) {
         String toJson() {
             return "{\"time_ms\":" + eventTimeMillis + ",\"speed_kmh\":" + speedKmh + "}";
+        }
+
+        /** EVENTTIME turns a SET into a SETNEWER. */
+        SetParams toOptions() {
+            return new SetParams() {
+                @Override
+                public void addParams(CommandArguments arguments) {
+                    super.addParams(arguments.add("EVENTTIME").add(eventTimeMillis));
+                }
+            }.ex(RETENTION_SECONDS);
         }
     }
 
@@ -81,8 +90,7 @@ public final class FleetTracker {
         List<Response<Object>> replies = new ArrayList<>();
         try (Pipeline pipeline = jedis.pipelined()) {
             for (Report report : reports) {
-                String eventTime = Long.toString(report.eventTimeMillis());
-                replies.add(pipeline.sendCommand(SETNEWER, report.key(), eventTime, report.toJson(), "EX", RETENTION_SECONDS));
+                replies.add(pipeline.set(report.key(), report.toJson(), report.toOptions()));
             }
         }
         List<Report> failedReports = new ArrayList<>();

@@ -1,16 +1,16 @@
 // Relays calls from StockClientsIT to ioredis or node-redis with default settings.
-// Usage: node node-clients.js ioredis|node-redis PLAIN|CLUSTER HOST PORT
+// Usage: node node-clients.js ioredis|node-redis PLAIN|CLUSTER HOST PORT [KEY_PREFIX]
 // Each input line is a JSON array [operation, argument...]; each output line is {"result": ...} or {"error": ...}.
 import { createInterface } from "node:readline";
 import { Cluster, Redis } from "ioredis";
 import { createClient, createCluster } from "redis";
 
-const [library, mode, host, portText] = process.argv.slice(2);
+const [library, mode, host, portText, keyPrefix = ""] = process.argv.slice(2);
 const address = { host, port: Number(portText) };
 const logError = (error) => console.error(error.message);
 
 function connectIoredis() {
-  const client = mode === "CLUSTER" ? new Cluster([address]) : new Redis(address);
+  const client = mode === "CLUSTER" ? new Cluster([address], { keyPrefix }) : new Redis({ ...address, keyPrefix });
   client.on("error", logError);
   return {
     get: (key) => client.get(key),
@@ -18,12 +18,13 @@ function connectIoredis() {
     setex: (key, seconds, value) => client.set(key, value, "EX", seconds),
     ttl: (key) => client.ttl(key),
     del: (key) => client.del(key),
-    setnewer: (...parameters) => client.call("SETNEWER", ...parameters),
+    setnewer: (key, time, value) => client.call("set", key, value, "EVENTTIME", time),
   };
 }
 
 async function connectNodeRedis() {
-  const client = mode === "CLUSTER" ? createCluster({ rootNodes: [{ socket: address }] }) : createClient({ socket: address });
+  const client =
+    mode === "CLUSTER" ? createCluster({ rootNodes: [{ socket: address }], keyPrefix }) : createClient({ socket: address, keyPrefix });
   await client.on("error", logError).connect();
   return {
     get: (key) => client.get(key),
@@ -31,10 +32,7 @@ async function connectNodeRedis() {
     setex: (key, seconds, value) => client.setEx(key, Number(seconds), value),
     ttl: (key) => client.ttl(key),
     del: (key) => client.del(key),
-    setnewer: (key, ...parameters) => {
-      const command = ["SETNEWER", key, ...parameters];
-      return mode === "CLUSTER" ? client.sendCommand(key, false, command) : client.sendCommand(command);
-    },
+    setnewer: (key, time, value) => client.set(key, value, { condition: "EVENTTIME", matchValue: String(time) }),
   };
 }
 

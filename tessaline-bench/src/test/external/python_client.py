@@ -19,7 +19,7 @@ def main():
         "setex": lambda key, seconds, value: client.set(key, value, ex=int(seconds)) and "OK",
         "ttl": client.ttl,
         "del": client.delete,
-        "setnewer": lambda *arguments: client.execute_command("SETNEWER", *arguments),
+        "setnewer": lambda key, time, value: client.execute_command("SET", key, value, "EVENTTIME", time),
     }
     for line in sys.stdin:
         operation, *arguments = json.loads(line)

@@ -1,8 +1,7 @@
 package dev.tessaline.bench.operations;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.tessaline.core.ring.NodeAddress;
+import java.util.Set;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLSocketFactory;
 import redis.clients.jedis.CommandArguments;
@@ -14,6 +13,7 @@ import redis.clients.jedis.RedisClient;
 import redis.clients.jedis.RedisClusterClient;
 import redis.clients.jedis.UnifiedJedis;
 import redis.clients.jedis.params.SetParams;
+import redis.clients.jedis.util.PrefixedKeyArgumentPreProcessor;
 
 final class JedisClient implements StockClient {
     private final UnifiedJedis jedis;
@@ -25,6 +25,15 @@ final class JedisClient implements StockClient {
 
     private JedisClient(UnifiedJedis jedis) {
         this.jedis = jedis;
+    }
+
+    static JedisClient createPrefixing(NodeAddress address, String keyPrefix) {
+        return new JedisClient(RedisClusterClient.builder()
+                .nodes(Set.of(new HostAndPort(address.host(), address.port())))
+                .clientConfig(DefaultJedisClientConfig.builder()
+                        .commandKeyArgumentPreProcessor(new PrefixedKeyArgumentPreProcessor(keyPrefix))
+                        .build())
+                .build());
     }
 
     /** Returns a client that opens and authenticates a TLS connection for each command. */
@@ -70,10 +79,12 @@ final class JedisClient implements StockClient {
 
     @Override
     public void setNewer(String key, long eventTimeMillis, String value) {
-        jedis.executeCommand(new CommandArguments(() -> "SETNEWER".getBytes(UTF_8))
-                .key(key)
-                .add(eventTimeMillis)
-                .add(value));
+        jedis.set(key, value, new SetParams() {
+            @Override
+            public void addParams(CommandArguments arguments) {
+                super.addParams(arguments.add("EVENTTIME").add(eventTimeMillis));
+            }
+        });
     }
 
     @Override

@@ -1,7 +1,5 @@
 package dev.tessaline.bench.operations;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.tessaline.core.ring.NodeAddress;
 import io.lettuce.core.AbstractRedisClient;
 import io.lettuce.core.RedisClient;
@@ -9,8 +7,6 @@ import io.lettuce.core.RedisURI;
 import io.lettuce.core.SetArgs;
 import io.lettuce.core.cluster.RedisClusterClient;
 import io.lettuce.core.cluster.api.sync.RedisClusterCommands;
-import io.lettuce.core.codec.StringCodec;
-import io.lettuce.core.output.StatusOutput;
 import io.lettuce.core.protocol.CommandArgs;
 
 final class LettuceClient implements StockClient {
@@ -57,13 +53,12 @@ final class LettuceClient implements StockClient {
 
     @Override
     public void setNewer(String key, long eventTimeMillis, String value) {
-        commands.dispatch(
-                () -> "SETNEWER".getBytes(UTF_8),
-                new StatusOutput<>(StringCodec.UTF8),
-                new CommandArgs<>(StringCodec.UTF8)
-                        .addKey(key)
-                        .add(eventTimeMillis)
-                        .addValue(value));
+        commands.set(key, value, new SetArgs() {
+            @Override
+            public <K, V> void build(CommandArgs<K, V> arguments) {
+                super.build(arguments.add("EVENTTIME").add(eventTimeMillis));
+            }
+        });
     }
 
     @Override

@@ -23,9 +23,11 @@ final class ScriptClient implements StockClient {
     private final Path logFile;
 
     /** Starts {@code script}, which is an interpreter, a file and its leading arguments. */
-    ScriptClient(List<String> script, NodeAddress address, Mode mode, Path logFile) throws IOException {
+    ScriptClient(List<String> script, NodeAddress address, Mode mode, Path logFile, String... options)
+            throws IOException {
         List<String> command = new ArrayList<>(script);
         Collections.addAll(command, mode.name(), address.host(), Integer.toString(address.port()));
+        Collections.addAll(command, options);
         ProcessBuilder builder = new ProcessBuilder(command)
                 .directory(ProgramResult.EXTERNAL_TEST_DIRECTORY.toFile())
                 .redirectError(Redirect.appendTo(logFile.toFile()));

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,8 @@ class StockClientsIT {
             NodeAddress address = cluster.getNode(0).getAddress();
             connectClients(address);
             sessions.forEach(session -> session.getClient().checkCommands(session + ":commands"));
+            checkReportsAreRouted(cluster);
+            checkReportsArePrefixed(address);
             checkRedisTools(address, "initial");
 
             NodeProcess joiner = cluster.addNode("r1");
@@ -91,6 +94,62 @@ class StockClientsIT {
                 sessions.add(new ClientSession(
                         script.getKey(), mode, new ScriptClient(script.getValue(), address, mode, logFile)));
             }
+        }
+    }
+
+    /** A library that does not know which argument is the key sends a command to random nodes. */
+    private void checkReportsAreRouted(LocalCluster cluster) throws InterruptedException {
+        for (ClientSession session :
+                sessions.stream().filter(ClientSession::isClusterClient).toList()) {
+            StockClient client = session.getClient();
+            String key = session + ":routed";
+            List<Integer> expectedNodes = findWrittenNodes(cluster, () -> client.set(key, "value"));
+            assertThat(findWrittenNodes(
+                            cluster,
+                            () -> LongStream.range(0, 20).forEach(time -> client.setNewer(key, time, "value"))))
+                    .as(key)
+                    .hasSize(1)
+                    .isEqualTo(expectedNodes);
+        }
+    }
+
+    /** Returns the indexes of the initial nodes that receive a SET during {@code writer}. */
+    private static List<Integer> findWrittenNodes(LocalCluster cluster, Runnable writer) throws InterruptedException {
+        List<List<String>> countsBefore = new ArrayList<>();
+        for (int index = 0; index < 3; index++) {
+            countsBefore.add(fetchSetCounts(cluster.getNode(index)));
+        }
+        writer.run();
+        List<Integer> indexes = new ArrayList<>();
+        for (int index = 0; index < 3; index++) {
+            if (!fetchSetCounts(cluster.getNode(index)).equals(countsBefore.get(index))) {
+                indexes.add(index);
+            }
+        }
+        return indexes;
+    }
+
+    /** Lettuce and redis-py have no setting for a key prefix. */
+    private void checkReportsArePrefixed(NodeAddress address) throws IOException {
+        checkReportIsPrefixed(address, "jedis:", JedisClient.createPrefixing(address, "jedis:"));
+        for (String library : List.of("ioredis", "node-redis")) {
+            for (Mode mode : Mode.values()) {
+                String prefix = library + ":" + mode + ":";
+                List<String> script = List.of("node", "node-clients.js", library);
+                checkReportIsPrefixed(
+                        address,
+                        prefix,
+                        new ScriptClient(script, address, mode, directory.resolve("prefix.log"), prefix));
+            }
+        }
+    }
+
+    private static void checkReportIsPrefixed(NodeAddress address, String prefix, StockClient client) {
+        try (client;
+                Jedis unprefixed = new Jedis(address.host(), address.port())) {
+            client.setNewer("prefixed", 1234, "report");
+            assertThat(client.get("prefixed")).as(prefix).isEqualTo("report");
+            assertThat(unprefixed.get(prefix + "prefixed")).as(prefix).isEqualTo("report");
         }
     }
 

@@ -3,7 +3,6 @@ package dev.tessaline.server.resp;
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.server.resp.protocol.CommandException;
-import java.util.Locale;
 
 /** The ways in which a write states its expiry. */
 enum ExpiryOption {
@@ -23,20 +22,7 @@ enum ExpiryOption {
         this.relative = relative;
     }
 
-    /** Returns the expiry that the options from {@code firstIndex} state. */
-    static Expiry parseOptions(Request request, int firstIndex) {
-        ExpiryOption chosen = null;
-        for (int index = firstIndex; index < request.getArgumentCount(); index += 2) {
-            ExpiryOption option = parseName(request.getKeyword(index).toUpperCase(Locale.ROOT));
-            if (index + 1 == request.getArgumentCount() || (chosen != null && chosen != option)) {
-                throw CommandException.createSyntaxError();
-            }
-            chosen = option;
-        }
-        return chosen == null ? Expiry.NONE : chosen.parseExpiry(request, request.getArgumentCount() - 1);
-    }
-
-    private static ExpiryOption parseName(String name) {
+    static ExpiryOption parseName(String name) {
         return switch (name) {
             case "EX", "PX", "EXAT", "PXAT" -> valueOf(name);
             case "NX", "XX", "GET", "KEEPTTL" -> throw CommandException.createConsensusError("the option " + name);

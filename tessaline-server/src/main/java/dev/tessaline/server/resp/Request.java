@@ -107,6 +107,11 @@ final class Request {
         getSession().lastCommandNanos = arrivalNanos;
     }
 
+    /** Sets the definition of the command that the options of this request select. */
+    void replaceCommand(Command definition) {
+        command = definition;
+    }
+
     /** Returns whether this is a read or a write that passed the checks of arity and access. */
     boolean isDataCommand() {
         return command != null

@@ -13,6 +13,13 @@ import java.util.List;
 final class WriteCommands {
     static final String SET_NEWER = "setnewer";
 
+    private final Command setNewer = new Command(
+            SET_NEWER,
+            -4,
+            Category.WRITE,
+            KeyLayout.FIRST,
+            request -> storeReport(request, parseEventTimeWrite(request)));
+
     List<Command> getCommands() {
         return List.of(
                 new Command("set", -3, Category.WRITE, KeyLayout.FIRST, this::runSet),
@@ -28,7 +35,7 @@ final class WriteCommands {
                         Category.WRITE,
                         KeyLayout.FIRST,
                         request -> runSetWithExpiry(request, ExpiryOption.PX)),
-                new Command(SET_NEWER, -4, Category.WRITE, KeyLayout.FIRST, this::runSetNewer),
+                setNewer,
                 new Command("restorereport", -4, Category.WRITE, KeyLayout.FIRST, this::runRestoreReport),
                 new Command("mset", -3, Category.WRITE, KeyLayout.PAIRS, this::runMultiSet),
                 new Command("del", -2, Category.WRITE, KeyLayout.ALL, this::runDelete),
@@ -36,7 +43,15 @@ final class WriteCommands {
     }
 
     private void runSet(Request request) {
-        storeValue(request, request.getBytes(2), ExpiryOption.parseOptions(request, 3));
+        WriteOptions options = WriteOptions.parse(request, 3, true);
+        if (options.eventTimeMillis().isEmpty()) {
+            storeValue(request, request.getBytes(2), options.expiry());
+            return;
+        }
+        request.replaceCommand(setNewer);
+        storeReport(
+                request,
+                new EventTimeWrite(options.eventTimeMillis().getAsLong(), request.getBytes(2), options.expiry()));
     }
 
     private void runSetWithExpiry(Request request, ExpiryOption option) {
@@ -48,8 +63,7 @@ final class WriteCommands {
                 request, (service, key, _, call) -> service.set(key, value, expiry, call), _ -> Reply.OK);
     }
 
-    private void runSetNewer(Request request) {
-        EventTimeWrite report = parseEventTimeWrite(request);
+    private static void storeReport(Request request, EventTimeWrite report) {
         KeyCommand.<WriteResult>run(
                 request, (service, key, _, call) -> service.setNewer(key, report, call), _ -> Reply.OK);
     }
@@ -63,7 +77,10 @@ final class WriteCommands {
     }
 
     private static EventTimeWrite parseEventTimeWrite(Request request) {
-        return new EventTimeWrite(request.getLong(2), request.getBytes(3), ExpiryOption.parseOptions(request, 4));
+        return new EventTimeWrite(
+                request.getLong(2),
+                request.getBytes(3),
+                WriteOptions.parse(request, 4, false).expiry());
     }
 
     private void runMultiSet(Request request) {

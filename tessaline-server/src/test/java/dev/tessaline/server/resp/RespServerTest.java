@@ -125,6 +125,20 @@ class RespServerTest {
     }
 
     @Test
+    void setWithAnEventTimeStoresAReport() throws IOException {
+        Client client = startAndConnect(RespSettings.DEFAULT);
+        for (String options : List.of("EVENTTIME 1234 EX 10", "px 10000 eventtime 1234")) {
+            assertThat(client.runInline("SET a v " + options)).isEqualTo("+OK");
+            assertThat(client.runInline("GETRECORD a")).isEqualTo("*[v, :%d, :1234]", TestServer.NOW_MILLIS + 10_000);
+            assertThat(client.runInline("DEL a")).isEqualTo(":1");
+        }
+        assertThat(client.runInline("SET a v EVENTTIME")).isEqualTo("-ERR syntax error");
+        assertThat(client.runInline("SET a v EVENTTIME now")).startsWith("-ERR value is not an integer");
+        assertThat(client.runInline("SETNEWER a 1 v EVENTTIME 2")).isEqualTo("-ERR syntax error");
+        assertThat(client.runInline("GET a")).isEqualTo("$-1");
+    }
+
+    @Test
     void scanSeesEarlierPipelinedWrites() throws IOException {
         Client client = startAndConnect(RespSettings.DEFAULT);
         assertThat(client.runInline("MSET car:1 v bus:1 v\r\nSCAN 0 MATCH c[a-c]?:*\r\nPING"))
