@@ -106,6 +106,43 @@ class RestoredDiskIT {
     }
 
     @Test
+    void snapshotServesNoOldValueOnTheMachineThatItsVolumeLeft() throws Exception {
+        try (LocalCluster cluster = LocalCluster.start(ClusterSettings.createSmall(directory), 3)) {
+            NodeProcess moved = cluster.getNode(0);
+            NodeProcess witness = cluster.getNode(1);
+            NodeProcess lagging = cluster.getNode(2);
+            writeKeys(moved, "old");
+            lagging.kill();
+            moved.terminate();
+
+            // A proof belongs to a real path, so another path stands for another machine.
+            Path data = moved.getDataDirectory();
+            Path snapshot = directory.resolve("snapshot");
+            Commands.run("cp", "-a", data.toString(), snapshot.toString());
+            Files.createSymbolicLink(data, Files.move(data, directory.resolve("moved")));
+            moved.start();
+            cluster.waitUntilMember(moved, TIMEOUT);
+            cluster.startCommand(moved, "confirm-disk", moved.getName()).awaitSuccess(TIMEOUT);
+            writeKeys(moved, "new");
+
+            NodeProcess.killAll(List.of(moved, witness));
+            Files.delete(data);
+            Files.move(snapshot, data);
+            for (NodeProcess node : List.of(moved, lagging)) {
+                node.start();
+                cluster.waitUntilMember(node, TIMEOUT);
+            }
+            assertReadsAreRefused(lagging);
+
+            cluster.startStoppedNodes();
+            // The snapshot is rebuilt, and the lagging node was also stopped for longer than a proof lasts.
+            cluster.startCommand(lagging, "confirm-disk", lagging.getName()).awaitSuccess(TIMEOUT);
+            cluster.waitUntilSettled(TIMEOUT);
+            assertThat(readKeys(lagging)).containsOnly("new");
+        }
+    }
+
+    @Test
     @Tag("external")
     void cloneInTheMinorityServesNothingAndExits() throws Exception {
         assertThat(Commands.run(

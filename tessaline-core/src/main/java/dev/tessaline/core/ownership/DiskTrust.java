@@ -1,5 +1,6 @@
 package dev.tessaline.core.ownership;
 
+import dev.tessaline.core.ownership.descriptor.Claim;
 import dev.tessaline.core.ownership.persistence.RangeRecord;
 import dev.tessaline.core.ownership.persistence.StartMode;
 
@@ -14,7 +15,7 @@ public enum DiskTrust {
     /** With proof from outside the directory, or after an operator's confirmation. */
     WITH_PROOF,
     /**
-     * Unless the directory is known to be stale. A machine that reboots while another replica is down then serves without
+     * As if a confirmation followed every start. A machine that reboots while another replica is down then serves without
      * an operator. It is off because a restored or cloned disk can then lose acknowledged writes. Turn it on for machines
      * whose disks are never restored or cloned. See journal/restart-proof.md.
      */
@@ -22,12 +23,13 @@ public enum DiskTrust {
 
     /** Returns the part of {@code record} that a process with this setting trusts if it starts in {@code mode}. */
     RangeRecord adjustRecord(RangeRecord record, StartMode mode) {
-        return switch (this) {
-            case NEVER -> record.adjustForStart(mode == StartMode.INTACT ? StartMode.UNPROVED : mode);
-            case WITH_PROOF -> record.adjustForStart(mode);
-            case ALWAYS ->
-                record.adjustForStart(mode == StartMode.UNPROVED ? StartMode.INTACT : mode)
-                        .asProved();
-        };
+        RangeRecord adjusted =
+                record.adjustForStart(this == NEVER && mode == StartMode.INTACT ? StartMode.UNPROVED : mode);
+        if (this == ALWAYS && mode == StartMode.UNPROVED) {
+            for (Claim claim : record.ownClaims()) {
+                adjusted = adjusted.withOwnClaim(claim);
+            }
+        }
+        return adjusted;
     }
 }

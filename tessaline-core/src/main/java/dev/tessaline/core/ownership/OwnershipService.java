@@ -55,7 +55,12 @@ public final class OwnershipService {
 
     /** The parts that exist once the identity of the node is known. */
     private record Components(
-            NodeId local, StartMode mode, RangeTable table, RangeCommitter committer, StatusReporter reporter) {}
+            NodeId local,
+            StartMode mode,
+            RangeTable table,
+            RangeCommitter committer,
+            StatusReporter reporter,
+            DelayedConfirmation confirmation) {}
 
     public OwnershipService(
             OwnershipSettings settings,
@@ -117,8 +122,9 @@ public final class OwnershipService {
         RangeTable table = new RangeTable(context);
         RangeCommitter committer = new RangeCommitter(context, table, metadataStore, barrier, publishedRanges);
         RangeClient client = new RangeClient(context, table, committer, rpc);
-        StatusReporter reporter = new StatusReporter(context, table, committer, publishedRanges);
-        components = new Components(local.id(), mode, table, committer, reporter);
+        DelayedConfirmation confirmation = new DelayedConfirmation(context, table, committer);
+        StatusReporter reporter = new StatusReporter(context, table, committer, publishedRanges, confirmation);
+        components = new Components(local.id(), mode, table, committer, reporter, confirmation);
 
         restoreRanges(table, committer.getDurableRecords(), mode);
         table.updateRanges(
@@ -127,6 +133,9 @@ public final class OwnershipService {
         committer.setReconciler(new RangeReconciler(
                 context, table, committer, client, rangeTransfer, membershipControl, fullDisks)::reconcileRanges);
         committer.runAfterCommit(onDurable);
+        if (settings.diskTrust() == DiskTrust.ALWAYS) {
+            confirmation.confirmDisk();
+        }
         rpc.register(OwnershipRpc.REQUEST_RANGES, new RangeServer(context, table, committer));
         clusterView.addListener(committer::requestCycle);
         new DescriptorExchange(context, table, committer, client, rpc).start();
@@ -182,21 +191,15 @@ public final class OwnershipService {
 
     /**
      * Accepts an operator's statement that the data directory is current, so that one witness suffices for each range.
+     * A process that ends before the statement takes effect, by {@link DelayedConfirmation}, loses it.
      *
      * @return whether any range lacked proof
      */
     public boolean confirmDisk(Runnable onDurable) {
         Components running = Objects.requireNonNull(components, "start must be called first");
-        RangeSet unprovedRanges = RangeSet.of(running.table().getRanges().stream()
-                .filter(range -> range.getRecord().unproved())
-                .map(LocalRange::getTokens)
-                .toList());
-        running.table()
-                .updateRanges(
-                        unprovedRanges,
-                        range -> range.setRecord(range.getRecord().asProved()));
+        boolean lackedProof = running.confirmation().confirmDisk();
         running.committer().runAfterCommit(onDurable);
-        return !unprovedRanges.isEmpty();
+        return lackedProof;
     }
 
     /**

@@ -35,13 +35,19 @@ final class StatusReporter {
     private final RangeTable table;
     private final RangeCommitter committer;
     private final PublishedRanges publishedRanges;
+    private final DelayedConfirmation confirmation;
 
     StatusReporter(
-            OwnershipContext context, RangeTable table, RangeCommitter committer, PublishedRanges publishedRanges) {
+            OwnershipContext context,
+            RangeTable table,
+            RangeCommitter committer,
+            PublishedRanges publishedRanges,
+            DelayedConfirmation confirmation) {
         this.context = context;
         this.table = table;
         this.committer = committer;
         this.publishedRanges = publishedRanges;
+        this.confirmation = confirmation;
     }
 
     void registerGauges() {
@@ -161,10 +167,16 @@ final class StatusReporter {
                 : wait;
     }
 
+    private WaitCause getCause(RangeWork.Wait wait) {
+        return wait.cause() == WaitCause.BOTH_WITNESSES && confirmation.isPending()
+                ? WaitCause.PROOF_LAPSE
+                : wait.cause();
+    }
+
     private boolean isBlocked(RangeWork.Wait wait) {
         boolean peerUp = !context.isLocal(wait.peer()) && context.clusterView().isUp(wait.peer());
         Duration threshold = peerUp ? BLOCKED_BY_UP_PEER_THRESHOLD : BLOCKED_THRESHOLD;
-        return wait.cause().isBlocking() && context.getUptimeNanos() - wait.causeStartNanos() >= threshold.toNanos();
+        return getCause(wait).isBlocking() && context.getUptimeNanos() - wait.causeStartNanos() >= threshold.toNanos();
     }
 
     private MoveStatus describeWait(TokenRange tokens, RangeWork.Wait wait) {
@@ -176,6 +188,6 @@ final class StatusReporter {
                 wait.peer(),
                 ageMillis,
                 isBlocked(wait),
-                wait.cause().formatDescription(context.formatConfirmCommand()));
+                getCause(wait).formatDescription(context.formatConfirmCommand()));
     }
 }

@@ -15,6 +15,7 @@ import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.directory.Directories;
 import dev.tessaline.server.storage.directory.DiskProof;
 import dev.tessaline.server.storage.directory.ProofDirectory;
+import dev.tessaline.server.storage.directory.ProofTime;
 import dev.tessaline.server.storage.records.Checkpoint;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
@@ -23,6 +24,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -31,6 +34,7 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.io.TempDirFactory;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an opening reports after restarts, reboots, restores and clones on one machine. */
@@ -47,6 +51,8 @@ class DiskProofTest {
     private Path snapshot;
     private Path proofDirectory;
     private int writtenCount;
+    private volatile ProofTime now = new ProofTime(0, 0);
+    private final Semaphore clockReadings = new Semaphore(0);
 
     static final class MemoryDirectoryFactory implements TempDirFactory {
         @Override
@@ -76,6 +82,29 @@ class DiskProofTest {
         Directories.deleteRecursively(proofDirectory);
         assertFreshnessAtEveryOpening(data, UNPROVED);
         openAndAcknowledge(data).close();
+        assertFreshnessAtEveryOpening(data, PROVED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "30000, 30000, PROVED",
+        "1000, -3600000, PROVED",
+        "30001, 0, UNPROVED",
+        "0, 30001, UNPROVED",
+        "-1, 0, UNPROVED"
+    })
+    void proofLapsesByEitherClock(long bootMillis, long wallMillis, DiskFreshness expected) throws IOException {
+        now = new ProofTime(bootMillis, wallMillis);
+        assertFreshnessAtEveryOpening(data, expected);
+    }
+
+    @Test
+    void runningProcessRenewsItsProof() throws IOException, InterruptedException {
+        try (var _ = openAndAcknowledge(data)) {
+            now = new ProofTime(3_600_000, 3_600_000);
+            clockReadings.drainPermits();
+            assertThat(clockReadings.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
+        }
         assertFreshnessAtEveryOpening(data, PROVED);
     }
 
@@ -206,7 +235,10 @@ class DiskProofTest {
     }
 
     private ProofDirectory createProofDirectory() {
-        return new ProofDirectory(proofDirectory, "a1");
+        return new ProofDirectory(proofDirectory, "a1", () -> {
+            clockReadings.release();
+            return now;
+        });
     }
 
     private TestStore openStore(Path directory) throws IOException {

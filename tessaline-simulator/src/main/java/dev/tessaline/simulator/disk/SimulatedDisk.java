@@ -31,6 +31,7 @@ public final class SimulatedDisk {
     private DiskImage image = new DiskImage();
     private DiskCondition condition = DiskCondition.INTACT;
     private DiskFreshness freshness = DiskFreshness.UNPROVED;
+    private Duration proofRenewalTime = Duration.ZERO;
     private boolean restored;
     private Consumer<KeyedValue> writeListener = _ -> {};
     private Runnable erasureListener = () -> {};
@@ -51,6 +52,10 @@ public final class SimulatedDisk {
     /** Opens the stores of one event loop. The first session after a crash starts a change log epoch. */
     public DiskSession openSession(VirtualEventLoop loop) {
         if (sessions.isEmpty()) {
+            if (freshness == DiskFreshness.PROVED
+                    && scheduler.getTime().minus(proofRenewalTime).compareTo(DiskFreshness.PROOF_LIFETIME) > 0) {
+                discardProof();
+            }
             image.getChangeLog().startEpoch(random.nextLong());
         }
         sessions.add(new DiskSession(this, loop, new MutationQueue(this, scheduler, loop, random), random));
@@ -59,6 +64,9 @@ public final class SimulatedDisk {
 
     /** Ends all sessions as a power loss does. */
     public void losePower() {
+        if (!sessions.isEmpty()) {
+            proofRenewalTime = scheduler.getTime();
+        }
         List<DiskSession> openSessions = List.copyOf(sessions);
         sessions.clear();
         openSessions.forEach(DiskSession::losePower);
@@ -75,6 +83,22 @@ public final class SimulatedDisk {
     /** Discards the proof that the host's memory holds for this disk, as a reboot does. */
     public void discardProof() {
         freshness = DiskFreshness.UNPROVED;
+    }
+
+    /**
+     * Takes a snapshot of this stopped disk, and attaches the disk to a machine without its proof. The result restores the snapshot on
+     * the first machine, which has kept the proof.
+     */
+    public Runnable moveToOtherMachine() {
+        DiskImage snapshot = image.copy();
+        DiskFreshness firstFreshness = freshness;
+        Duration firstRenewalTime = proofRenewalTime;
+        discardProof();
+        return () -> {
+            rollBack(snapshot);
+            freshness = firstFreshness;
+            proofRenewalTime = firstRenewalTime;
+        };
     }
 
     /** Returns whether the contents come from a snapshot, so that a truthful operator does not confirm them. */

@@ -11,8 +11,11 @@ import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.simulator.disk.DiskImage;
 import dev.tessaline.simulator.disk.SimulatedDisk;
 import dev.tessaline.simulator.environment.NetworkRule;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Reboots while another replica is down, and the ways in which an operator ends the wait. */
 class DiskConfirmationScenarioTest {
@@ -26,7 +29,7 @@ class DiskConfirmationScenarioTest {
 
         assertThat(confirmDisk(scenario, "c1")).isEqualTo(ConfirmationOutcome.NOT_NEEDED);
         assertThat(confirmDisk(scenario, "b1")).isEqualTo(ConfirmationOutcome.CONFIRMED);
-        scenario.cluster.runFor(LONG_WAIT);
+        scenario.cluster.runFor(DelayedConfirmation.DELAY);
         scenario.assertReadable(scenario.ownerC, valueIds);
 
         scenario.ownerB.restart();
@@ -62,7 +65,7 @@ class DiskConfirmationScenarioTest {
         scenario.ownerB.restartWithDisk(SimulatedDisk::discardProof);
         scenario.cluster.runFor(LONG_WAIT);
         delayed.release();
-        scenario.cluster.runFor(LONG_WAIT);
+        scenario.cluster.runFor(DelayedConfirmation.DELAY);
 
         scenario.assertKeyIsRefused(scenario.ownerC);
     }
@@ -82,7 +85,9 @@ class DiskConfirmationScenarioTest {
     @Test
     void trustedDiskServesAfterARebootButNotWhenKnownToBeOutdated() {
         OwnershipScenario scenario = createScenario(DiskTrust.ALWAYS);
-        scenario.assertReadable(scenario.ownerC, rebootBesideDeadReplica(scenario));
+        Map<String, Integer> valueIds = rebootBesideDeadReplica(scenario);
+        scenario.cluster.runFor(DelayedConfirmation.DELAY);
+        scenario.assertReadable(scenario.ownerC, valueIds);
 
         DiskImage snapshot = scenario.ownerB.getDisk().getImage().copy();
         scenario.writeKey(scenario.ownerB);
@@ -90,7 +95,7 @@ class DiskConfirmationScenarioTest {
         scenario.ownerB.restartWithDisk(disk -> disk.restoreCopy(snapshot));
         scenario.cluster.runFor(LONG_WAIT);
         partition.remove();
-        scenario.cluster.runFor(LONG_WAIT);
+        scenario.cluster.runFor(DelayedConfirmation.DELAY);
         scenario.assertKeyIsRefused(scenario.ownerC);
     }
 
@@ -104,8 +109,35 @@ class DiskConfirmationScenarioTest {
         scenario.assertKeyIsRefused(scenario.ownerC);
 
         confirmDisk(scenario, "b1");
-        scenario.cluster.runFor(LONG_WAIT);
+        scenario.cluster.runFor(DelayedConfirmation.DELAY);
         scenario.assertReadable(scenario.ownerC, valueIds);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"WITH_PROOF", "ALWAYS"})
+    void snapshotServesNoOldValueOnTheMachineThatItsDiskLeft(DiskTrust trust) {
+        OwnershipScenario scenario = createScenario(trust);
+        scenario.writeKey(scenario.ownerA);
+        NetworkRule partition = scenario.cluster.partition("b1");
+        scenario.ownerA.crash();
+        Runnable restoreOnFormerMachine = scenario.ownerA.getDisk().moveToOtherMachine();
+        scenario.ownerA.start();
+        scenario.cluster.runFor(Duration.ofSeconds(3));
+        if (trust == DiskTrust.WITH_PROOF) {
+            confirmDisk(scenario, "a1");
+        }
+        scenario.awaitVoting(scenario.ownerA);
+        int valueId = scenario.writeKey(scenario.ownerA);
+
+        scenario.ownerC.crash();
+        scenario.ownerA.restartWithDisk(_ -> restoreOnFormerMachine.run());
+        partition.remove();
+        scenario.cluster.runFor(LONG_WAIT);
+        scenario.assertKeyIsRefused(scenario.ownerB);
+
+        scenario.ownerC.start();
+        scenario.cluster.awaitSettled();
+        scenario.assertReadable(scenario.ownerB, Map.of(OwnershipScenario.KEY, valueId));
     }
 
     private static OwnershipScenario createScenario(DiskTrust trust) {

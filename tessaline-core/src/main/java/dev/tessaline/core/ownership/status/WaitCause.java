@@ -25,6 +25,7 @@ public enum WaitCause {
     HANDOFF_QUEUE(false, "queued for a handoff"),
     RESTART_QUEUE(false, "queued to catch up after a restart"),
     PREDECESSOR(false, "waiting in case this node still runs at its former address"),
+    PROOF_LAPSE(false, "the disk is confirmed; waiting until no other machine can trust a snapshot of it"),
     TAKEOVER(false, "waiting for a takeover by the peer to finish"),
     COPY_SEARCH(false, "looking for retained copies"),
     DISCARD(false, "deleting the old copy");

@@ -19,7 +19,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Evidence, kept outside a data directory, of how far its last process got. It is a mapped file in a {@link ProofDirectory},
@@ -31,6 +35,8 @@ import java.util.List;
  * <p>Each opening of a directory starts an epoch with a random id. The file states: the directory whose last epoch is
  * EPOCH_ID or PREVIOUS_EPOCH_ID has FRESHNESS, provided that it has reached both positions. The fields are written in an
  * order that keeps this true if the process is killed between any two.
+ *
+ * <p>A thread renews the file every second. PROVED lapses {@link DiskFreshness#PROOF_LIFETIME} after the last renewal.
  */
 public final class DiskProof implements Closeable {
     private enum Field {
@@ -41,7 +47,9 @@ public final class DiskProof implements Closeable {
         /** Differs from EPOCH_ID only while an opening makes its epoch durable. */
         PREVIOUS_EPOCH_ID(32),
         RECORD_POSITION(40),
-        METADATA_POSITION(48);
+        METADATA_POSITION(48),
+        RENEWAL_BOOT_MILLIS(56),
+        RENEWAL_WALL_MILLIS(64);
 
         final long offset;
 
@@ -50,7 +58,9 @@ public final class DiskProof implements Closeable {
         }
     }
 
-    private static final long FORMAT_VERSION = 1;
+    private static final Logger LOGGER = LoggerFactory.getLogger(DiskProof.class);
+    private static final long FORMAT_VERSION = 2;
+    private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(1);
     private static final int HEADER_BYTES = Field.values().length * Long.BYTES;
     private static final VarHandle LONG_HANDLE = ValueLayout.JAVA_LONG.varHandle();
     private static final List<DiskFreshness> FRESHNESS_BY_CODE =
@@ -58,19 +68,29 @@ public final class DiskProof implements Closeable {
 
     private final MemorySegment header;
     private final Closeable file;
+    private final ProofTime.Source clock;
+
+    /** The age of the proof is taken at this time, so that a long recovery of the locked directory does not count. */
+    private final ProofTime openingTime;
+
+    private final Thread renewer =
+            Thread.ofPlatform().name("proof-renewer").daemon().unstarted(this::renewUntilClosed);
     private boolean closed;
 
-    private DiskProof(MemorySegment header, Closeable file) {
+    private DiskProof(MemorySegment header, Closeable file, ProofTime.Source clock, ProofTime openingTime) {
         this.header = header;
         this.file = file;
+        this.clock = clock;
+        this.openingTime = openingTime;
     }
 
     /** Returns a proof without a file, with which every opening is UNPROVED. */
     public static DiskProof createUnsaved() {
-        return new DiskProof(Arena.ofAuto().allocate(HEADER_BYTES, Long.BYTES), () -> {});
+        var time = new ProofTime(0, 0);
+        return new DiskProof(Arena.ofAuto().allocate(HEADER_BYTES, Long.BYTES), () -> {}, () -> time, time);
     }
 
-    static DiskProof open(Path file, Path dataDirectory, long bootId) throws IOException {
+    static DiskProof open(Path file, Path dataDirectory, long bootId, ProofTime.Source clock) throws IOException {
         try (var resources = new ResourceScope()) {
             FileChannel channel = resources.add(FileChannel.open(file, CREATE, READ, WRITE, LinkOption.NOFOLLOW_LINKS));
             if (!tryLock(channel)) {
@@ -79,7 +99,10 @@ public final class DiskProof implements Closeable {
             // This also allocates the page, so that a full file system fails here and not in a store to the mapping.
             channel.write(StandardCharsets.UTF_8.encode(dataDirectory.toString()), HEADER_BYTES);
             var proof = new DiskProof(
-                    channel.map(FileChannel.MapMode.READ_WRITE, 0, HEADER_BYTES, Arena.ofAuto()), channel);
+                    channel.map(FileChannel.MapMode.READ_WRITE, 0, HEADER_BYTES, Arena.ofAuto()),
+                    channel,
+                    clock,
+                    clock.readTime());
             if (proof.readField(Field.FORMAT_VERSION) != FORMAT_VERSION || proof.readField(Field.BOOT_ID) != bootId) {
                 proof.writeFreshness(DiskFreshness.UNPROVED);
                 proof.writeField(Field.FORMAT_VERSION, FORMAT_VERSION);
@@ -112,6 +135,12 @@ public final class DiskProof implements Closeable {
         } else if (end.position() < readField(Field.RECORD_POSITION)
                 || metadataPosition < readField(Field.METADATA_POSITION)) {
             writeFreshness(DiskFreshness.OUTDATED);
+        } else if (getFreshness() == DiskFreshness.PROVED && !readRenewalTime().isValidAt(openingTime)) {
+            writeFreshness(DiskFreshness.UNPROVED);
+        }
+        renew();
+        if (renewer.getState() == Thread.State.NEW) {
+            renewer.start();
         }
         setRecordPosition(end.position());
         setMetadataPosition(metadataPosition);
@@ -149,7 +178,34 @@ public final class DiskProof implements Closeable {
     @Override
     public synchronized void close() throws IOException {
         closed = true;
+        renewer.interrupt();
         file.close();
+    }
+
+    private void renewUntilClosed() {
+        while (!Thread.currentThread().isInterrupted()) {
+            LockSupport.parkNanos(RENEWAL_INTERVAL.toNanos());
+            renew();
+        }
+    }
+
+    private synchronized void renew() {
+        try {
+            if (!closed) {
+                writeRenewalTime(clock.readTime());
+            }
+        } catch (IOException e) {
+            LOGGER.debug("Cannot read the clock, so the proof is not renewed", e);
+        }
+    }
+
+    private ProofTime readRenewalTime() {
+        return new ProofTime(readField(Field.RENEWAL_BOOT_MILLIS), readField(Field.RENEWAL_WALL_MILLIS));
+    }
+
+    private void writeRenewalTime(ProofTime time) {
+        writeField(Field.RENEWAL_BOOT_MILLIS, time.bootMillis());
+        writeField(Field.RENEWAL_WALL_MILLIS, time.wallMillis());
     }
 
     private static boolean tryLock(FileChannel channel) throws IOException {

@@ -23,11 +23,15 @@ import org.slf4j.LoggerFactory;
  * @param path null for {@code /dev/shm/tessaline-UID}
  * @param nodeName tells apart containers that share the directory and mount their data at the same path
  */
-public record ProofDirectory(@Nullable Path path, String nodeName) {
+public record ProofDirectory(@Nullable Path path, String nodeName, ProofTime.Source clock) {
     private static final Logger LOGGER = LoggerFactory.getLogger(ProofDirectory.class);
     private static final Set<String> MEMORY_FILE_SYSTEMS = Set.of("tmpfs", "ramfs");
     private static final Set<PosixFilePermission> OWNER_ONLY = PosixFilePermissions.fromString("rwx------");
     private static final String FILE_SUFFIX = ".proof";
+
+    public ProofDirectory(@Nullable Path path, String nodeName) {
+        this(path, nodeName, ProofTime::readSystemTime);
+    }
 
     /** Opens the proof of the locked {@code dataDirectory}. If that fails, it warns and returns one that proves nothing. */
     public DiskProof openProof(Path dataDirectory) {
@@ -38,7 +42,7 @@ public record ProofDirectory(@Nullable Path path, String nodeName) {
             Path directory = Objects.requireNonNull(file.getParent());
             createPrivateDirectory(directory, dataDirectory);
             deleteOrphanedFiles(directory);
-            return DiskProof.open(file, dataDirectory, bootId.getLeastSignificantBits());
+            return DiskProof.open(file, dataDirectory, bootId.getLeastSignificantBits(), clock);
         } catch (IOException e) {
             LOGGER.warn(
                     "Cannot use --proof-dir, so the next start of this node will need both other replicas: {}",
