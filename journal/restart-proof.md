@@ -66,5 +66,22 @@ loser of the conflict could not leave until the range that waited for the confir
 the command now takes an ambiguous name to mean itself.
 
 One of the next 10,000 seeds failed `P1_DURABLE_WRITE` with 2 of 4 copies. A clone was receiving a range, and its original, as
-the coordinator, answered for their node that it was not. P1 does not count such a node, and two racks had the write, so the
-checker now leaves a cloned receiver out of that count. The checks of two racks and of lost stores still include it.
+the coordinator, answered for their node that it was not. Release 0.4.0 exempted cloned receivers in the checker. Since 0.5.0 the
+exemption is gone, and the product changed instead: a refusal counts only from the pending process itself, or from a successor whose
+proof shows that the pending process has ended. Counting only the first would have refused writes whenever a receiver restarts
+beside a dead owner. A flag in the reply would have needed a feature level, so any other process omits that entry from its state.
+
+## A proof lapses
+
+In 0.4.0 a proof was valid until the machine rebooted. A volume could move to another machine, run there on a truthful
+`confirm-disk` with one witness, and a snapshot from before the move would still match the first machine's proof. Together with
+the witness that had been down, it served 200 of 200 stale values.
+
+| Option | Verdict |
+|---|---|
+| Tell the first machine, or the peers | The snapshot and the lagging replica were both down throughout, so nothing distinguishes their state from a plain restart. |
+| A lease: the proof lapses, and a confirmation waits longer than that | Chosen. It is the only information that reaches a stopped node. |
+| Trust a lapsed proof once the other witness has lost its role | It would spare a `confirm-disk` during a rebuild, but gives stale reads if that witness is wiped instead of killed. Not built. |
+
+The lifetime of 30 s is both the longest stop after which one witness suffices, and the wait of `--trust-disk` after a reboot.
+The age is taken when the directory is locked, so a long recovery does not count. A lapsed proof still exposes an outdated directory.

@@ -4,11 +4,11 @@ import static dev.tessaline.bench.audit.AuditedCluster.TIMEOUT;
 import static dev.tessaline.bench.audit.AuditedCluster.sleepSeconds;
 
 import dev.tessaline.bench.cluster.AdminCommand;
+import dev.tessaline.bench.cluster.NodeHttp;
 import dev.tessaline.bench.cluster.NodeProcess;
 import dev.tessaline.bench.faults.PrivateNetwork.Loss;
 import dev.tessaline.bench.faults.PrivateNetwork.Partition;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.List;
 import org.apache.commons.io.function.IOConsumer;
 
@@ -93,13 +93,17 @@ final class RebootScenario {
         NodeProcess joiner = audit.joinNode(1);
         audit.cluster.waitUntilMember(joiner, TIMEOUT);
         sleepSeconds(TAKEOVER_SECONDS);
-        if (Files.readString(joiner.getLogFile()).contains("started to rebuild")) {
+        if (countTakeovers(joiner) > 0) {
             throw new IllegalStateException("%s took over from an owner whose disk is not full".formatted(joiner));
         }
         rebootNodes(audit.getRack(0));
         sleepSeconds(10);
         audit.testbed.getNetwork().healPartition(partition);
         audit.restoreCluster();
+    }
+
+    private static double countTakeovers(NodeProcess node) throws InterruptedException {
+        return NodeHttp.fetchSeries(node.getAddress(), "ownership_events_total{event=\"takeover_started\"}");
     }
 
     private void rebootNodes(List<NodeProcess> nodes) throws IOException, InterruptedException {

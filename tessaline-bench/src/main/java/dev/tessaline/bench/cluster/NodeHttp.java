@@ -47,6 +47,18 @@ public final class NodeHttp {
                 .sum();
     }
 
+    /** Returns one series, such as {@code name{label="value"}}, and throws IllegalStateException if the node does not export it. */
+    public static double fetchSeries(NodeAddress address, String series) throws InterruptedException {
+        String prefix = "tessaline_" + series + " ";
+        return fetchBody(address, "/metrics")
+                .orElse("")
+                .lines()
+                .filter(line -> line.startsWith(prefix))
+                .mapToDouble(line -> Double.parseDouble(line.substring(prefix.length())))
+                .findFirst()
+                .orElseThrow(() -> new IllegalStateException("%s does not export %s".formatted(address, series)));
+    }
+
     public static boolean isReady(NodeAddress address) throws InterruptedException {
         return fetchBody(address, "/ready").isPresent();
     }

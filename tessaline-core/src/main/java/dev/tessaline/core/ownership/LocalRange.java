@@ -164,7 +164,20 @@ final class LocalRange {
     ReplicaState createReplicaState() {
         // A restarted PENDING node may have lost stores that its earlier process acknowledged.
         Role role = getRole() == Role.PENDING && !isLocalProcessPending() ? Role.NONE : getRole();
-        return new ReplicaState(role, voting, getDescriptor());
+        // A refusal under the pending entry would make coordinators leave this node out of the majority.
+        return new ReplicaState(
+                role,
+                voting,
+                mayOtherProcessReceive() ? getDescriptor().withEntry(context.rack(), Entry.UNKNOWN) : getDescriptor());
+    }
+
+    /** Returns whether another process of this node is pending, and this one has no proof that it has ended. */
+    boolean mayOtherProcessReceive() {
+        ProcessRef pending = getEntry().pending();
+        return pending != null
+                && context.isLocal(pending.node())
+                && !isLocalProcessPending()
+                && (getRole() != Role.PENDING || record.unproved());
     }
 
     RangeReport createReport(boolean accepted) {

@@ -39,7 +39,7 @@ final class QuorumRule {
 
     /**
      * Returns whether a majority of the owners and pending nodes in the merged descriptor stored the version, which a
-     * client's write needs besides {@link #hasStoreQuorum}. A pending node that refused the store for lack of a role, or
+     * client's write needs besides {@link #hasStoreQuorum}. A pending node that {@linkplain ReplicaReply#refusesHandoff is not receiving}, or
      * for which {@code isDeparted} holds, is not counted as a replica.
      */
     static boolean hasNodeMajority(List<ReplicaReply> replies, Predicate<NodeId> isDeparted) {
@@ -51,7 +51,7 @@ final class QuorumRule {
             ProcessRef pending = entry.pending();
             if (pending != null && !isDeparted.test(pending.node())) {
                 ReplicaReply reply = findReply(replies, pending.node());
-                replicaCount += reply != null && reply.body() instanceof ReplyBody.NotOwner ? 0 : 1;
+                replicaCount += reply != null && reply.refusesHandoff(entry) ? 0 : 1;
                 holderCount += isSuccess(reply) ? 1 : 0;
             }
         }

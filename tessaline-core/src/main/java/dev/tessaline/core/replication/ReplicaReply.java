@@ -1,13 +1,14 @@
 package dev.tessaline.core.replication;
 
 import dev.tessaline.core.ownership.descriptor.Entry;
+import dev.tessaline.core.ownership.descriptor.ProcessRef;
 import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.replication.protocol.ReplyBody;
 import dev.tessaline.core.ring.NodeId;
 
-/** A reply, attributed to the member that sent it. */
-record ReplicaReply(NodeId node, int rack, ReplicaState state, ReplyBody body) {
+/** A reply, attributed to the process that sent it. */
+record ReplicaReply(NodeId node, long processId, int rack, ReplicaState state, ReplyBody body) {
     RangeDescriptor getDescriptor() {
         return state.descriptor();
     }
@@ -17,9 +18,23 @@ record ReplicaReply(NodeId node, int rack, ReplicaState state, ReplyBody body) {
         return state.descriptor().getEntry(rack);
     }
 
-    /** Returns whether the voting owner of {@code rack} executed the request. */
+    /** Returns whether the voting owner of {@code rack} executed the request, and knew of no claim against its entry. */
     boolean isVote() {
-        return state.voting() && body.isSuccess() && getEntry().owner().equals(node);
+        return state.voting()
+                && body.isSuccess()
+                && getEntry().owner().equals(node)
+                && !getDescriptor().isFenced(rack);
+    }
+
+    /**
+     * Returns whether this reply of the pending node of {@code entry} shows that it is not receiving. Another process than the pending
+     * one may be its clone, and reports that entry only if it knows that the pending process has ended.
+     */
+    boolean refusesHandoff(Entry entry) {
+        ProcessRef pending = entry.pending();
+        return body instanceof ReplyBody.NotOwner
+                && pending != null
+                && (pending.processId() == processId || getEntry().equals(entry));
     }
 
     boolean isOutdatedBy(ReplicaReply other) {

@@ -148,7 +148,7 @@ abstract class Round {
         return wasRetried() ? retryNanos : startNanos + table.getLatencies().getHedgeDelayNanos();
     }
 
-    final void handleReply(NodeId node, ReplyMessage message) {
+    final void handleReply(NodeId node, long processId, ReplyMessage message) {
         if (finished) {
             table.getLagDetector().handleLateReply(node, message);
             return;
@@ -164,8 +164,8 @@ abstract class Round {
         if (contact.isAwaitingReply() && isLatencySample() && !router.isLocal(node)) {
             table.getLatencies().recordRoundTrip(node, table.getTimeNanos() - contact.getSentNanos());
         }
-        ReplicaReply reply =
-                new ReplicaReply(node, contact.rack, message.encodedState().state(), body);
+        ReplicaReply reply = new ReplicaReply(
+                node, processId, contact.rack, message.encodedState().state(), body);
         contacts.recordReply(contact, reply);
         peerTimeMillis = Math.max(peerTimeMillis, message.timeMillis());
         evaluateReplies(contacts.getReplies());
@@ -276,7 +276,8 @@ abstract class Round {
         Member member = router.findActiveMember(contact.node);
         if (!finished && member != null) {
             contact.recordRequest(nowNanos);
-            router.sendRequest(member, createRequest(id), reply -> handleReply(contact.node, reply));
+            router.sendRequest(
+                    member, createRequest(id), reply -> handleReply(contact.node, router.getLocalProcessId(), reply));
         }
     }
 }

@@ -83,7 +83,7 @@ final class RoundTable {
     private void handleReply(Sender sender, ReplyMessage message) {
         Round round = rounds.get(message.roundId());
         if (round != null) {
-            round.handleReply(sender.getNodeId(), message);
+            round.handleReply(sender.getNodeId(), sender.getStamp().processId(), message);
         } else {
             lagDetector.handleLateReply(sender.getNodeId(), message);
         }

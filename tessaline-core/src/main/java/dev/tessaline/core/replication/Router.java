@@ -138,6 +138,10 @@ final class Router {
         return local != null && local.rack() == rack;
     }
 
+    long getLocalProcessId() {
+        return localProcess.getProcessId();
+    }
+
     boolean isLocal(NodeId node) {
         return node.equals(localProcess.getNodeId());
     }

@@ -43,7 +43,7 @@ class QuorumRuleTest {
     @Test
     void refusalsAndPendingNodesAreNotVotes() {
         ReplicaReply failed =
-                new ReplicaReply(B, 1, new ReplicaState(Role.OWNER, true, GENESIS), ReplyBody.Status.STORAGE_FAILED);
+                new ReplicaReply(B, 1, 1, new ReplicaState(Role.OWNER, true, GENESIS), ReplyBody.Status.STORAGE_FAILED);
         assertThat(hasQueryQuorum(createVote(A, GENESIS), failed)).isFalse();
         assertThat(hasQueryQuorum(createVote(A, GENESIS), createRefusal(B))).isFalse();
         assertThat(hasQueryQuorum(createPendingReply(J, HANDOFF), createVote(B, HANDOFF)))
@@ -74,6 +74,8 @@ class QuorumRuleTest {
     void fencedOwnerDoesNotCount() {
         RangeDescriptor claimed = GENESIS.withClaim(new Claim(new Term(5, 1), 0, J));
         assertThat(hasQueryQuorum(createVote(A, GENESIS), createVote(B, claimed)))
+                .isFalse();
+        assertThat(hasQueryQuorum(createVote(A, claimed), createVote(B, GENESIS)))
                 .isFalse();
         assertThat(hasQueryQuorum(createVote(B, claimed), createVote(C, claimed)))
                 .isTrue();
@@ -106,6 +108,17 @@ class QuorumRuleTest {
         assertThat(hasMajority(createVote(B, HANDOFF), createVote(C, HANDOFF), createRefusal(A)))
                 .isFalse();
         assertThat(hasMajority(createVote(B, HANDOFF), createVote(C, HANDOFF), createVote(A, HANDOFF)))
+                .isTrue();
+    }
+
+    @Test
+    void refusalOfAnotherProcessCountsOnlyUnderThePendingEntry() {
+        ReplyBody refusal = new ReplyBody.NotOwner(List.of());
+        ReplicaReply clone = new ReplicaReply(J, 2, 0, ReplicaState.NONE, refusal);
+        ReplicaReply successor = new ReplicaReply(J, 2, 0, new ReplicaState(Role.NONE, false, HANDOFF), refusal);
+        assertThat(hasMajority(createVote(B, HANDOFF), createVote(C, HANDOFF), clone))
+                .isFalse();
+        assertThat(hasMajority(createVote(B, HANDOFF), createVote(C, HANDOFF), successor))
                 .isTrue();
     }
 
@@ -149,17 +162,17 @@ class QuorumRuleTest {
     void replyFromBeforeAPurgeDoesNotPairWithOneFromAfterIt() {
         ReplicaState state = new ReplicaState(Role.OWNER, true, GENESIS);
         VersionedValue deletedValue = new VersionedValue(new Version(5, 1), new byte[1], 0);
-        ReplicaReply early = new ReplicaReply(A, 0, state, new ReplyBody.Found(2, 2, deletedValue));
-        assertThat(hasQueryQuorum(early, new ReplicaReply(B, 1, state, new ReplyBody.Found(90, 90, null))))
+        ReplicaReply early = new ReplicaReply(A, 1, 0, state, new ReplyBody.Found(2, 2, deletedValue));
+        assertThat(hasQueryQuorum(early, new ReplicaReply(B, 1, 1, state, new ReplyBody.Found(90, 90, null))))
                 .isFalse();
-        assertThat(hasQueryQuorum(early, new ReplicaReply(B, 1, state, new ReplyBody.Found(90, 2, null))))
+        assertThat(hasQueryQuorum(early, new ReplicaReply(B, 1, 1, state, new ReplyBody.Found(90, 2, null))))
                 .isTrue();
     }
 
     private static QueryResult combine(RangeDescriptor descriptor, ReplyBody.Found first, ReplyBody.Found second) {
         ReplicaState state = new ReplicaState(Role.OWNER, true, descriptor);
-        return QueryResult.of(
-                new QuorumRule.OwnerPair(new ReplicaReply(A, 0, state, first), new ReplicaReply(B, 1, state, second)));
+        return QueryResult.of(new QuorumRule.OwnerPair(
+                new ReplicaReply(A, 1, 0, state, first), new ReplicaReply(B, 1, 1, state, second)));
     }
 
     private static boolean hasQueryQuorum(ReplicaReply... replies) {
@@ -187,15 +200,15 @@ class QuorumRuleTest {
 
     private static ReplicaReply createVote(NodeId node, RangeDescriptor descriptor) {
         return new ReplicaReply(
-                node, getRack(node), new ReplicaState(Role.OWNER, true, descriptor), ReplyBody.Status.STORED);
+                node, 1, getRack(node), new ReplicaState(Role.OWNER, true, descriptor), ReplyBody.Status.STORED);
     }
 
     private static ReplicaReply createPendingReply(NodeId node, RangeDescriptor descriptor) {
         return new ReplicaReply(
-                node, getRack(node), new ReplicaState(Role.PENDING, false, descriptor), ReplyBody.Status.STORED);
+                node, 1, getRack(node), new ReplicaState(Role.PENDING, false, descriptor), ReplyBody.Status.STORED);
     }
 
     private static ReplicaReply createRefusal(NodeId node) {
-        return new ReplicaReply(node, getRack(node), ReplicaState.NONE, new ReplyBody.NotOwner(List.of()));
+        return new ReplicaReply(node, 1, getRack(node), ReplicaState.NONE, new ReplyBody.NotOwner(List.of()));
     }
 }

@@ -7,29 +7,18 @@ import dev.tessaline.core.store.Version;
 import dev.tessaline.simulator.node.NodeRegistry;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.util.List;
-import java.util.function.Predicate;
 
 /** Checks {@link Check#P1_DURABLE_WRITE} on the disks, at the instant of each acknowledgement. */
 final class DurableWriteChecker {
     private DurableWriteChecker() {}
 
-    /**
-     * Checks one acknowledgement. Pending nodes count only if no replica changed state during the write.
-     *
-     * @param ranDuringWrite whether a node had a process at any time between the call and the acknowledgement
-     */
-    static void checkWrite(
-            NodeRegistry nodes,
-            KeyTracker tracker,
-            Version version,
-            boolean votesUnchanged,
-            Predicate<SimulatedNode> ranDuringWrite) {
+    /** Checks one acknowledgement. Pending nodes count only if no replica changed state during the write. */
+    static void checkWrite(NodeRegistry nodes, KeyTracker tracker, Version version, boolean votesUnchanged) {
         List<SimulatedNode> holders = tracker.findHolders(version);
         List<Vote> votes = tracker.getVotes();
         long pendingCount = votesUnchanged
                 ? votes.stream()
-                        .filter(vote -> isUndisputedPending(nodes, votes, vote)
-                                && !hasOtherProcess(nodes, vote, ranDuringWrite))
+                        .filter(vote -> isUndisputedPending(nodes, votes, vote))
                         .count()
                 : 0;
         long replicaCount = Member.RACK_COUNT + pendingCount;
@@ -60,13 +49,6 @@ final class DurableWriteChecker {
         return (holders.contains(owner.node()) || tracker.heldAtVoteChange(owner.node(), version))
                 && (pending == null
                         || holders.stream().anyMatch(holder -> holder.getId().equals(pending.node())));
-    }
-
-    /** The other process of a cloned node may answer that it is not receiving, and the node is then not counted. */
-    private static boolean hasOtherProcess(NodeRegistry nodes, Vote vote, Predicate<SimulatedNode> ranDuringWrite) {
-        return nodes.getAllNodes().stream()
-                .filter(ranDuringWrite)
-                .anyMatch(node -> !node.equals(vote.node()) && node.getId().equals(vote.nodeId()));
     }
 
     private static boolean isUndisputedPending(NodeRegistry nodes, List<Vote> votes, Vote candidate) {

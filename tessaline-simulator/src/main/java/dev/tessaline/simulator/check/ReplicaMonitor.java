@@ -7,7 +7,6 @@ import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.simulator.node.NodeObserver;
 import dev.tessaline.simulator.node.NodeRegistry;
 import dev.tessaline.simulator.node.SimulatedNode;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -16,10 +15,6 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaMonitor implements NodeObserver {
     private final NodeRegistry nodes;
     private final Map<Key, KeyTracker> trackers = new LinkedHashMap<>();
-    /** The value of {@link #exitCount} after the last exit of each node's process. */
-    private final Map<SimulatedNode, Long> lastExitNumbers = new HashMap<>();
-
-    private long exitCount;
 
     public ReplicaMonitor(NodeRegistry nodes) {
         this.nodes = nodes;
@@ -37,9 +32,6 @@ public final class ReplicaMonitor implements NodeObserver {
 
     @Override
     public void onRangesChanged(SimulatedNode node) {
-        if (!node.isRunning()) {
-            lastExitNumbers.put(node, ++exitCount);
-        }
         for (KeyTracker tracker : trackers.values()) {
             if (tracker.refreshVotes(nodes, node)) {
                 StaleQuorumChecker.checkKey(tracker);
@@ -76,7 +68,6 @@ public final class ReplicaMonitor implements NodeObserver {
     public final class Request {
         private final KeyTracker tracker;
         private final long initialVoteChangeCount;
-        private final long initialExitCount = exitCount;
         private final Version minimumVersion;
 
         private Request(KeyTracker tracker) {
@@ -86,7 +77,7 @@ public final class ReplicaMonitor implements NodeObserver {
         }
 
         public void completeWrite(Version version) {
-            DurableWriteChecker.checkWrite(nodes, tracker, version, areVotesUnchanged(), this::hasRunSinceCall);
+            DurableWriteChecker.checkWrite(nodes, tracker, version, areVotesUnchanged());
             completeRequest(version);
         }
 
@@ -125,10 +116,6 @@ public final class ReplicaMonitor implements NodeObserver {
             }
             tracker.recordCompletion(version);
             StaleQuorumChecker.checkKey(tracker);
-        }
-
-        private boolean hasRunSinceCall(SimulatedNode node) {
-            return node.isRunning() || lastExitNumbers.getOrDefault(node, 0L) > initialExitCount;
         }
 
         private boolean areVotesUnchanged() {

@@ -177,6 +177,30 @@ class HandoffScenarioTest {
     }
 
     @Test
+    void refusalByACloneDoesNotRemoveTheReceiverFromTheMajority() {
+        crashOwnerDuringTransfer();
+        SimulatedNode clone = cluster.getNodes()
+                .addClone(receiver, receiver.getDisk().getImage().copy());
+        cluster.partition(receiver.getName());
+        clone.start();
+        cluster.runUntil("the clone has loaded its ranges", clone::hasPublishedRanges);
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThat(cluster.set(scenario.ownerB.getName(), KEY).isSuccessful()).isFalse();
+        owner.start();
+    }
+
+    @Test
+    void writesResumeWhenTheReceiverRestartsWhileTheOwnerIsDown() {
+        crashOwnerDuringTransfer();
+        receiver.restart();
+        cluster.runUntil("the receiver has loaded its ranges", receiver::hasPublishedRanges);
+
+        scenario.writeKey(scenario.ownerB);
+        owner.start();
+    }
+
+    @Test
     void leaverStaysWhileItIsPending() {
         scenario.awaitStage(receiver, Stage.RECEIVED);
         owner.crash();
@@ -264,6 +288,13 @@ class HandoffScenarioTest {
         cluster.runFor(OwnershipSettings.DEFAULT.compactionInterval().multipliedBy(3));
 
         assertThat(receiver.getStoredValue(Key.of(KEY))).isNotNull();
+    }
+
+    private void crashOwnerDuringTransfer() {
+        NetworkRule stall = stallTransfer();
+        cluster.runFor(Duration.ofSeconds(1));
+        owner.crash();
+        stall.remove();
     }
 
     private NetworkRule stallTransfer() {

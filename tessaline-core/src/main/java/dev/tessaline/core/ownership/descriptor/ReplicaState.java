@@ -9,6 +9,7 @@ import dev.tessaline.core.wire.WireWriter;
  *
  * @param role PENDING only in the process that the entry names; after a restart such a range has role NONE here
  * @param voting whether an OWNER has caught up and counts in quorums
+ * @param descriptor omits an entry that names another process of this node as pending, unless that process is known to have ended
  */
 public record ReplicaState(Role role, boolean voting, RangeDescriptor descriptor) implements Encodable {
     public static final ReplicaState NONE = new ReplicaState(Role.NONE, false, RangeDescriptor.UNKNOWN);
