@@ -73,7 +73,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Tur
         this.reader = new RequestReader(server.getBudget(), account, loop.eventLoop(), this::scheduleProgress);
         this.writer = new ReplyWriter(channel, account, chunkBytes);
         this.operations = new OperationRunner(server, loop, account, this::scheduleProgress);
-        this.redirector = new Redirector(server, session.redirectPolicy, account);
+        this.redirector = new Redirector(server, session);
     }
 
     ClientSession getSession() {
@@ -92,13 +92,17 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Tur
         return operations;
     }
 
-    /** Returns whether no other command precedes or follows the one that is being dispatched. */
-    boolean hasSingleCommand() {
-        return requests.size() == 1 && !reader.hasInput() && !reader.hasPartialRequest();
-    }
-
-    Redirector getRedirector() {
-        return redirector;
+    /** Refuses the command that is being dispatched if the client should send it to another node. */
+    void checkRedirect(long firstKeyToken, Redirector.Effect effect) {
+        String redirect = redirector.findRedirect(
+                firstKeyToken,
+                effect,
+                requests.size() - 1,
+                reader.hasInput(),
+                server.getClock().getTimeNanos());
+        if (redirect != null) {
+            throw new CommandException(redirect);
+        }
     }
 
     HotKeyMonitor getHotKeys() {
@@ -132,6 +136,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Tur
     /** Discards the input that has not been dispatched, answers the rest and then closes. */
     void closeAfterReplies() {
         reader.discardInput();
+        closeAfterInput();
+    }
+
+    /** Answers the commands that have arrived, and then closes. */
+    void closeAfterInput() {
         closing = true;
         scheduleProgress();
     }
@@ -184,8 +193,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Tur
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
-            closing = true;
-            scheduleProgress();
+            closeAfterInput();
         }
     }
 
@@ -245,11 +253,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Tur
         if (writer.hasPartialReply()) {
             writer.continueReply();
         } else {
-            boolean hasUnseenCommands =
-                    reader.hasInput() || reader.hasPartialRequest() || operations.hasUnstartedOperation();
-            Reply reply = redirector.selectReply(request, result, hasUnseenCommands, nowNanos);
-            writer.writeReply(reply, request.isResp3());
-            if (reply instanceof Reply.Failure failure) {
+            writer.writeReply(result, request.isResp3());
+            if (result instanceof Reply.Failure failure) {
                 server.getMetrics().countError(failure.code());
             }
         }

@@ -27,12 +27,10 @@ final class ClientHandover {
         }
     }
 
-    boolean isRunning() {
-        return running;
-    }
-
     /** Records that a cluster client still uses this node. */
     void recordCommand() {
-        commandReceived.set(true);
+        if (running) {
+            commandReceived.set(true);
+        }
     }
 }

@@ -26,7 +26,7 @@ final class ConnectionCommands {
                 new Command("id", 2, request -> request.complete(Reply.ofInteger(request.getSession().id))),
                 new Command("getname", 2, ConnectionCommands::runGetName),
                 new Command("setname", 3, ConnectionCommands::runSetName),
-                new Command("setinfo", 4, acknowledge),
+                new Command("setinfo", 4, ConnectionCommands::runSetInfo),
                 new Command("no-redirect", 3, ConnectionCommands::runNoRedirect));
         return List.of(
                 new Command("hello", -1, Category.HANDSHAKE, this::runHello),
@@ -111,6 +111,13 @@ final class ConnectionCommands {
         request.getSession().access =
                 credentials.authenticate(user, request.getArguments().getLast());
         request.getSession().user = user;
+        request.complete(Reply.OK);
+    }
+
+    private static void runSetInfo(Request request) {
+        if (request.getKeyword(2).equals("lib-name")) {
+            request.getSession().redirectPolicy.setLibraryName(request.getKeyword(3));
+        }
         request.complete(Reply.OK);
     }
 

@@ -2,6 +2,7 @@ package dev.tessaline.server.resp;
 
 import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.KeyValueService;
+import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.server.resp.protocol.Reply;
 import java.util.List;
@@ -51,10 +52,23 @@ final class KeyCommand<T extends @Nullable Object> extends OperationGroup<T> {
         for (int index = 0; index < keyCount; index++) {
             request.checkKeyLength(layout.getArgumentIndex(index));
         }
-        request.getConnection().getRedirector().redirectIfStopping(request, layout.getArgumentIndex(0));
+        request.getConnection()
+                .checkRedirect(
+                        KeyTokens.computeToken(request.getBytes(layout.firstIndex())),
+                        getEffect(request.getCommand(), keyCount));
         request.getConnection()
                 .getOperations()
                 .submitGroup(new KeyCommand<T>(request, keyCount, operation, formatter, combiner));
+    }
+
+    private static Redirector.Effect getEffect(Command command, int keyCount) {
+        if (command.category() == Command.Category.READ) {
+            return Redirector.Effect.READ;
+        }
+        if (keyCount > 1) {
+            return Redirector.Effect.MULTI_KEY_WRITE;
+        }
+        return command.name().equals(WriteCommands.SET_NEWER) ? Redirector.Effect.REPORT : Redirector.Effect.WRITE;
     }
 
     static Reply sumIntegers(List<Reply> replies) {
@@ -82,7 +96,6 @@ final class KeyCommand<T extends @Nullable Object> extends OperationGroup<T> {
     void startOperation(int index, KeyValueService service, ClientCall<T> call) {
         int keyIndex = layout.getArgumentIndex(index);
         Key key = Key.of(request.getBytes(keyIndex));
-        request.getConnection().getRedirector().observeKey(request, index, key);
         request.getConnection().getHotKeys().countOperation(key, isWrite());
         operation.start(service, key, keyIndex, call);
     }

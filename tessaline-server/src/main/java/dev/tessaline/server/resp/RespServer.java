@@ -112,13 +112,13 @@ public final class RespServer implements AutoCloseable {
         }
     }
 
-    /** Stops accepting connections and commands, and waits up to {@code timeout} for the replies of those in progress. */
+    /** Stops accepting connections and commands, and waits up to {@code timeout} for the replies of those that have arrived. */
     public void drain(Duration timeout) {
         listeners.close().awaitUninterruptibly();
         for (Channel channel : clientChannels) {
             ClientConnection connection = channel.pipeline().get(ClientConnection.class);
             if (connection != null) {
-                connection.getLoop().execute(connection::closeAfterReplies);
+                connection.getLoop().execute(connection::closeAfterInput);
             }
         }
         clientChannels.newCloseFuture().awaitUninterruptibly(timeout.toMillis());

@@ -51,6 +51,7 @@ class RedirectTest {
             assertThat(pollCount).isLessThan(300);
             Thread.sleep(100);
         }
+        server.stopClock();
     }
 
     @AfterAll
@@ -64,23 +65,36 @@ class RedirectTest {
     }
 
     @Test
-    void neverRedirectsAWriteWhoseRepetitionCouldUndoALaterOne() throws IOException {
+    void prefersAReadToAWrite() throws IOException {
         assertThat(client.runInline("SET " + movedKey + " 1")).isEqualTo("+OK");
         assertThat(client.runInline("DEL " + movedKey)).isEqualTo(":1");
         assertThat(client.runInline("MGET " + movedKey)).startsWith("-MOVED ");
     }
 
     @Test
-    void appliesAReportBeforeItRedirectsIt() throws IOException {
-        assertThat(client.runInline("SETNEWER " + movedKey + " 1 report")).startsWith("-MOVED ");
-        assertThat(server.connect().runInline("GET " + movedKey)).isEqualTo("report");
+    void redirectsAClientThatOnlyWritesWithoutApplyingTheWrite() throws IOException {
+        assertThat(client.runInline("SET " + movedKey + " served")).isEqualTo("+OK");
+        server.advanceClock(Duration.ofSeconds(1));
+
+        assertThat(client.runInline("SET " + movedKey + " redirected")).startsWith("-MOVED ");
+        assertThat(server.connect().runInline("GET " + movedKey)).isEqualTo("served");
     }
 
     @Test
-    void servesAReadThatALaterCommandOnItsKeyFollows() throws IOException {
+    void runsNoLaterCommandOfARedirectedSlot() throws IOException {
         assertThat(client.runInline("SET " + movedKey + " 1")).isEqualTo("+OK");
         assertThat(client.runInline("GET " + movedKey + "\r\nGET " + movedKey)).isEqualTo("1");
         assertThat(client.readReply()).startsWith("-MOVED ");
+
+        assertThat(client.runInline("SET " + movedKey + " 2\r\nSET " + movedKey + " 3"))
+                .startsWith("-MOVED ");
+        assertThat(client.readReply()).startsWith("-MOVED ");
+        assertThat(server.connect().runInline("GET " + movedKey)).isEqualTo("1");
+    }
+
+    @Test
+    void servesAReadThatAWriteOfItsKeyFollows() throws IOException {
+        assertThat(client.runInline("SET " + movedKey + " 1")).isEqualTo("+OK");
         assertThat(client.runInline("GET " + movedKey + "\r\nSET " + movedKey + " 2"))
                 .isEqualTo("1");
         assertThat(client.readReply()).isEqualTo("+OK");
@@ -89,6 +103,25 @@ class RedirectTest {
     @Test
     void servesAReadWhileALaterCommandIsArriving() throws IOException {
         assertThat(client.runInline("EXISTS " + movedKey + "\r\n*3")).startsWith(":");
+    }
+
+    @Test
+    void servesOtherSlotsWhileTheClientReloadsItsMap() throws IOException {
+        assertThat(client.runInline("EXISTS " + movedKey)).startsWith("-MOVED ");
+        assertThat(client.runInline("EXISTS " + foreignKey)).startsWith(":");
+
+        server.advanceClock(Duration.ofSeconds(1));
+
+        assertThat(client.runInline("EXISTS " + foreignKey)).startsWith("-MOVED ");
+    }
+
+    @Test
+    void neverRedirectsAPipelineOfJedis() throws IOException {
+        assertThat(client.runInline("CLIENT SETINFO LIB-NAME jedis")).isEqualTo("+OK");
+
+        assertThat(client.runInline("EXISTS " + movedKey + "\r\nEXISTS " + foreignKey))
+                .startsWith(":");
+        assertThat(client.readReply()).startsWith(":");
     }
 
     @Test
@@ -105,14 +138,13 @@ class RedirectTest {
 
     @Test
     void redirectsAPipeliningClientThatHasStoppedFollowingItsMap() throws IOException {
-        assertThat(client.runInline("SET " + foreignKey + " 1\r\nSET " + foreignKey + " 2") + client.readReply())
-                .isEqualTo("+OK+OK");
-
-        assertThat(client.runInline("GET " + foreignKey)).startsWith("-MOVED ");
+        assertThat(client.runInline("SET " + foreignKey + " 1\r\nSET " + foreignKey + " 2"))
+                .isEqualTo("+OK");
+        assertThat(client.readReply()).startsWith("-MOVED ");
     }
 
     @Test
-    void stoppingNodeRedirectsAllWritesOfAConnectionOrNone() throws Exception {
+    void stoppingNodeRedirectsTheWritesOfClusterClientsOnly() throws Exception {
         try (TestServer node = new TestServer(RespSettings.DEFAULT)) {
             node.startServing(new TestClusterView(3));
             List<String> keys = findLocalKeys(node);
@@ -127,8 +159,8 @@ class RedirectTest {
             }
             assertThat(sequential.runInline(write + "\r\n" + write)).startsWith("-MOVED ");
             assertThat(sequential.readReply()).startsWith("-MOVED ");
-            assertThat(pipelining.runInline(write + "\r\n" + write) + pipelining.readReply())
-                    .isEqualTo("+OK+OK");
+            assertThat(pipelining.runInline(write + "\r\n" + write)).isEqualTo("+OK");
+            assertThat(pipelining.readReply()).startsWith("-MOVED ");
             assertThat(node.connect().runInline(write)).isEqualTo("+OK");
         }
     }

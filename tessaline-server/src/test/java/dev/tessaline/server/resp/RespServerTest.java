@@ -249,6 +249,26 @@ class RespServerTest {
     }
 
     @Test
+    void drainAnswersCommandsThatHaveArrivedButNotStarted() throws Exception {
+        int commandCount = 1100;
+        Client client = startAndConnect(RespSettings.DEFAULT);
+        Client idleClient = server.connect();
+        client.send("SET blocked v\r\n" + "PING\r\n".repeat(commandCount));
+        server.service.blockedRequestArrived.await();
+        assertThat(idleClient.runInline("PING")).isEqualTo("+PONG");
+
+        CompletableFuture<Void> drained = CompletableFuture.runAsync(() -> server.server.drain(Duration.ofSeconds(30)));
+        assertThat(idleClient.isClosedByServer()).isTrue();
+        server.service.releaseBlocked();
+
+        assertThat(client.readReply()).isEqualTo("+OK");
+        for (int index = 0; index < commandCount; index++) {
+            assertThat(client.readReply()).isEqualTo("+PONG");
+        }
+        drained.join();
+    }
+
+    @Test
     void explainsThatTheNodeHasNoClusterYet() throws IOException {
         server = new TestServer(new RespSettings(() -> Passwords.NONE, 10, 1 << 20, Duration.ofMillis(50)));
         Client client = server.connect();

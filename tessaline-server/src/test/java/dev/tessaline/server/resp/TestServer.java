@@ -20,6 +20,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -36,6 +37,7 @@ public final class TestServer implements AutoCloseable, Clock, PeerReachability 
     private final List<Client> clients = new ArrayList<>();
     final MemoryService service = new MemoryService(loops.getDataLoops().getFirst());
     private final AtomicLong clockOffsetNanos = new AtomicLong();
+    private volatile OptionalLong stopTimeNanos = OptionalLong.empty();
     final RespServer server;
     final InetSocketAddress address;
     volatile Set<NodeAddress> disconnectedPeers = Set.of();
@@ -59,6 +61,11 @@ public final class TestServer implements AutoCloseable, Clock, PeerReachability 
     void startServing(TestClusterView cluster) {
         runOnControlLoop(() -> server.startServing(
                 cluster, this, cluster.getMembers().getFirst().id(), List.of(service)));
+    }
+
+    /** Makes the server's clock move only by {@link #advanceClock}. */
+    void stopClock() {
+        stopTimeNanos = OptionalLong.of(System.nanoTime());
     }
 
     void advanceClock(Duration duration) {
@@ -100,7 +107,7 @@ public final class TestServer implements AutoCloseable, Clock, PeerReachability 
 
     @Override
     public long getTimeNanos() {
-        return System.nanoTime() + clockOffsetNanos.get();
+        return stopTimeNanos.orElseGet(System::nanoTime) + clockOffsetNanos.get();
     }
 
     @Override

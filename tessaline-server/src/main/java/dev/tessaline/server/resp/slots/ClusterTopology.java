@@ -30,10 +30,6 @@ public final class ClusterTopology {
         this.local = local;
     }
 
-    SlotMap getSlotMap() {
-        return slotMap;
-    }
-
     public Reply getLocalId() {
         return Reply.ofText(formatId(local));
     }

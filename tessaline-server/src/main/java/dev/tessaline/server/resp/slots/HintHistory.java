@@ -4,26 +4,36 @@ import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeId;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The slots that recent slot maps assigned to this node. Immutable. Bit 0 of a map mask stands for the newest map. */
 public final class HintHistory {
-    static final HintHistory EMPTY = new HintHistory(new char[KeyTokens.SLOT_COUNT], List.of(), 0, null);
+    static final HintHistory EMPTY = new HintHistory(new char[KeyTokens.SLOT_COUNT], List.of(), 0, null, false, false);
 
     private static final int MAP_COUNT = Character.SIZE;
 
     private final char[] mapMaskBySlot;
     private final List<Double> evidenceBitsByMap;
     private final int version;
-    private final @Nullable SlotMap redirectMap;
+    private final @Nullable SlotMap newestMap;
+    private final boolean hasLocalSlots;
+    private final boolean settled;
 
     private HintHistory(
-            char[] mapMaskBySlot, List<Double> evidenceBitsByMap, int version, @Nullable SlotMap redirectMap) {
+            char[] mapMaskBySlot,
+            List<Double> evidenceBitsByMap,
+            int version,
+            @Nullable SlotMap newestMap,
+            boolean hasLocalSlots,
+            boolean settled) {
         this.mapMaskBySlot = mapMaskBySlot;
         this.evidenceBitsByMap = evidenceBitsByMap;
         this.version = version;
-        this.redirectMap = redirectMap;
+        this.newestMap = newestMap;
+        this.hasLocalSlots = hasLocalSlots;
+        this.settled = settled;
     }
 
     /** Adds the newest map and forgets the oldest. */
@@ -42,19 +52,35 @@ public final class HintHistory {
                         .limit(MAP_COUNT)
                         .toList(),
                 version + 1,
-                null);
+                slotMap,
+                localSlotCount > 0,
+                false);
     }
 
-    /** {@code slotMap} is the newest map once every node is likely to have it, and null until then. */
-    HintHistory withRedirectMap(@Nullable SlotMap slotMap) {
-        return new HintHistory(mapMaskBySlot, evidenceBitsByMap, version, slotMap);
+    /** The newest map is settled once every node is likely to have it. */
+    HintHistory withSettled(boolean newValue) {
+        return new HintHistory(mapMaskBySlot, evidenceBitsByMap, version, newestMap, hasLocalSlots, newValue);
     }
 
-    /** Returns the other node that serves {@code slot}, or null if it is this node's or redirects have not begun. */
-    public @Nullable NodeAddress findNewNode(int slot) {
-        return redirectMap != null && (mapMaskBySlot[slot] & 1) == 0
-                ? redirectMap.getNode(slot).address()
-                : null;
+    public boolean isLocal(int slot) {
+        return (mapMaskBySlot[slot] & 1) != 0;
+    }
+
+    public boolean hasLocalSlots() {
+        return hasLocalSlots;
+    }
+
+    /** Returns whether all nodes are likely to name another node for {@code slot}. */
+    public boolean hasMoved(int slot) {
+        return settled && !isLocal(slot);
+    }
+
+    public NodeAddress getAddress(int slot) {
+        return getSlotMap().getNode(slot).address();
+    }
+
+    SlotMap getSlotMap() {
+        return Objects.requireNonNull(newestMap);
     }
 
     /** Returns whether any recent map assigned {@code slot} to this node. */
@@ -63,7 +89,7 @@ public final class HintHistory {
     }
 
     /** Returns the number of maps added so far. */
-    int getVersion() {
+    public int getVersion() {
         return version;
     }
 

@@ -1,13 +1,9 @@
 package dev.tessaline.server.resp.slots;
 
-import dev.tessaline.core.ring.NodeAddress;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether one connection needs MOVED. Confined to that connection's loop.
+ * Decides whether one connection can follow MOVED. Confined to that connection's loop.
  *
  * <p>Cluster clients reload their slot map only on MOVED, and plain clients fail on it. Neither says which kind it is, and
  * cluster clients load the map over a separate connection. But they differ in the keys that they send: those of a
@@ -15,22 +11,18 @@ import org.jspecify.annotations.Nullable;
  * unbroken run of such keys that chance would produce with a probability below 2^-32, or 2^-64 if an earlier run was
  * broken. Slots are counted by blocks that are longer than a node's runs of slots, so that neither repeated keys nor keys
  * in SCAN order add evidence.
- *
- * <p>Such a connection is redirected for a few of the slots that have moved. All other keys are served as usual.
  */
 public final class RedirectPolicy {
     private static final int FIRST_RUN_EVIDENCE_BITS = 32;
     private static final int LATER_RUN_EVIDENCE_BITS = 64;
-    private static final int SLOTS_PER_BLOCK = 64;
-    /** redis-py reloads its map only on every fifth redirect. */
-    private static final int MAX_REDIRECTED_SLOTS = 8;
-
+    static final int SLOTS_PER_BLOCK = 64;
     private static final int ALL_MAPS = -1;
 
     private final BitSet visitedBlocks = new BitSet();
-    private final List<Integer> redirectedSlots = new ArrayList<>();
+    private final NodeSubsetDetector subsetDetector = new NodeSubsetDetector();
     private boolean enabled = true;
     private boolean followsSlotMap;
+    private boolean jedis;
     private int requiredEvidenceBits = FIRST_RUN_EVIDENCE_BITS;
     private int historyVersion;
     /** The maps that are consistent with every key of the current run. */
@@ -45,22 +37,19 @@ public final class RedirectPolicy {
         if (enabled && !followsSlotMap) {
             adoptHistory(history);
             gatherEvidence(history, slot, history.getMapMask(slot));
+            followsSlotMap |= subsetDetector.observeSlot(history.getSlotMap(), slot);
         }
-        return canRedirect();
-    }
-
-    public boolean canRedirect() {
         return enabled && followsSlotMap;
     }
 
-    /** Returns where to redirect a command on {@code slot}, or null to answer it here. */
-    public @Nullable NodeAddress findRedirect(HintHistory history, int slot) {
-        if (!canRedirect()) {
-            return null;
-        }
-        adoptHistory(history);
-        NodeAddress target = history.findNewNode(slot);
-        return target != null && selectForRedirect(slot) ? target : null;
+    /** Records the library that {@code CLIENT SETINFO} names. */
+    public void setLibraryName(String name) {
+        jedis = name.startsWith("jedis");
+    }
+
+    /** A pipeline of Jedis throws on MOVED, and does not reload its map. */
+    public boolean canRedirectPipeline() {
+        return !jedis;
     }
 
     private void adoptHistory(HintHistory history) {
@@ -71,7 +60,7 @@ public final class RedirectPolicy {
             mapMask <<= Math.min(history.getVersion() - historyVersion, Integer.SIZE - 1);
         }
         historyVersion = history.getVersion();
-        redirectedSlots.clear();
+        subsetDetector.reset();
     }
 
     private void gatherEvidence(HintHistory history, int slot, int slotMapMask) {
@@ -84,12 +73,5 @@ public final class RedirectPolicy {
             visitedBlocks.set(slot / SLOTS_PER_BLOCK);
             followsSlotMap = visitedBlocks.cardinality() * history.getEvidenceBits(mapMask) >= requiredEvidenceBits;
         }
-    }
-
-    private boolean selectForRedirect(int slot) {
-        if (!redirectedSlots.contains(slot) && redirectedSlots.size() < MAX_REDIRECTED_SLOTS) {
-            redirectedSlots.add(slot);
-        }
-        return redirectedSlots.contains(slot);
     }
 }

@@ -89,8 +89,8 @@ public final class SlotHints {
         stopping = true;
         settlingTimer.cancel();
         topology = null;
-        SlotMap slotMap = getTopology().getSlotMap();
-        history = history.withRedirectMap(slotMap);
+        getTopology();
+        history = history.withSettled(true);
     }
 
     /** Passes the present topology to {@code action}, after a probe of its nodes unless one has just ended. */
@@ -143,7 +143,7 @@ public final class SlotHints {
         if (!current.equals(inputs) || isExcludingUpMember()) {
             inputs = current;
             topology = null;
-            history = history.withRedirectMap(null);
+            history = history.withSettled(false);
             scheduleRedirects();
         }
     }
@@ -178,12 +178,12 @@ public final class SlotHints {
     }
 
     private void enableRedirects() {
-        SlotMap slotMap = getTopology().getSlotMap();
+        getTopology();
         if (isExcludingUpMember()) {
             // Other nodes may not share this map, and would send a redirected client back.
             scheduleRedirects();
         } else {
-            history = history.withRedirectMap(slotMap);
+            history = history.withSettled(true);
         }
     }
 

@@ -5,6 +5,7 @@ import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.TokenMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,9 +26,11 @@ public final class SlotMap {
     private static final int MAX_RUN_BONUS_SLOTS = 12;
 
     private final List<Member> nodeBySlot;
+    private final Map<NodeId, Integer> slotCounts = new HashMap<>();
 
     private SlotMap(List<Member> nodeBySlot) {
         this.nodeBySlot = nodeBySlot;
+        nodeBySlot.forEach(node -> slotCounts.merge(node.id(), 1, Integer::sum));
     }
 
     /** Consecutive slots, both bounds included, that have the same node. */
@@ -81,6 +84,15 @@ public final class SlotMap {
 
     Member getNode(int slot) {
         return nodeBySlot.get(slot);
+    }
+
+    int getSlotCount(NodeId node) {
+        return slotCounts.getOrDefault(node, 0);
+    }
+
+    /** Returns the number of nodes that have a slot. */
+    int getNodeCount() {
+        return slotCounts.size();
     }
 
     List<Run> getRuns() {

@@ -17,9 +17,9 @@ class RedirectPolicyTest {
     private static final SlotMap OLD_MAP = SlotMapTest.computeSlotMap(CLUSTER);
     private static final SlotMap NEW_MAP = SlotMapTest.computeSlotMap(new TestClusterView(4));
     private static final HintHistory BEFORE_JOIN =
-            HintHistory.EMPTY.withMap(OLD_MAP, LOCAL).withRedirectMap(OLD_MAP);
+            HintHistory.EMPTY.withMap(OLD_MAP, LOCAL).withSettled(true);
     private static final HintHistory UNSETTLED = BEFORE_JOIN.withMap(NEW_MAP, LOCAL);
-    private static final HintHistory AFTER_JOIN = UNSETTLED.withRedirectMap(NEW_MAP);
+    private static final HintHistory AFTER_JOIN = UNSETTLED.withSettled(true);
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final RedirectPolicy policy = new RedirectPolicy();
@@ -32,8 +32,8 @@ class RedirectPolicyTest {
                 .isEmpty();
         List<Integer> slots = findRedirectedSlots(policy, AFTER_JOIN, chooseLocalSlots(OLD_MAP, 1000));
         assertThat(slots)
-                .hasSize(8)
-                .allSatisfy(slot -> assertThat(policy.findRedirect(AFTER_JOIN, slot))
+                .isNotEmpty()
+                .allSatisfy(slot -> assertThat(AFTER_JOIN.getAddress(slot))
                         .isEqualTo(NEW_MAP.getNode(slot).address())
                         .isNotEqualTo(CLUSTER.getMember(LOCAL).address()));
         assertThat(findRedirectedSlots(policy, AFTER_JOIN, chooseLocalSlots(NEW_MAP, 1000)))
@@ -44,6 +44,16 @@ class RedirectPolicyTest {
     void redirectsANewConnectionOfSuchAClient() {
         assertThat(findRedirectedSlots(policy, AFTER_JOIN, chooseLocalSlots(OLD_MAP, 40)))
                 .isNotEmpty();
+    }
+
+    @Test
+    void redirectsANewConnectionThatAlsoGetsTheSlotsOfALostNode() {
+        IntStream slots = random.ints(0, KeyTokens.SLOT_COUNT)
+                .filter(slot ->
+                        !OLD_MAP.getNode(slot).equals(CLUSTER.getMembers().getLast()))
+                .limit(200);
+
+        assertThat(findRedirectedSlots(policy, BEFORE_JOIN, slots)).isNotEmpty();
     }
 
     @Test
@@ -94,7 +104,7 @@ class RedirectPolicyTest {
     }
 
     private static List<Integer> findRedirectedSlots(RedirectPolicy policy, HintHistory history, IntStream slots) {
-        return slots.filter(slot -> policy.observeSlot(history, slot) && policy.findRedirect(history, slot) != null)
+        return slots.filter(slot -> policy.observeSlot(history, slot) && history.hasMoved(slot))
                 .distinct()
                 .boxed()
                 .toList();

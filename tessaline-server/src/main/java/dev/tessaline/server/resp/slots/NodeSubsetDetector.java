@@ -1,0 +1,48 @@
+package dev.tessaline.server.resp.slots;
+
+import dev.tessaline.core.ring.KeyTokens;
+import dev.tessaline.core.ring.NodeId;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Recognizes a connection whose keys belong to only a few nodes of one map. That is a cluster client that has lost some nodes and
+ * sends their slots anywhere. Confined to the connection's loop.
+ */
+final class NodeSubsetDetector {
+    private static final int REQUIRED_EVIDENCE_BITS = 40;
+    private static final int MAX_NODE_COUNT = 8;
+    private static final int MAX_SLOT_COUNT = KeyTokens.SLOT_COUNT * 7 / 8;
+    /** Keys in SCAN order are close to their predecessors, and add no evidence. */
+    private static final int MIN_SLOT_DISTANCE = 1024;
+
+    private final Set<NodeId> nodes = new HashSet<>();
+    private final BitSet visitedBlocks = new BitSet();
+    private int slotCount;
+    private int previousSlot;
+
+    void reset() {
+        nodes.clear();
+        visitedBlocks.clear();
+        slotCount = 0;
+    }
+
+    /** Returns whether chance would produce the slots since the last reset with a probability below 2^-40. */
+    boolean observeSlot(SlotMap slotMap, int slot) {
+        if (nodes.size() > MAX_NODE_COUNT || slotCount > MAX_SLOT_COUNT) {
+            return false;
+        }
+        NodeId node = slotMap.getNode(slot).id();
+        if (nodes.add(node)) {
+            slotCount += slotMap.getSlotCount(node);
+        }
+        if (Math.abs(slot - previousSlot) >= MIN_SLOT_DISTANCE) {
+            visitedBlocks.set(slot / RedirectPolicy.SLOTS_PER_BLOCK);
+        }
+        previousSlot = slot;
+        double subsetCount = Math.pow(slotMap.getNodeCount(), nodes.size());
+        double probability = Math.pow((double) slotCount / KeyTokens.SLOT_COUNT, visitedBlocks.cardinality());
+        return subsetCount * probability < Math.scalb(1.0, -REQUIRED_EVIDENCE_BITS);
+    }
+}
