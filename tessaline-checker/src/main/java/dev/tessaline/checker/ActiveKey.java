@@ -14,12 +14,13 @@ import org.jspecify.annotations.Nullable;
  * comparison.
  */
 final class ActiveKey {
-    /** The settled value of a key in {@link InitialState#UNKNOWN}. */
-    static final int UNKNOWN = -2;
-
     private static final int MIN_SWEEP_ZONE_COUNT = 4;
 
     private int settledValueId;
+    private int certainValueId;
+    private int pendingMutationCount;
+    private boolean mutationsOverlap;
+    private boolean hasUncertainMutation;
     private @Nullable RegisterWindow window;
     private @Nullable Operation oldestPending;
     private @Nullable Operation newestPending;
@@ -27,6 +28,7 @@ final class ActiveKey {
 
     ActiveKey(int settledValueId) {
         this.settledValueId = settledValueId;
+        this.certainValueId = settledValueId;
     }
 
     /** Returns whether {@link #getSettledValueId} is all there is to know about the key. */
@@ -38,7 +40,24 @@ final class ActiveKey {
         return settledValueId;
     }
 
+    /** Returns the value that the key holds now in every linearization, or {@link KeyStates#AMBIGUOUS} if that is not evident. */
+    int getCertainValueId() {
+        return certainValueId;
+    }
+
+    /** Records that the write of {@code valueId}, which was not refused, has taken effect by {@code tick}. */
+    void recordEffect(int valueId, long tick) {
+        Zone zone = window == null ? null : window.findValue(valueId);
+        if (zone != null) {
+            zone.addOperation(zone.firstStart, tick);
+        }
+    }
+
     void begin(Operation operation) {
+        if (!operation.getType().isRead()) {
+            mutationsOverlap = pendingMutationCount++ > 0;
+            certainValueId = KeyStates.AMBIGUOUS;
+        }
         operation.previous = newestPending;
         if (newestPending == null) {
             oldestPending = operation;
@@ -56,6 +75,13 @@ final class ActiveKey {
     @Nullable
     Anomaly complete(Operation operation, Outcome outcome, int valueId, long endTick) {
         unlink(operation);
+        if (!operation.getType().isRead()) {
+            pendingMutationCount--;
+            hasUncertainMutation |= outcome == Outcome.UNCERTAIN;
+            if (outcome == Outcome.OK && !mutationsOverlap && !hasUncertainMutation) {
+                certainValueId = operation.getValueId();
+            }
+        }
         Anomaly anomaly = switch (operation.getType()) {
             case READ, FINAL_READ -> outcome == Outcome.OK ? recordRead(operation, valueId, endTick) : null;
             case WRITE -> recordWrite(requireNonNull(operation.zone), outcome, endTick);
@@ -97,9 +123,15 @@ final class ActiveKey {
         if (openWindow.isDeleted()) {
             return new Anomaly(Kind.REVIVED_KEY, "value %d was read after the key was deleted".formatted(valueId));
         }
-        return new Anomaly(
-                finalRead ? Kind.LOST_WRITE : Kind.STALE_READ,
-                "value %d was read after it was replaced".formatted(valueId));
+        return describeOutdatedRead(read, valueId);
+    }
+
+    static Anomaly describeOutdatedRead(Operation read, int valueId) {
+        return valueId == ABSENT
+                ? RegisterWindow.UNEXPLAINED_ABSENCE
+                : new Anomaly(
+                        read.getType() == OperationType.FINAL_READ ? Kind.LOST_WRITE : Kind.STALE_READ,
+                        "value %d was read after it was replaced".formatted(valueId));
     }
 
     private @Nullable Anomaly recordWrite(Zone zone, Outcome outcome, long endTick) {
@@ -143,7 +175,7 @@ final class ActiveKey {
 
     private RegisterWindow openWindow() {
         if (window == null) {
-            window = settledValueId == UNKNOWN
+            window = settledValueId == KeyStates.UNKNOWN
                     ? RegisterWindow.startingUnknown()
                     : RegisterWindow.startingWith(settledValueId);
         }

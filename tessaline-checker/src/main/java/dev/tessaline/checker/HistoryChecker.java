@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * }
  *
  * <p>Real-time order is the order of the calls to this class; the clock only labels reports. Memory is 8 bytes per key,
- * plus the operations that overlap a pending one, plus the uncertain writes that nobody has read. A key is reported at
+ * plus the operations that overlap a pending one, the uncertain writes that nobody has read, and a bit per refused write. A key is reported at
  * most once.
  */
 public final class HistoryChecker {
@@ -35,9 +35,14 @@ public final class HistoryChecker {
     public static final int CORRUPT = Integer.MAX_VALUE;
 
     private static final int MAX_STRIPE_COUNT = 1024;
+    /** Consecutive keys share a lock, which then stays in the cache of a thread that writes them in turn. */
+    private static final int KEYS_PER_BLOCK = 128;
+
     private static final int MAX_RETAINED_VIOLATION_COUNT = 100;
 
     private final int keyCount;
+    private final boolean optimistic;
+    private final KeyStates states;
     private final KeyStripe[] stripes;
     private final LongSupplier clockNanos;
     private final @Nullable Consumer<HistoryEvent> listener;
@@ -54,15 +59,34 @@ public final class HistoryChecker {
             InitialState initialState,
             LongSupplier clockNanos,
             @Nullable Consumer<HistoryEvent> listener) {
+        this(keyCount, initialState, clockNanos, listener, false);
+    }
+
+    private HistoryChecker(
+            int keyCount,
+            InitialState initialState,
+            LongSupplier clockNanos,
+            @Nullable Consumer<HistoryEvent> listener,
+            boolean optimistic) {
         if (keyCount < 1) {
             throw new IllegalArgumentException("keyCount must be positive, got " + keyCount);
         }
         this.keyCount = keyCount;
         this.clockNanos = clockNanos;
         this.listener = listener;
-        int stripeCount = Math.min(keyCount, MAX_STRIPE_COUNT);
-        this.stripes = new KeyStripe[stripeCount];
-        Arrays.setAll(stripes, _ -> new KeyStripe(keyCount, stripeCount, initialState, this::addViolation));
+        this.optimistic = optimistic;
+        this.states = new KeyStates(keyCount, initialState);
+        this.stripes = new KeyStripe[Math.min(Math.ceilDiv(keyCount, KEYS_PER_BLOCK), MAX_STRIPE_COUNT)];
+        Arrays.setAll(stripes, _ -> new KeyStripe(states, this::addViolation));
+    }
+
+    /**
+     * Creates a checker for a history without deletes. It is as exact, but a read takes no lock if it returns the value that its
+     * key certainly held at its start: it can be linearized at that instant, and so constrains no other operation.
+     */
+    public static HistoryChecker createWithoutDeletes(
+            int keyCount, InitialState initialState, LongSupplier clockNanos) {
+        return new HistoryChecker(keyCount, initialState, clockNanos, null, true);
     }
 
     /**
@@ -74,7 +98,18 @@ public final class HistoryChecker {
         if (key < 0 || key >= keyCount) {
             throw new IllegalArgumentException("key must be in [0, %d), got %d".formatted(keyCount, key));
         }
-        KeyStripe stripe = stripes[key % stripes.length];
+        if (optimistic && type == OperationType.DELETE) {
+            throw new IllegalArgumentException("type must not be DELETE in a checker from createWithoutDeletes");
+        }
+        if (optimistic && type.isRead()) {
+            long state = states.getState(key);
+            if (KeyStates.getValueId(state) >= ABSENT) {
+                Operation read = new Operation(key, type, ABSENT, Operation.OPTIMISTIC);
+                read.startState = state;
+                return read;
+            }
+        }
+        KeyStripe stripe = getStripe(key);
         synchronized (stripe) {
             Operation operation = stripe.begin(type, key);
             publishEvent(operation, null, operation.getValueId(), target);
@@ -88,7 +123,13 @@ public final class HistoryChecker {
             throw new IllegalArgumentException(
                     "expected a read and valueId >= -1, got %s and %d".formatted(read.getType(), valueId));
         }
-        recordReply(read, Outcome.OK, valueId, "");
+        if (read.startTick == Operation.OPTIMISTIC
+                && !read.completed
+                && valueId == KeyStates.getValueId(read.startState)) {
+            read.completed = true;
+        } else {
+            recordReply(read, Outcome.OK, valueId, "");
+        }
     }
 
     /** Records the outcome of a write or delete, or the failure of a read. */
@@ -124,7 +165,7 @@ public final class HistoryChecker {
     }
 
     private void recordReply(Operation operation, Outcome outcome, int valueId, String detail) {
-        KeyStripe stripe = stripes[operation.getKey() % stripes.length];
+        KeyStripe stripe = getStripe(operation.getKey());
         synchronized (stripe) {
             if (operation.completed) {
                 throw new IllegalStateException(
@@ -132,8 +173,16 @@ public final class HistoryChecker {
             }
             operation.completed = true;
             publishEvent(operation, outcome, valueId, detail);
-            stripe.complete(operation, outcome, valueId);
+            if (operation.startTick != Operation.OPTIMISTIC) {
+                stripe.complete(operation, outcome, valueId);
+            } else if (outcome == Outcome.OK) {
+                stripe.completeOptimisticRead(operation, valueId);
+            }
         }
+    }
+
+    private KeyStripe getStripe(int key) {
+        return stripes[key / KEYS_PER_BLOCK % MAX_STRIPE_COUNT];
     }
 
     private void publishEvent(Operation operation, @Nullable Outcome outcome, int valueId, String detail) {

@@ -3,52 +3,37 @@ package dev.tessaline.checker;
 import static dev.tessaline.checker.HistoryChecker.ABSENT;
 
 import dev.tessaline.checker.Violation.Kind;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The keys that are equal modulo the stripe count. A settled key takes 8 bytes. {@link HistoryChecker} holds the
- * stripe's monitor during every call.
- */
+/** The keys that share one lock. {@link HistoryChecker} holds the stripe's monitor during every call. */
 final class KeyStripe {
-    /** The settled value of a key that is no longer checked, because it has a violation or the history has ended. */
-    private static final int UNCHECKED = -3;
-
-    /** Older refused writes are still detected when read, but are classified as stale reads. */
-    private static final int MAX_REFUSED_WRITE_COUNT = 256;
-
-    private record WriteId(int key, int valueId) {}
-
-    private final int stripeCount;
-    private final int[] settledValueIds;
-    private final int[] lastValueIds;
+    private final KeyStates states;
     private final ObjIntConsumer<Anomaly> anomalyListener;
     private final Map<Integer, ActiveKey> activeKeys = new HashMap<>();
-    private final SequencedSet<WriteId> refusedWrites = new LinkedHashSet<>();
+    private final Map<Integer, BitSet> refusedValueIds = new HashMap<>();
     private long tick;
+    private boolean finished;
 
-    KeyStripe(int keyCount, int stripeCount, InitialState initialState, ObjIntConsumer<Anomaly> anomalyListener) {
-        this.stripeCount = stripeCount;
-        this.settledValueIds = new int[Math.ceilDiv(keyCount, stripeCount)];
-        this.lastValueIds = new int[settledValueIds.length];
+    KeyStripe(KeyStates states, ObjIntConsumer<Anomaly> anomalyListener) {
+        this.states = states;
         this.anomalyListener = anomalyListener;
-        Arrays.fill(settledValueIds, initialState == InitialState.ABSENT ? ABSENT : ActiveKey.UNKNOWN);
     }
 
     Operation begin(OperationType type, int key) {
-        int index = key / stripeCount;
-        int valueId = type == OperationType.WRITE ? ++lastValueIds[index] : ABSENT;
-        Operation operation = new Operation(key, type, valueId, ++tick);
-        if (settledValueIds[index] != UNCHECKED) {
-            activeKeys
-                    .computeIfAbsent(key, _ -> new ActiveKey(settledValueIds[index]))
-                    .begin(operation);
+        long state = states.getState(key);
+        int lastValueId = KeyStates.getLastValueId(state) + (type == OperationType.WRITE ? 1 : 0);
+        Operation operation = new Operation(key, type, type == OperationType.WRITE ? lastValueId : ABSENT, ++tick);
+        int valueId = KeyStates.UNCHECKED;
+        if (KeyStates.getValueId(state) != KeyStates.UNCHECKED && !finished) {
+            ActiveKey activeKey = activeKeys.computeIfAbsent(key, _ -> new ActiveKey(KeyStates.getValueId(state)));
+            activeKey.begin(operation);
+            valueId = activeKey.getCertainValueId();
         }
+        states.setState(key, lastValueId, valueId);
         return operation;
     }
 
@@ -59,18 +44,35 @@ final class KeyStripe {
             return;
         }
         if (operation.getType() == OperationType.WRITE && outcome == Outcome.REFUSED) {
-            refusedWrites.add(new WriteId(key, valueId));
-            if (refusedWrites.size() > MAX_REFUSED_WRITE_COUNT) {
-                refusedWrites.removeFirst();
-            }
+            refusedValueIds.computeIfAbsent(key, _ -> new BitSet()).set(valueId);
         }
         Anomaly anomaly = activeKey.complete(operation, outcome, valueId, ++tick);
         if (anomaly != null) {
-            Anomaly invalidValue = operation.getType().isRead() ? findInvalidValue(key, valueId) : null;
-            anomalyListener.accept(invalidValue != null ? invalidValue : anomaly, key);
-            deactivate(key, UNCHECKED);
+            reportAnomaly(operation, valueId, anomaly);
         } else if (activeKey.isSettled()) {
-            deactivate(key, activeKey.getSettledValueId());
+            activeKeys.remove(key);
+            setValueId(key, activeKey.getSettledValueId());
+        } else {
+            setValueId(key, activeKey.getCertainValueId());
+        }
+    }
+
+    /**
+     * Checks an optimistic read that did not return the value that its key held at its start. Without deletes, it must have
+     * returned a write that began during the read, and then says exactly what an acknowledgement of that write would.
+     */
+    void completeOptimisticRead(Operation read, int valueId) {
+        int key = read.getKey();
+        if (finished || KeyStates.getValueId(states.getState(key)) == KeyStates.UNCHECKED) {
+            return;
+        }
+        if (valueId <= KeyStates.getLastValueId(read.startState) || findInvalidValue(key, valueId) != null) {
+            reportAnomaly(read, valueId, ActiveKey.describeOutdatedRead(read, valueId));
+            return;
+        }
+        ActiveKey activeKey = activeKeys.get(key);
+        if (activeKey != null) {
+            activeKey.recordEffect(valueId, ++tick);
         }
     }
 
@@ -82,23 +84,31 @@ final class KeyStripe {
             }
         });
         activeKeys.clear();
-        Arrays.fill(settledValueIds, UNCHECKED);
+        finished = true;
+    }
+
+    private void reportAnomaly(Operation operation, int valueId, Anomaly anomaly) {
+        int key = operation.getKey();
+        Anomaly invalidValue = operation.getType().isRead() ? findInvalidValue(key, valueId) : null;
+        anomalyListener.accept(invalidValue != null ? invalidValue : anomaly, key);
+        activeKeys.remove(key);
+        setValueId(key, KeyStates.UNCHECKED);
     }
 
     private @Nullable Anomaly findInvalidValue(int key, int valueId) {
-        if (valueId > lastValueIds[key / stripeCount]) {
+        if (valueId > KeyStates.getLastValueId(states.getState(key))) {
             String value = valueId == HistoryChecker.CORRUPT ? "a corrupt value" : "value " + valueId;
             return new Anomaly(Kind.UNKNOWN_VALUE, "a read returned %s, which no client wrote".formatted(value));
         }
-        if (refusedWrites.contains(new WriteId(key, valueId))) {
+        BitSet refused = refusedValueIds.get(key);
+        if (refused != null && valueId != ABSENT && refused.get(valueId)) {
             return new Anomaly(
                     Kind.REFUSED_WRITE_APPLIED, "value %d was read after its write was refused".formatted(valueId));
         }
         return null;
     }
 
-    private void deactivate(int key, int settledValueId) {
-        settledValueIds[key / stripeCount] = settledValueId;
-        activeKeys.remove(key);
+    private void setValueId(int key, int valueId) {
+        states.setState(key, KeyStates.getLastValueId(states.getState(key)), valueId);
     }
 }

@@ -4,11 +4,17 @@ import org.jspecify.annotations.Nullable;
 
 /** A call that {@link HistoryChecker#begin} recorded. Its mutable fields are guarded by the lock of its key. */
 public final class Operation {
+    /** The {@code startTick} of a read that took no lock and is not among the pending operations of its key. */
+    static final long OPTIMISTIC = 0;
+
     private final int key;
     private final OperationType type;
     private final int valueId;
 
     final long startTick;
+    /** For an optimistic read, the entry of its key in {@link KeyStates} at its start. */
+    long startState;
+
     boolean completed;
     /** The zone of the value that a WRITE stores. */
     @Nullable

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * the value's zone. Everything before that point is final and is discarded, which bounds the memory.
  */
 final class RegisterWindow {
+    static final Anomaly UNEXPLAINED_ABSENCE =
+            new Anomaly(Kind.LOST_WRITE, "a read found the key absent, and no delete explains it");
+
     private static final Comparator<Zone> BY_DEADLINE = Comparator.comparingLong(zone -> zone.earliestEnd);
 
     private final List<Zone> zones = new ArrayList<>(4);
@@ -171,7 +174,7 @@ final class RegisterWindow {
             }
             case ABSENT_READ -> {
                 if (!absent && lastAbsentTick < zone.latestStart && !consumeDelete(index, tick)) {
-                    return new Anomaly(Kind.LOST_WRITE, "a read found the key absent, and no delete explains it");
+                    return UNEXPLAINED_ABSENCE;
                 }
             }
         }

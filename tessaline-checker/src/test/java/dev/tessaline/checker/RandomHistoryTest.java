@@ -20,6 +20,33 @@ class RandomHistoryTest {
         assertThat(rejectedCount).isBetween(SEED_COUNT / 5, SEED_COUNT * 4 / 5);
     }
 
+    @Test
+    void agreesWithBruteForceSearchWhenReadsTakeNoLock() {
+        int rejectedCount = 0;
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            InitialState initialState = seed % 4 == 0 ? InitialState.UNKNOWN : InitialState.ABSENT;
+            History history = new History();
+            runWithoutDeletes(seed, new HistoryChecker(1, initialState, () -> 0, history));
+
+            List<Violation> violations =
+                    runWithoutDeletes(seed, HistoryChecker.createWithoutDeletes(1, initialState, () -> 0));
+
+            assertThat(violations.isEmpty())
+                    .as("seed %d: %s", seed, violations)
+                    .isEqualTo(BruteForceSearch.isLinearizable(history.getEvents(), initialState));
+            rejectedCount += violations.size();
+        }
+        assertThat(rejectedCount).isBetween(SEED_COUNT / 5, SEED_COUNT * 4 / 5);
+    }
+
+    private static List<Violation> runWithoutDeletes(int seed, HistoryChecker checker) {
+        SplittableRandom random = new SplittableRandom(seed);
+        new RandomRegisterClients(random, checker, HistoryChecker.ABSENT, 0.1)
+                .disableDeletes()
+                .run(random.nextInt(2, 24), random.nextInt(1, 7), random.nextInt(3));
+        return checker.finish();
+    }
+
     private static boolean compareVerdicts(int seed) {
         SplittableRandom random = new SplittableRandom(seed);
         InitialState initialState = random.nextInt(4) == 0 ? InitialState.UNKNOWN : InitialState.ABSENT;

@@ -19,7 +19,7 @@ final class RandomRegisterClients {
     private final SplittableRandom random;
     private final HistoryChecker checker;
     private final double defectProbability;
-    private final double deleteProbability;
+    private double deleteProbability;
     private final List<Call> pending = new ArrayList<>();
     private final List<Call> delayedWrites = new ArrayList<>();
     private int valueId;
@@ -32,6 +32,11 @@ final class RandomRegisterClients {
         this.valueId = initialValueId;
         this.defectProbability = defectProbability;
         this.deleteProbability = random.nextDouble(0.6);
+    }
+
+    RandomRegisterClients disableDeletes() {
+        deleteProbability = 0;
+        return this;
     }
 
     /** Runs until {@code operationCount} calls have begun and at most {@code finalPendingCount} remain pending. */

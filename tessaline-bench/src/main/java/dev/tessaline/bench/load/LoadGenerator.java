@@ -39,6 +39,7 @@ public final class LoadGenerator implements AutoCloseable {
     private final Workload workload;
     private final Consumer<PhaseResult> phaseListener;
     private final LoadStatistics statistics = new LoadStatistics();
+    private final int sweepMaxInFlightCount;
     private final HistoryChecker checker;
     private final EventLoopGroup loops;
     private final ScheduledExecutorService sampler =
@@ -50,11 +51,16 @@ public final class LoadGenerator implements AutoCloseable {
     public LoadGenerator(Driver driver, Workload workload, LoadSettings settings) {
         this.workload = workload;
         this.phaseListener = settings.phaseListener();
-        this.checker = new HistoryChecker(
-                workload.getTotalKeyCount(),
-                InitialState.UNKNOWN,
-                statistics::getElapsedNanos,
-                settings.historyListener());
+        this.sweepMaxInFlightCount = SWEEP_MAX_IN_FLIGHT_COUNT
+                * (int) Math.max(1, settings.flushInterval().toMillis());
+        this.checker = workload.deleteFraction() == 0 && settings.historyListener() == null
+                ? HistoryChecker.createWithoutDeletes(
+                        workload.getTotalKeyCount(), InitialState.UNKNOWN, statistics::getElapsedNanos)
+                : new HistoryChecker(
+                        workload.getTotalKeyCount(),
+                        InitialState.UNKNOWN,
+                        statistics::getElapsedNanos,
+                        settings.historyListener());
         this.loops = new MultiThreadIoEventLoopGroup(
                 settings.threadCount(), new DefaultThreadFactory("load", true), EpollIoHandler.newFactory());
         // The run id is independent of the seed: values left by an earlier run must not pass for this run's.
@@ -64,14 +70,22 @@ public final class LoadGenerator implements AutoCloseable {
             EventLoop loop = loops.next();
             Driver.Session session = CompletableFuture.supplyAsync(() -> driver.openSession(loop), loop)
                     .join();
-            contexts.add(
-                    new LoadWorker.Context(loop, session, random.split(), checker, codec, statistics.createRecorder()));
+            contexts.add(new LoadWorker.Context(
+                    loop,
+                    session,
+                    random.split(),
+                    checker,
+                    codec,
+                    statistics.createRecorder(),
+                    settings.flushInterval().toNanos()));
             int firstWriteKey = computeShareStart(workload.keyCount(), index, settings.threadCount());
             workloadSources.add(new WorkloadSource(workload, random.split(), firstWriteKey));
         }
         long intervalNanos = settings.timelineInterval().toNanos();
-        var _ = sampler.scheduleAtFixedRate(
-                statistics::endInterval, intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
+        // Intervals end at multiples of their length in Unix time, so that the timelines of several hosts can be
+        // merged.
+        long delayNanos = intervalNanos - System.currentTimeMillis() * 1_000_000 % intervalNanos;
+        var _ = sampler.scheduleAtFixedRate(statistics::endInterval, delayNanos, intervalNanos, TimeUnit.NANOSECONDS);
     }
 
     public Workload getWorkload() {
@@ -113,7 +127,8 @@ public final class LoadGenerator implements AutoCloseable {
     /** Starts the workload in the background, until {@link #stopLoad}. */
     public void startLoad(Pacing pacing) {
         int threadCount = contexts.size();
-        long requestSizeBytes = (long) workload.valueSizeBytes() * workload.keysPerRead();
+        double meanKeyCount = workloadSources.getFirst().getMeanKeyCount();
+        long requestSizeBytes = Math.round(workload.valueSizeBytes() * meanKeyCount);
         int openLoopLimit = Math.clamp(
                 OPEN_LOOP_MAX_IN_FLIGHT_BYTES / requestSizeBytes, threadCount, OPEN_LOOP_MAX_IN_FLIGHT_COUNT);
         statistics.beginPhase();
@@ -122,7 +137,7 @@ public final class LoadGenerator implements AutoCloseable {
                 new LoadWorker(
                         contexts.get(index),
                         workloadSources.get(index),
-                        1e9 * threadCount / rate,
+                        1e9 * threadCount * meanKeyCount / rate,
                         openLoopLimit / threadCount);
             case Pacing.ClosedLoop(int concurrency) ->
                 new LoadWorker(contexts.get(index), workloadSources.get(index), 0, (concurrency + index) / threadCount);
@@ -143,6 +158,10 @@ public final class LoadGenerator implements AutoCloseable {
         return endPhase(phaseName);
     }
 
+    public Timeline getTimeline() {
+        return new Timeline(statistics.getTimeline());
+    }
+
     public List<Violation> getViolations() {
         return checker.getViolations();
     }
@@ -153,6 +172,7 @@ public final class LoadGenerator implements AutoCloseable {
         List<PhaseResult> phases = statistics.getPhases();
         return new LoadReport(
                 workload,
+                statistics.getOriginUnixSeconds(),
                 phases.stream().mapToLong(phase -> phase.all().count()).sum(),
                 phases.stream().mapToLong(PhaseResult::failureCount).sum(),
                 checker.getViolationCount(),
@@ -188,8 +208,7 @@ public final class LoadGenerator implements AutoCloseable {
     /** Returns the number of keys for which the operation never succeeded. */
     private int sweepInterval(OperationType type, int firstKey, int keyCount, int valueSizeBytes) {
         int threadCount = contexts.size();
-        int inFlightCount =
-                Math.clamp(SWEEP_MAX_IN_FLIGHT_BYTES / valueSizeBytes, threadCount, SWEEP_MAX_IN_FLIGHT_COUNT);
+        int inFlightCount = Math.clamp(SWEEP_MAX_IN_FLIGHT_BYTES / valueSizeBytes, threadCount, sweepMaxInFlightCount);
         List<KeySweepSource> sources = IntStream.range(0, threadCount)
                 .mapToObj(index -> new KeySweepSource(
                         type,

@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 /** Everything that one {@link LoadGenerator} measured and checked. {@code violations} holds the first 100. */
 public record LoadReport(
         Workload workload,
+        double startUnixSeconds,
         long requestCount,
         long failureCount,
         long violationCount,

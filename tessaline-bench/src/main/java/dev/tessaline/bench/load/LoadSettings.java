@@ -13,16 +13,28 @@ import org.jspecify.annotations.Nullable;
  * @param seed determines the sequence of keys and request types
  * @param historyListener receives every call and reply, if not null
  * @param phaseListener receives each phase when it ends
+ * @param flushInterval if not zero, each thread sends only this often, and so in fewer packets
  */
 public record LoadSettings(
         int threadCount,
         long seed,
         Duration timelineInterval,
         @Nullable Consumer<HistoryEvent> historyListener,
-        Consumer<PhaseResult> phaseListener) {
+        Consumer<PhaseResult> phaseListener,
+        Duration flushInterval) {
     public LoadSettings {
         Arguments.checkRange("threadCount", threadCount, 1, 1024);
         Arguments.checkRange("timelineInterval in milliseconds", timelineInterval.toMillis(), 10L, 3_600_000L);
+        Arguments.checkRange("flushInterval in microseconds", flushInterval.toNanos() / 1000, 0L, 1_000_000L);
+    }
+
+    public LoadSettings(
+            int threadCount,
+            long seed,
+            Duration timelineInterval,
+            @Nullable Consumer<HistoryEvent> historyListener,
+            Consumer<PhaseResult> phaseListener) {
+        this(threadCount, seed, timelineInterval, historyListener, phaseListener, Duration.ZERO);
     }
 
     /** Returns settings with a random seed that print each phase and record no history. */

@@ -22,18 +22,20 @@ final class LoadStatistics {
         private final SingleWriterRecorder reads = new SingleWriterRecorder(FAILURE_MICROS, SIGNIFICANT_DIGITS);
         private final SingleWriterRecorder writes = new SingleWriterRecorder(FAILURE_MICROS, SIGNIFICANT_DIGITS);
 
-        void recordSuccess(OperationType type, long latencyNanos) {
-            (type.isRead() ? reads : writes).recordValue(Math.clamp(latencyNanos / 1000, 0, FAILURE_MICROS));
+        void recordSuccess(OperationType type, int keyCount, long latencyNanos) {
+            (type.isRead() ? reads : writes)
+                    .recordValueWithCount(Math.clamp(latencyNanos / 1000, 0, FAILURE_MICROS), keyCount);
         }
 
-        void recordFailure(OperationType type, String failure, long latencyNanos) {
+        void recordFailure(Request request, String failure, long latencyNanos) {
             maxFailureNanos.accumulateAndGet(latencyNanos, Math::max);
-            (type.isRead() ? reads : writes).recordValue(FAILURE_MICROS);
-            newFailures.computeIfAbsent(failure, _ -> new LongAdder()).increment();
+            (request.getType().isRead() ? reads : writes).recordValueWithCount(FAILURE_MICROS, request.getKeyCount());
+            newFailures.computeIfAbsent(failure, _ -> new LongAdder()).add(request.getKeyCount());
         }
     }
 
     private final long originNanos = System.nanoTime();
+    private final double originUnixSeconds = System.currentTimeMillis() / 1e3;
     private final Map<String, LongAdder> newFailures = new ConcurrentHashMap<>();
     private final AtomicLong maxFailureNanos = new AtomicLong();
     private final List<ThreadRecorder> recorders = new ArrayList<>();
@@ -44,14 +46,19 @@ final class LoadStatistics {
     private final Histogram phaseReads = createHistogram();
     private final Histogram phaseWrites = createHistogram();
     private final Map<String, Long> phaseFailures = new TreeMap<>();
+    private final Map<String, Long> intervalFailures = new TreeMap<>();
     private LongSupplier serverCpuNanos = () -> 0;
-    private long intervalFailureCount;
+    private CpuTimes phaseStartCpuTimes = CpuTimes.read();
     private long phaseStartNanos;
     private long phaseStartServerCpuNanos;
     private long phaseStartClientCpuNanos;
 
     long getElapsedNanos() {
         return System.nanoTime() - originNanos;
+    }
+
+    double getOriginUnixSeconds() {
+        return originUnixSeconds;
     }
 
     synchronized ThreadRecorder createRecorder() {
@@ -70,6 +77,7 @@ final class LoadStatistics {
         phaseStartNanos = getElapsedNanos();
         phaseStartServerCpuNanos = serverCpuNanos.getAsLong();
         phaseStartClientCpuNanos = getClientCpuNanos();
+        phaseStartCpuTimes = CpuTimes.read();
     }
 
     /** Ends the current phase and begins the next. */
@@ -93,17 +101,17 @@ final class LoadStatistics {
                 new TreeMap<>(phaseFailures),
                 maxFailureNanos.getAndSet(0) / 1e6,
                 (serverCpuNanos.getAsLong() - phaseStartServerCpuNanos) / 1e3 / Math.max(1, successCount),
-                (getClientCpuNanos() - phaseStartClientCpuNanos) / 1e3 / Math.max(1, successCount)));
+                (getClientCpuNanos() - phaseStartClientCpuNanos) / 1e3 / Math.max(1, successCount),
+                CpuTimes.read().computeStealPercent(phaseStartCpuTimes)));
         beginPhase();
         return phases.getLast();
     }
 
     synchronized void endInterval() {
         collectSamples();
-        timeline.add(
-                new TimelinePoint(getElapsedNanos() / 1e9, intervalFailureCount, LatencySummary.of(intervalLatency)));
+        timeline.add(TimelinePoint.of(getElapsedNanos() / 1e9, intervalFailures, intervalLatency));
         intervalLatency.reset();
-        intervalFailureCount = 0;
+        intervalFailures.clear();
     }
 
     synchronized List<PhaseResult> getPhases() {
@@ -123,7 +131,7 @@ final class LoadStatistics {
             long count = counter.sumThenReset();
             if (count > 0) {
                 phaseFailures.merge(failure, count, Long::sum);
-                intervalFailureCount += count;
+                intervalFailures.merge(failure, count, Long::sum);
             }
         });
     }
@@ -134,7 +142,7 @@ final class LoadStatistics {
         intervalLatency.add(sample);
     }
 
-    private static Histogram createHistogram() {
+    static Histogram createHistogram() {
         return new Histogram(FAILURE_MICROS, SIGNIFICANT_DIGITS);
     }
 

@@ -26,7 +26,8 @@ final class LoadWorker {
             RandomGenerator random,
             HistoryChecker checker,
             ValueCodec codec,
-            LoadStatistics.ThreadRecorder recorder) {}
+            LoadStatistics.ThreadRecorder recorder,
+            long flushIntervalNanos) {}
 
     private final Context context;
     private final RequestSource source;
@@ -59,7 +60,8 @@ final class LoadWorker {
         context.loop().execute(() -> {
             nextArrivalNanos = System.nanoTime();
             advanceArrival();
-            long tickNanos = isOpenLoop() ? OPEN_LOOP_TICK_NANOS : CLOSED_LOOP_TICK_NANOS;
+            long defaultTickNanos = isOpenLoop() ? OPEN_LOOP_TICK_NANOS : CLOSED_LOOP_TICK_NANOS;
+            long tickNanos = context.flushIntervalNanos() > 0 ? context.flushIntervalNanos() : defaultTickNanos;
             ticker = context.loop().scheduleWithFixedDelay(this::sendDueRequests, 0, tickNanos, TimeUnit.NANOSECONDS);
         });
     }
@@ -71,7 +73,7 @@ final class LoadWorker {
             sendDueRequests();
             for (; isOpenLoop() && nextArrivalNanos - stopNanos <= 0; advanceArrival()) {
                 Request unsent = Objects.requireNonNull(source.createRequest(this, nextArrivalNanos));
-                context.recorder().recordFailure(unsent.getType(), "BACKLOG at client", stopNanos - nextArrivalNanos);
+                context.recorder().recordFailure(unsent, "BACKLOG at client", stopNanos - nextArrivalNanos);
             }
             stopped = true;
             terminateIfIdle();
@@ -93,16 +95,26 @@ final class LoadWorker {
     }
 
     private void handleCompletion(Request request, long latencyNanos, @Nullable String failure) {
-        inFlightCount--;
         source.recordResult(request, request.getOutcome());
-        if (failure == null) {
-            context.recorder().recordSuccess(request.getType(), latencyNanos);
-        } else {
-            context.recorder().recordFailure(request.getType(), failure, latencyNanos);
+        int successfulKeyCount = failure == null ? request.getKeyCount() : 0;
+        if (failure != null) {
+            context.recorder().recordFailure(request, failure, latencyNanos);
+        }
+        Request.Split split = request.getSplit();
+        if (split != null) {
+            split.successfulKeyCount += successfulKeyCount;
+            if (--split.pendingPartCount > 0) {
+                return;
+            }
+            successfulKeyCount = split.successfulKeyCount;
+        }
+        inFlightCount--;
+        if (successfulKeyCount > 0) {
+            context.recorder().recordSuccess(request.getType(), successfulKeyCount, latencyNanos);
         }
         if (stopped) {
             terminateIfIdle();
-        } else if (failure == null && !isOpenLoop() && !sendScheduled) {
+        } else if (failure == null && !isOpenLoop() && !sendScheduled && context.flushIntervalNanos() == 0) {
             sendScheduled = true;
             context.loop().execute(this::sendDueRequests);
         }

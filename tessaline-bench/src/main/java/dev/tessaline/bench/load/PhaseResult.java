@@ -3,13 +3,14 @@ package dev.tessaline.bench.load;
 import java.util.Map;
 
 /**
- * The requests that completed during one named part of a run.
+ * The requests that completed during one named part of a run. Each key of an MGET counts as one request.
  *
  * @param startSeconds measured from the creation of the generator
  * @param requestsPerSecond successful requests only
  * @param failures counts by error category and node
  * @param maxFailureMillis the longest time that a request took to fail
  * @param serverCpuMicrosPerRequest 0 unless {@link LoadGenerator#measureServerCpu} was called
+ * @param stealPercent the share of the CPU time that this machine needed, and that its hypervisor withheld
  */
 public record PhaseResult(
         String name,
@@ -23,14 +24,15 @@ public record PhaseResult(
         Map<String, Long> failures,
         double maxFailureMillis,
         double serverCpuMicrosPerRequest,
-        double clientCpuMicrosPerRequest) {
+        double clientCpuMicrosPerRequest,
+        double stealPercent) {
 
     public boolean isP99Within(double limitMillis) {
         return reads.p99Millis() <= limitMillis && writes.p99Millis() <= limitMillis;
     }
 
     public String formatLine() {
-        String serverCpu = serverCpuMicrosPerRequest > 0 ? "server %.1f, ".formatted(serverCpuMicrosPerRequest) : "";
+        String serverCpu = serverCpuMicrosPerRequest > 0 ? "server %.2f, ".formatted(serverCpuMicrosPerRequest) : "";
         return "%-26s %6.1f s %,9.0f/s".formatted(name, durationSeconds, requestsPerSecond)
                 + " | ms: p50 %.2f, read p99 %.2f, write p99 %.2f, p99.9 %.2f, max %.0f"
                         .formatted(
@@ -39,7 +41,8 @@ public record PhaseResult(
                                 writes.p99Millis(),
                                 all.p999Millis(),
                                 all.maxMillis())
-                + " | CPU us/request: %sclient %.1f".formatted(serverCpu, clientCpuMicrosPerRequest)
+                + " | CPU us/request: %sclient %.2f | steal %.1f%%"
+                        .formatted(serverCpu, clientCpuMicrosPerRequest, stealPercent)
                 + " | failed %d%s".formatted(failureCount, failures.isEmpty() ? "" : " " + failures);
     }
 }

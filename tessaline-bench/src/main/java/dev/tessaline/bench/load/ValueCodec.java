@@ -3,9 +3,11 @@ package dev.tessaline.bench.load;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tessaline.checker.HistoryChecker;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -37,6 +39,8 @@ public final class ValueCodec {
     /** Far larger than a compression block, so that the values in one block do not overlap. */
     private static final int SLICE_OFFSET_COUNT = 1 << 22;
 
+    private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final Hasher64 HASHER = Hashing.xxh3_64();
 
     private final int runId;
@@ -76,46 +80,87 @@ public final class ValueCodec {
         return Integer.parseInt(key.substring(key.indexOf(':') + 1));
     }
 
+    int computeValueSize(int key, int valueId) {
+        return getSize(key, HASHER.hashIntIntIntToLong(runId, key, valueId));
+    }
+
     byte[] encodeValue(int key, int valueId) {
-        long hash = HASHER.hashIntIntIntToLong(runId, key, valueId);
-        byte[] value = Arrays.copyOf(
-                HEADER_TEMPLATE, (key < firstColdKey ? sizes : coldSizes)[Math.floorMod(hash, SIZE_TABLE_LENGTH)]);
-        writeHex(value, RUN_OFFSET, runId);
-        writeHex(value, KEY_OFFSET, key);
-        writeHex(value, VALUE_ID_OFFSET, valueId);
-        int sliceOffset = Math.floorMod(hash >>> Integer.SIZE, SLICE_OFFSET_COUNT);
-        System.arraycopy(telemetry, sliceOffset, value, BODY_OFFSET, value.length - BODY_OFFSET);
-        value[value.length - 1] = '}';
+        byte[] value = new byte[computeValueSize(key, valueId)];
+        writeValue(key, valueId, value, 0);
         return value;
+    }
+
+    void writeValue(int key, int valueId, byte[] target, int offset) {
+        long hash = HASHER.hashIntIntIntToLong(runId, key, valueId);
+        int length = getSize(key, hash);
+        System.arraycopy(HEADER_TEMPLATE, 0, target, offset, BODY_OFFSET);
+        LONGS.set(target, offset + RUN_OFFSET, formatHex(runId));
+        LONGS.set(target, offset + KEY_OFFSET, formatHex(key));
+        LONGS.set(target, offset + VALUE_ID_OFFSET, formatHex(valueId));
+        System.arraycopy(telemetry, getSliceOffset(hash), target, offset + BODY_OFFSET, length - BODY_OFFSET - 1);
+        target[offset + length - 1] = '}';
     }
 
     /** Returns the id of a value that was read from {@code key}, or ABSENT, PREEXISTING (another run) or CORRUPT. */
     int decodeValueId(int key, byte @Nullable [] value) {
-        if (value == null) {
-            return HistoryChecker.ABSENT;
-        }
-        if (value.length < MIN_SIZE_BYTES || readHex(value, KEY_OFFSET) != key) {
+        return value == null ? HistoryChecker.ABSENT : decodeValueId(key, value, 0, value.length);
+    }
+
+    int decodeValueId(int key, byte[] bytes, int offset, int length) {
+        if (length < MIN_SIZE_BYTES || readLong(bytes, offset + KEY_OFFSET) != formatHex(key)) {
             return HistoryChecker.CORRUPT;
         }
-        if (readHex(value, RUN_OFFSET) != runId) {
+        if (readLong(bytes, offset + RUN_OFFSET) != formatHex(runId)) {
             return HistoryChecker.PREEXISTING;
         }
-        int valueId = readHex(value, VALUE_ID_OFFSET);
-        return valueId > 0 && Arrays.equals(value, encodeValue(key, valueId)) ? valueId : HistoryChecker.CORRUPT;
+        long valueIdDigits = readLong(bytes, offset + VALUE_ID_OFFSET);
+        int valueId = parseHex(valueIdDigits);
+        long hash = HASHER.hashIntIntIntToLong(runId, key, valueId);
+        int sliceOffset = getSliceOffset(hash);
+        int lastIndex = offset + length - 1;
+        boolean intact = valueId > 0
+                && valueIdDigits == formatHex(valueId)
+                && length == getSize(key, hash)
+                && matchesHeader(bytes, offset, 0, RUN_OFFSET)
+                && matchesHeader(bytes, offset, VALUE_ID_OFFSET + HEX_DIGIT_COUNT, BODY_OFFSET)
+                && Arrays.equals(
+                        bytes,
+                        offset + BODY_OFFSET,
+                        lastIndex,
+                        telemetry,
+                        sliceOffset,
+                        sliceOffset + length - BODY_OFFSET - 1)
+                && bytes[lastIndex] == '}';
+        return intact ? valueId : HistoryChecker.CORRUPT;
     }
 
-    private static void writeHex(byte[] bytes, int offset, int number) {
-        for (int index = HEX_DIGIT_COUNT - 1, rest = number; index >= 0; index--, rest >>>= 4) {
-            bytes[offset + index] = (byte) HexFormat.of().toLowHexDigit(rest);
-        }
+    private int getSize(int key, long hash) {
+        return (key < firstColdKey ? sizes : coldSizes)[(int) hash & (SIZE_TABLE_LENGTH - 1)];
     }
 
-    private static int readHex(byte[] bytes, int offset) {
-        int number = 0;
-        for (int index = 0; index < HEX_DIGIT_COUNT; index++) {
-            number = (number << 4) | Character.digit(bytes[offset + index], 16);
-        }
-        return number;
+    private static int getSliceOffset(long hash) {
+        return (int) (hash >>> Integer.SIZE) & (SLICE_OFFSET_COUNT - 1);
+    }
+
+    private static boolean matchesHeader(byte[] bytes, int offset, int fromIndex, int toIndex) {
+        return Arrays.equals(bytes, offset + fromIndex, offset + toIndex, HEADER_TEMPLATE, fromIndex, toIndex);
+    }
+
+    private static long readLong(byte[] bytes, int offset) {
+        return (long) LONGS.get(bytes, offset);
+    }
+
+    /** Returns the eight lower-case hexadecimal digits of {@code number}, one in each byte. */
+    private static long formatHex(int number) {
+        long nibbles = Long.expand(Integer.toUnsignedLong(number), 0x0F * EACH_BYTE);
+        long letters = ((nibbles + 6 * EACH_BYTE) >>> 4) & EACH_BYTE;
+        return nibbles + '0' * EACH_BYTE + letters * ('a' - '0' - 10);
+    }
+
+    /** The inverse of {@link #formatHex}; the result for other bytes is unspecified. */
+    private static int parseHex(long digits) {
+        long letters = (digits >>> 6) & EACH_BYTE;
+        return (int) Long.compress(digits + 9 * letters, 0x0F * EACH_BYTE);
     }
 
     private static int[] sampleSizes(RandomGenerator random, int medianBytes, double sigma) {

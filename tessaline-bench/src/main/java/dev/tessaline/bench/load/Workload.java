@@ -14,6 +14,7 @@ import dev.tessaline.core.runtime.Arguments;
  * @param coldKeyCount additional keys that only the preload writes and only the read-back reads
  * @param unconfirmedReadFraction the share of reads that go to a key whose write is pending or uncertain
  * @param firstKeyNumber the number in the name of the first key
+ * @param mgetFraction the share of read keys that are read by MGETs of 20 to 100 keys
  */
 public record Workload(
         int keyCount,
@@ -28,7 +29,11 @@ public record Workload(
         int coldKeyCount,
         int coldValueSizeBytes,
         double unconfirmedReadFraction,
-        int firstKeyNumber) {
+        int firstKeyNumber,
+        double mgetFraction) {
+    static final int MIN_MGET_KEY_COUNT = 20;
+    static final int MAX_MGET_KEY_COUNT = 100;
+
     private static final int MAX_KEY_COUNT = 1_000_000_000;
 
     public Workload {
@@ -39,6 +44,7 @@ public record Workload(
         Arguments.checkRange("valueSizeBytes", valueSizeBytes, ValueCodec.MIN_SIZE_BYTES, ValueCodec.MAX_SIZE_BYTES);
         Arguments.checkRange("valueSizeSigma", valueSizeSigma, 0.0, 3.0);
         Arguments.checkRange("keysPerRead", keysPerRead, 1, 10_000);
+        Arguments.checkRange("mgetFraction", mgetFraction, 0.0, 1.0);
         Arguments.checkRange("hotKeyFraction", hotKeyFraction, 0.0, 1.0);
         Arguments.checkRange("unconfirmedReadFraction", unconfirmedReadFraction, 0.0, 1.0);
         Arguments.checkRange("hotKeyCount", hotKeyCount, 1, keyCount);
@@ -47,6 +53,38 @@ public record Workload(
         Arguments.checkRange("coldKeyCount", coldKeyCount, 0, MAX_KEY_COUNT);
         Arguments.checkRange(
                 "coldValueSizeBytes", coldValueSizeBytes, ValueCodec.MIN_SIZE_BYTES, ValueCodec.MAX_SIZE_BYTES);
+    }
+
+    /** Creates a workload whose reads all have {@code keysPerRead} keys. */
+    public Workload(
+            int keyCount,
+            double writeFraction,
+            double deleteFraction,
+            double zipfExponent,
+            int valueSizeBytes,
+            double valueSizeSigma,
+            int keysPerRead,
+            double hotKeyFraction,
+            int hotKeyCount,
+            int coldKeyCount,
+            int coldValueSizeBytes,
+            double unconfirmedReadFraction,
+            int firstKeyNumber) {
+        this(
+                keyCount,
+                writeFraction,
+                deleteFraction,
+                zipfExponent,
+                valueSizeBytes,
+                valueSizeSigma,
+                keysPerRead,
+                hotKeyFraction,
+                hotKeyCount,
+                coldKeyCount,
+                coldValueSizeBytes,
+                unconfirmedReadFraction,
+                firstKeyNumber,
+                0);
     }
 
     /** Returns the {@code fleet} workload: 1 write to 2 reads, Zipf 0.99, values of about 512 bytes. */

@@ -25,6 +25,12 @@ public final class WorkloadOptions {
     @Option(names = "--keys-per-read", paramLabel = "COUNT", description = "More than 1 makes each read an MGET.")
     int keysPerRead;
 
+    @Option(
+            names = "--mget-fraction",
+            paramLabel = "F",
+            description = "Share of read keys that MGETs of 20 to 100 keys read.")
+    double mgetFraction;
+
     @Option(names = "--hot-key-fraction", paramLabel = "F", description = "Share of requests for the hot keys.")
     double hotKeyFraction;
 
@@ -58,6 +64,7 @@ public final class WorkloadOptions {
         valueSizeSigma = defaults.valueSizeSigma();
         keysPerRead = defaults.keysPerRead();
         hotKeyFraction = defaults.hotKeyFraction();
+        mgetFraction = defaults.mgetFraction();
         hotKeyCount = defaults.hotKeyCount();
         coldKeyCount = defaults.coldKeyCount();
         coldValueSizeBytes = defaults.coldValueSizeBytes();
@@ -78,6 +85,7 @@ public final class WorkloadOptions {
                 coldKeyCount,
                 coldValueSizeBytes,
                 unconfirmedReadFraction,
-                firstKeyNumber);
+                firstKeyNumber,
+                mgetFraction);
     }
 }

@@ -15,6 +15,9 @@ final class WorkloadSource implements RequestSource {
     private final RandomGenerator random;
     private final DiscreteSampler rankSampler;
     private final UnconfirmedKeys unconfirmedKeys = new UnconfirmedKeys();
+    private final double writeProbability;
+    private final double mgetProbability;
+    private final double meanKeyCount;
     private int nextWriteKey;
 
     WorkloadSource(Workload workload, RandomGenerator random, int firstWriteKey) {
@@ -23,11 +26,26 @@ final class WorkloadSource implements RequestSource {
         this.rankSampler =
                 RejectionInversionZipfSampler.of(random::nextLong, workload.keyCount(), workload.zipfExponent());
         this.nextWriteKey = firstWriteKey;
+        double readKeyWeight = (1 - workload.writeFraction()) * workload.keysPerRead();
+        double mgetWeight = readKeyWeight
+                * workload.mgetFraction()
+                * 2
+                / (Workload.MIN_MGET_KEY_COUNT + Workload.MAX_MGET_KEY_COUNT);
+        double totalWeight = 1 - (1 - workload.writeFraction()) * workload.mgetFraction() + mgetWeight;
+        this.writeProbability = workload.writeFraction() / totalWeight;
+        this.mgetProbability = mgetWeight / totalWeight;
+        this.meanKeyCount = (workload.writeFraction() + readKeyWeight) / totalWeight;
+    }
+
+    /** Returns the mean number of keys in a request. */
+    double getMeanKeyCount() {
+        return meanKeyCount;
     }
 
     @Override
     public Request createRequest(LoadWorker worker, long intendedNanos) {
-        if (random.nextDouble() < workload.writeFraction()) {
+        double draw = random.nextDouble();
+        if (draw < writeProbability) {
             OperationType type =
                     random.nextDouble() < workload.deleteFraction() ? OperationType.DELETE : OperationType.WRITE;
             int key = chooseWriteKey();
@@ -36,7 +54,10 @@ final class WorkloadSource implements RequestSource {
             }
             return new Request(worker, type, new int[] {key}, intendedNanos);
         }
-        int[] keys = new int[workload.keysPerRead()];
+        int[] keys = new int
+                [draw < writeProbability + mgetProbability
+                        ? random.nextInt(Workload.MIN_MGET_KEY_COUNT, Workload.MAX_MGET_KEY_COUNT + 1)
+                        : workload.keysPerRead()];
         for (int index = 0; index < keys.length; index++) {
             int key = chooseReadKey();
             keys[index] = random.nextDouble() < workload.unconfirmedReadFraction()

@@ -39,6 +39,13 @@ public final class RunOptions {
     @Option(names = "--interval", paramLabel = "MILLIS", description = "Resolution of the latency timeline.")
     long intervalMillis = 1000;
 
+    @Option(
+            names = "--flush-interval",
+            paramLabel = "MILLIS",
+            description =
+                    "Each thread sends this often. With 0, an open loop sends every 0.5 ms and a closed loop at once.")
+    double flushIntervalMillis;
+
     @Option(names = "--json", paramLabel = "FILE", description = "Write the phases, timeline and violations as JSON.")
     @Nullable
     Path jsonPath;
@@ -82,7 +89,8 @@ public final class RunOptions {
                                 seed,
                                 Duration.ofMillis(intervalMillis),
                                 history,
-                                LoadSettings::printPhase))) {
+                                LoadSettings::printPhase,
+                                Duration.ofNanos(Math.round(flushIntervalMillis * 1e6))))) {
             LoadReport report;
             try {
                 script.run(generator);

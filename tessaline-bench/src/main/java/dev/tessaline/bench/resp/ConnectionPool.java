@@ -1,7 +1,5 @@
 package dev.tessaline.bench.resp;
 
-import dev.tessaline.bench.load.Request;
-import dev.tessaline.checker.Outcome;
 import dev.tessaline.core.ring.NodeAddress;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
@@ -21,7 +19,7 @@ final class ConnectionPool {
     private final String target;
     private final RespSettings settings;
     private final List<RespConnection> connections = new ArrayList<>();
-    private final Queue<Request> waitingRequests = new ArrayDeque<>();
+    private final Queue<RequestCommand> waitingRequests = new ArrayDeque<>();
     private long nextConnectNanos = System.nanoTime();
     private int nextIndex;
 
@@ -32,8 +30,8 @@ final class ConnectionPool {
         this.settings = settings;
     }
 
-    void enqueue(Request request) {
-        waitingRequests.add(request);
+    void enqueue(RequestCommand command) {
+        waitingRequests.add(command);
     }
 
     /** Transmits as many waiting requests as the connections have capacity for. */
@@ -61,9 +59,9 @@ final class ConnectionPool {
 
     private void sendWaitingRequests(RespConnection connection, int maxPendingCount) {
         while (connection.isReady() && connection.getPendingCount() < maxPendingCount && !waitingRequests.isEmpty()) {
-            Request request = waitingRequests.remove();
-            request.begin(target);
-            RequestCommands.sendRequest(request, connection);
+            RequestCommand command = waitingRequests.remove();
+            command.beginAttempt(target);
+            connection.send(command);
         }
         connection.flush();
     }
@@ -83,9 +81,9 @@ final class ConnectionPool {
 
     private void failWaitingRequests() {
         while (!waitingRequests.isEmpty()) {
-            Request request = waitingRequests.remove();
-            request.begin(target);
-            request.fail(Outcome.REFUSED, "UNREACHABLE the request was not sent");
+            RequestCommand command = waitingRequests.remove();
+            command.beginAttempt(target);
+            command.handleReply(new RespReply.Failure("UNREACHABLE the request was not sent"));
         }
     }
 }

@@ -3,22 +3,19 @@ package dev.tessaline.bench.resp;
 import dev.tessaline.core.ring.NodeAddress;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.handler.codec.ByteToMessageDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
-import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,10 +23,8 @@ import org.jspecify.annotations.Nullable;
  * out, the outstanding commands get a synthetic {@code DISCONNECTED} or {@code TIMEOUT} error. Confined to its event
  * loop.
  */
-final class RespConnection extends ByteToMessageDecoder {
+final class RespConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private static final long TIMEOUT_CHECK_MILLIS = 250;
-    private static final int INITIAL_BUFFER_BYTES = 16 << 10;
-    private static final int CRLF = ('\r' << 8) | '\n';
 
     private enum State {
         CONNECTING,
@@ -37,15 +32,19 @@ final class RespConnection extends ByteToMessageDecoder {
         CLOSED
     }
 
-    private record PendingCommand(long sendNanos, Consumer<RespReply> handler) {}
+    /** {@code commandCount} includes the commands of all earlier flushes. */
+    private record Flush(long sendNanos, long commandCount) {}
 
     private final RespSettings settings;
     private final Runnable capacityListener;
-    private final Queue<PendingCommand> pendingCommands = new ArrayDeque<>();
+    private final Queue<ReplyHandler> pendingHandlers = new ArrayDeque<>();
+    private final Queue<Flush> flushes = new ArrayDeque<>();
+    private final CommandBuffer output = new CommandBuffer();
+    private final ByteBuf input = Unpooled.buffer();
     private State state = State.CONNECTING;
     private String closeReason = "DISCONNECTED the server closed the connection";
     private @Nullable Channel channel;
-    private @Nullable ByteBuf output;
+    private long replyCount;
 
     private RespConnection(RespSettings settings, Runnable capacityListener) {
         this.settings = settings;
@@ -72,37 +71,27 @@ final class RespConnection extends ByteToMessageDecoder {
     }
 
     int getPendingCount() {
-        return pendingCommands.size();
-    }
-
-    void sendText(Consumer<RespReply> handler, String... arguments) {
-        send(
-                handler,
-                Stream.of(arguments)
-                        .map(text -> text.getBytes(StandardCharsets.UTF_8))
-                        .toArray(byte[][]::new));
+        return pendingHandlers.size();
     }
 
     /** Buffers a command until {@link #flush}. */
-    void send(Consumer<RespReply> handler, byte[]... arguments) {
-        if (output == null) {
-            output = Objects.requireNonNull(channel).alloc().directBuffer(INITIAL_BUFFER_BYTES);
+    void sendText(ReplyHandler handler, String... arguments) {
+        output.beginCommand(arguments.length);
+        for (String argument : arguments) {
+            output.writeArgument(argument.getBytes(StandardCharsets.UTF_8));
         }
-        writeDecimal(output.writeByte('*'), arguments.length).writeShort(CRLF);
-        for (byte[] argument : arguments) {
-            writeDecimal(output.writeByte('$'), argument.length)
-                    .writeShort(CRLF)
-                    .writeBytes(argument)
-                    .writeShort(CRLF);
-        }
-        pendingCommands.add(new PendingCommand(System.nanoTime(), handler));
+        pendingHandlers.add(handler);
+    }
+
+    void send(RequestCommand command) {
+        command.writeTo(output);
+        pendingHandlers.add(command);
     }
 
     void flush() {
-        ByteBuf buffer = output;
-        if (buffer != null && channel != null) {
-            output = null;
-            var _ = channel.writeAndFlush(buffer, channel.voidPromise());
+        if (!output.isEmpty() && channel != null && state != State.CLOSED) {
+            flushes.add(new Flush(System.nanoTime(), replyCount + pendingHandlers.size()));
+            var _ = channel.writeAndFlush(output.drain(channel.alloc()), channel.voidPromise());
         }
     }
 
@@ -112,31 +101,44 @@ final class RespConnection extends ByteToMessageDecoder {
         }
         state = State.CLOSED;
         closeReason = reason;
-        if (output != null) {
-            output.release();
-            output = null;
-        }
         if (channel != null) {
             var _ = channel.close();
         }
-        while (!pendingCommands.isEmpty()) {
-            pendingCommands.remove().handler().accept(new RespReply.Failure(reason));
+        RespReply failure = new RespReply.Failure(reason);
+        while (!pendingHandlers.isEmpty()) {
+            pendingHandlers.remove().handleReply(failure);
         }
         capacityListener.run();
     }
 
     @Override
-    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
-        while (state != State.CLOSED) {
-            RespReply reply = RespReply.decode(input.markReaderIndex(), 0);
-            if (reply == null) {
-                input.resetReaderIndex();
-                capacityListener.run();
-                return;
-            }
-            pendingCommands.remove().handler().accept(reply);
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf received) {
+        if (state == State.CLOSED) {
+            return;
         }
-        input.skipBytes(input.readableBytes());
+        input.discardReadBytes().writeBytes(received);
+        while (state != State.CLOSED && input.isReadable() && consumeReply()) {
+            replyCount++;
+        }
+        capacityListener.run();
+    }
+
+    /** Returns false if the next reply is incomplete. */
+    private boolean consumeReply() {
+        int offset = input.readerIndex();
+        int length = pendingHandlers.element().measureExpectedReply(input);
+        if (length > 0) {
+            input.skipBytes(length);
+            pendingHandlers.remove().handleExpectedReply(input.array(), offset);
+            return true;
+        }
+        RespReply reply = length < 0 ? null : RespReply.decode(input, 0);
+        if (reply == null) {
+            input.readerIndex(offset);
+            return false;
+        }
+        pendingHandlers.remove().handleReply(reply);
+        return true;
     }
 
     @Override
@@ -179,8 +181,10 @@ final class RespConnection extends ByteToMessageDecoder {
         if (password != null) {
             sendText(this::closeOnFailure, "AUTH", password);
         }
-        // The driver polls the slot map and needs no MOVED. The reply is ignored, so that Redis can be measured too.
-        sendText(_ -> {}, "CLIENT", "NO-REDIRECT", "ON");
+        if (!settings.followsRedirects()) {
+            // The reply is ignored, so that Redis can be measured too.
+            sendText(_ -> {}, "CLIENT", "NO-REDIRECT", "ON");
+        }
         sendText(this::finishHandshake, "PING");
         flush();
     }
@@ -199,14 +203,11 @@ final class RespConnection extends ByteToMessageDecoder {
     }
 
     private void closeIfTimedOut() {
-        PendingCommand oldest = pendingCommands.peek();
+        flushes.removeIf(flush -> flush.commandCount() <= replyCount);
+        Flush oldest = flushes.peek();
         if (oldest != null
                 && System.nanoTime() - oldest.sendNanos() > settings.timeout().toNanos()) {
             close("TIMEOUT no reply within %d ms".formatted(settings.timeout().toMillis()));
         }
-    }
-
-    private static ByteBuf writeDecimal(ByteBuf buffer, int number) {
-        return (number < 10 ? buffer : writeDecimal(buffer, number / 10)).writeByte('0' + number % 10);
     }
 }

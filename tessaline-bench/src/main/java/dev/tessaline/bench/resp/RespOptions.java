@@ -32,6 +32,17 @@ public final class RespOptions {
     @Nullable
     String password;
 
+    @Option(
+            names = "--split-mgets",
+            description = "Send each key of an MGET to its own node, as a cluster client does.")
+    boolean splitsMgets;
+
+    @Option(
+            names = "--setnewer-ttl",
+            paramLabel = "SECONDS",
+            description = "Write with SETNEWER and this time to live, which must outlast the run; 0 writes with SET.")
+    long reportTimeToLiveSeconds;
+
     public RespOptions(RespSettings defaults) {
         routing = defaults.routing();
         connectionsPerThread = defaults.connectionsPerThread();
@@ -41,6 +52,12 @@ public final class RespOptions {
 
     public RespSettings toSettings() {
         return new RespSettings(
-                routing, connectionsPerThread, pipelineDepth, Duration.ofSeconds(timeoutSeconds), password);
+                routing,
+                connectionsPerThread,
+                pipelineDepth,
+                Duration.ofSeconds(timeoutSeconds),
+                password,
+                splitsMgets,
+                Duration.ofSeconds(reportTimeToLiveSeconds));
     }
 }

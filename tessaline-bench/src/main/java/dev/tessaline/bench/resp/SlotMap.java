@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** The result of CLUSTER SLOTS. Immutable. */
 final class SlotMap {
@@ -30,9 +31,14 @@ final class SlotMap {
         return new SlotMap(nodesBySlot);
     }
 
-    /** Returns the nodes of a key's slot, the preferred one first. */
-    List<NodeAddress> getNodes(byte[] key) {
-        return nodesBySlot.get(KeyTokens.computeSlot(key));
+    /** Returns the nodes of a slot, the preferred one first. */
+    List<NodeAddress> getNodes(int slot) {
+        return nodesBySlot.get(slot);
+    }
+
+    /** Returns every node, with repetitions. */
+    Stream<NodeAddress> streamNodes() {
+        return nodesBySlot.stream().flatMap(List::stream);
     }
 
     private static NodeAddress parseAddress(RespReply node) {

@@ -8,7 +8,10 @@ import dev.tessaline.checker.HistoryEvent;
 import dev.tessaline.checker.Violation;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.IntSummaryStatistics;
+import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,10 +39,38 @@ class LoadGeneratorTest {
         History stored = new History();
         assertThat(HistoryFile.checkFile(path, stored)).isEmpty();
         PhaseResult load = report.getWorkloadPhases().getFirst();
-        long operationCount = 500 + load.writes().count() + 3 * load.reads().count();
+        long operationCount = 500 + load.writes().count() + load.reads().count();
         assertThat((long) stored.getEvents().size())
                 .isEqualTo(2 * operationCount)
                 .isGreaterThan(1000);
+    }
+
+    @Test
+    void readsTheGivenShareOfKeysByMget() {
+        Workload workload = new Workload(1000, 1.0 / 3, 0, 0.99, 100, 0, 1, 0, 1, 0, 100, 0, 0, 0.2);
+        WorkloadSource source = new WorkloadSource(workload, new SplittableRandom(1), 0);
+        int requestCount = 500_000;
+        double writeCount = 0;
+        double getCount = 0;
+        IntSummaryStatistics mgets = new IntSummaryStatistics();
+
+        for (int index = 0; index < requestCount; index++) {
+            Request request = source.createRequest(null, 0);
+            if (request.getKeyCount() > 1) {
+                mgets.accept(request.getKeyCount());
+            } else if (request.getType().isRead()) {
+                getCount++;
+            } else {
+                writeCount++;
+            }
+        }
+
+        double readKeyCount = getCount + mgets.getSum();
+        assertThat(mgets.getSum() / readKeyCount).isBetween(0.19, 0.21);
+        assertThat(readKeyCount / writeCount).isBetween(1.96, 2.04);
+        assertThat(List.of(mgets.getMin(), mgets.getMax())).containsExactly(20, 100);
+        assertThat((readKeyCount + writeCount) / requestCount / source.getMeanKeyCount())
+                .isBetween(0.99, 1.01);
     }
 
     @Test

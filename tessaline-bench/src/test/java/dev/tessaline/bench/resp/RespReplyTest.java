@@ -21,7 +21,7 @@ class RespReplyTest {
                     .isNull();
         }
         SlotMap slotMap = SlotMap.parse(RespReply.decode(Unpooled.wrappedBuffer(SLOTS), 0));
-        assertThat(slotMap.getNodes(new byte[] {'k'})).containsExactly(new NodeAddress("10.0.0.1", 7379));
+        assertThat(slotMap.getNodes(16_383)).containsExactly(new NodeAddress("10.0.0.1", 7379));
     }
 
     @Test
@@ -39,6 +39,19 @@ class RespReplyTest {
             }
         }
         assertThat(rejectedCount).isBetween(1000, 19_000);
+    }
+
+    @Test
+    void measuresValuesOnlyWhenCompleteAndOfTheExpectedShape() {
+        byte[] reply = "*3\r\n$2\r\n\r\n\r\n$-1\r\n$0\r\n\r\n".getBytes(StandardCharsets.US_ASCII);
+        for (int limit = 0; limit < reply.length; limit++) {
+            assertThat(ValueReplies.measureReply(reply, 0, limit, 3)).isEqualTo(ValueReplies.INCOMPLETE);
+        }
+        assertThat(ValueReplies.measureReply(reply, 0, reply.length, 3)).isEqualTo(reply.length);
+        assertThat(ValueReplies.measureReply(reply, 4, reply.length, 1)).isEqualTo(8);
+        assertThat(ValueReplies.measureReply(reply, 0, reply.length, 2)).isEqualTo(ValueReplies.OTHER_SHAPE);
+        assertThat(ValueReplies.measureReply(reply, 0, reply.length, 1)).isEqualTo(ValueReplies.OTHER_SHAPE);
+        assertThat(ValueReplies.measureReply(SLOTS, 4, SLOTS.length, 3)).isEqualTo(ValueReplies.OTHER_SHAPE);
     }
 
     @Test
