@@ -41,6 +41,13 @@ final class ScenarioCommand extends FaultTestCommand {
     @Option(names = "--warm-up", paramLabel = "SECONDS", description = "Load before the first scenario.")
     int warmUpSeconds;
 
+    @Option(
+            names = "--upgrade-through",
+            paramLabel = "FILE",
+            description =
+                    "The bin/tessaline of a release that `upgrade` installs on every node before this build; repeatable.")
+    List<String> intermediateLaunchers = new ArrayList<>();
+
     ScenarioCommand() {
         super(Workload.createFleet(100_000), RespSettings.DEFAULT.withRouting(RespSettings.Routing.LISTED_SLOTS));
     }
@@ -71,7 +78,10 @@ final class ScenarioCommand extends FaultTestCommand {
             generator.warmUp(pacing, Duration.ofSeconds(warmUpSeconds));
         }
         ScenarioRunner.Settings settings = new ScenarioRunner.Settings(
-                pacing, Duration.ofSeconds(holdSeconds), Duration.ofSeconds(settleTimeoutSeconds));
+                pacing,
+                Duration.ofSeconds(holdSeconds),
+                Duration.ofSeconds(settleTimeoutSeconds),
+                intermediateLaunchers);
         return new ScenarioRunner(settings, testbed, driver, generator).runScenarios(scenarios);
     }
 }

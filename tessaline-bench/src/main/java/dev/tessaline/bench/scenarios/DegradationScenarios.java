@@ -63,10 +63,17 @@ final class DegradationScenarios {
         cluster.waitUntilSettled(timeout);
     }
 
-    /** Restarts each node with this build. After each, clients use all nodes, so both releases coordinate. */
-    void upgradeEachNode() throws IOException, InterruptedException {
+    void upgradeCluster(List<String> intermediateLaunchers) throws IOException, InterruptedException {
+        for (String launcher : intermediateLaunchers) {
+            upgradeEachNode(launcher);
+        }
+        upgradeEachNode(Commands.getLauncher());
+    }
+
+    /** Restarts each node with {@code launcher}. After each, clients use all nodes, so both releases coordinate. */
+    private void upgradeEachNode(String launcher) throws IOException, InterruptedException {
         for (NodeProcess node : cluster.getNodes()) {
-            node.setLauncher(Commands.getLauncher());
+            node.setLauncher(launcher);
             restartNode(node, "upgrade of " + node);
             load.avoidNodes(List.of());
             load.hold();

@@ -14,15 +14,18 @@ public final class ScenarioRunner {
     private final CrashScenarios crashes;
     private final MembershipScenarios membership;
     private final DegradationScenarios degradations;
+    private final List<String> intermediateLaunchers;
 
     /**
      * How each scenario runs.
      *
      * @param holdDuration the length of each phase in which nothing changes, such as the time that a node stays down
      */
-    public record Settings(Pacing pacing, Duration holdDuration, Duration settleTimeout) {}
+    public record Settings(
+            Pacing pacing, Duration holdDuration, Duration settleTimeout, List<String> intermediateLaunchers) {}
 
     public ScenarioRunner(Settings settings, Testbed testbed, RespDriver driver, LoadGenerator generator) {
+        intermediateLaunchers = settings.intermediateLaunchers();
         load = new ScenarioLoad(settings, testbed.getCluster(), driver, generator);
         crashes = new CrashScenarios(testbed, load);
         membership = new MembershipScenarios(testbed.getCluster(), load, settings.settleTimeout());
@@ -58,7 +61,7 @@ public final class ScenarioRunner {
             case ISOLATE_NODE -> degradations.isolateNode();
             case SLOW_DISK -> degradations.slowDisk();
             case ROLLING_RESTART -> degradations.restartEachNode();
-            case UPGRADE -> degradations.upgradeEachNode();
+            case UPGRADE -> degradations.upgradeCluster(intermediateLaunchers);
         }
     }
 }

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -20,53 +21,76 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import redis.clients.jedis.Jedis;
 
-/** Upgrades clusters of real processes of release 0.3.0, which it builds from the repository's history. */
+/** Upgrades clusters of real processes of releases 0.3.0 and 0.4.0, which it builds from the repository's history. */
 @Tag("external")
 class UpgradeIT {
-    private static final String RELEASE_COMMIT = "4108232";
-
-    private static String oldLauncher;
+    private static String release3Launcher;
+    private static String release4Launcher;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
     @BeforeAll
-    static void buildOldRelease() throws Exception {
-        String script =
-                Path.of(Commands.getLauncher()).resolveSibling("build-commit").toString();
-        oldLauncher = Commands.run(script, RELEASE_COMMIT).lines().toList().getLast();
+    static void buildOldReleases() throws Exception {
+        release3Launcher = buildCommit("4108232");
+        release4Launcher = buildCommit("eb2553b");
     }
 
     @Test
-    void rollingUpgradeAndRebalanceUnderLoadFailNoRequest() throws Exception {
-        List<String> command = new ArrayList<>(List.of(Commands.getLauncher()));
-        String arguments =
-                "bench scenario upgrade kill-node rebalance --nodes 4 --hold 2 --keys 3000 --rate 300 --threads 1"
-                        + " --delete-fraction 0.1 --quiet-period 10 --memory 256m --node-java-options=-XX:TieredStopAtLevel=1";
-        Collections.addAll(command, arguments.split(" ", -1));
-        Collections.addAll(command, "--launcher", oldLauncher, "--directory", directory.toString());
+    void rollingUpgradeUnderLoadFailsNoRequest() throws Exception {
+        runUpgrade("kill-node", "--launcher", release4Launcher);
+    }
 
-        assertThat(Commands.run(command)).contains("upgrade of n4", " 0 violations", "Passed.");
-        for (String name : List.of("n1", "n2", "n3", "n4")) {
-            assertThat(directory.resolve(name + ".log"))
-                    .content()
-                    .containsOnlyOnce("feature level 2, which is now active")
-                    .contains("claimed token sets")
-                    .doesNotContain("rejected peer");
+    @Test
+    void rollingUpgradeOfIndependentTokensAndRebalanceUnderLoadFailNoRequest() throws Exception {
+        runUpgrade("kill-node", "rebalance", "--launcher", release3Launcher, "--upgrade-through", release4Launcher);
+
+        assertThat(listLogFiles()).allSatisfy(file -> assertThat(file).content().contains("claimed token sets"));
+    }
+
+    @Test
+    void clusterAtLevel1IsRefusedUntilAllItsNodesStop() throws Exception {
+        try (LocalCluster cluster =
+                LocalCluster.start(ClusterSettings.createSmall(directory).withLauncher(release3Launcher), 3)) {
+            NodeProcess first = cluster.getNode(0);
+            try (Jedis client = connect(first)) {
+                client.set("vehicle", "written by the old release");
+            }
+            first.terminate();
+            NodeProcess joiner = cluster.addNode("r1");
+            for (NodeProcess node : List.of(first, joiner)) {
+                node.setLauncher(Commands.getLauncher());
+                node.start();
+                assertThat(node.awaitExit(TIMEOUT)).isEqualTo(2);
+                assertThat(node.getLogFile()).content().contains("upgrade every member to 0.4.0 first");
+            }
+            cluster.retireNode(joiner);
+            first.setLauncher(release3Launcher);
+            first.start();
+            cluster.waitUntilSettled(TIMEOUT);
+
+            NodeProcess.killAll(cluster.getNodes());
+            cluster.getNodes().forEach(node -> node.setLauncher(Commands.getLauncher()));
+            cluster.startStoppedNodes();
+            cluster.waitUntilSettled(TIMEOUT);
+            waitUntilLogged(first, "feature level 3, which is now active");
+            try (Jedis client = connect(first)) {
+                assertThat(client.get("vehicle")).isEqualTo("written by the old release");
+            }
         }
     }
 
     @Test
     void oldReleaseRunsAgainOnlyUntilTheLevelRises() throws Exception {
         try (LocalCluster cluster =
-                LocalCluster.start(ClusterSettings.createSmall(directory).withLauncher(oldLauncher), 3)) {
+                LocalCluster.start(ClusterSettings.createSmall(directory).withLauncher(release4Launcher), 3)) {
             NodeProcess first = cluster.getNode(0);
             restartNode(cluster, first, Commands.getLauncher());
             try (Jedis client = connect(first)) {
                 client.set("vehicle", "written by the new release");
             }
 
-            restartNode(cluster, first, oldLauncher);
+            restartNode(cluster, first, release4Launcher);
             assertThat(first.getDataDirectory().resolve("damaged")).doesNotExist();
             try (Jedis client = connect(first)) {
                 assertThat(client.get("vehicle")).isEqualTo("written by the new release");
@@ -75,17 +99,46 @@ class UpgradeIT {
             for (NodeProcess node : cluster.getNodes()) {
                 restartNode(cluster, node, Commands.getLauncher());
             }
-            waitUntilLogged(first, "feature level 2, which is now active");
+            waitUntilLogged(first, "feature level 3, which is now active");
             NodeProcess oldJoiner = cluster.addNode("r1");
             oldJoiner.start();
-            waitUntilLogged(oldJoiner, "peer speaks wire versions [2, 2] and this node [1, 1]");
+            waitUntilLogged(oldJoiner, "supports feature levels 1 to 2, got 3; upgrade this node");
 
             first.terminate();
-            first.setLauncher(oldLauncher);
+            first.setLauncher(release4Launcher);
             first.start();
             assertThat(first.awaitExit(TIMEOUT)).isOne();
-            assertThat(first.getLogFile()).content().contains("names the format 'tessaline-data 3'");
+            assertThat(first.getLogFile()).content().contains("names the format 'tessaline-data 4'");
         }
+    }
+
+    private static String buildCommit(String commit) throws Exception {
+        String script =
+                Path.of(Commands.getLauncher()).resolveSibling("build-commit").toString();
+        return Commands.run(script, commit).lines().toList().getLast();
+    }
+
+    private void runUpgrade(String... furtherArguments) throws Exception {
+        List<String> command = new ArrayList<>(List.of(Commands.getLauncher(), "bench", "scenario", "upgrade"));
+        String options = "--nodes 4 --hold 2 --keys 3000 --rate 300 --threads 1 --delete-fraction 0.1"
+                + " --quiet-period 10 --memory 256m --node-java-options=-XX:TieredStopAtLevel=1";
+        Collections.addAll(command, furtherArguments);
+        Collections.addAll(command, options.split(" ", -1));
+        Collections.addAll(command, "--directory", directory.toString());
+
+        assertThat(Commands.run(command)).contains("upgrade of n4", " 0 violations", "Passed.");
+        for (Path file : listLogFiles()) {
+            assertThat(file)
+                    .content()
+                    .containsOnlyOnce("feature level 3, which is now active")
+                    .doesNotContain("rejected peer");
+        }
+    }
+
+    private List<Path> listLogFiles() {
+        return Stream.of("n1.log", "n2.log", "n3.log", "n4.log")
+                .map(directory::resolve)
+                .toList();
     }
 
     private static void restartNode(LocalCluster cluster, NodeProcess node, String launcher) throws Exception {

@@ -17,10 +17,6 @@ import org.jspecify.annotations.Nullable;
 public record HealthReport(
         String release, Map<Measure, Long> measures, LatencyHistogram requestLatencies, List<Problem> problems)
         implements Encodable {
-    /** Stands for the report of a member that answers only the status poll of release 0.3.0. */
-    public static final HealthReport RELEASE_0_3 =
-            new HealthReport("0.3.0", Map.of(Measure.SUPPORTED_FEATURE_LEVEL, 1L), LatencyHistogram.EMPTY, List.of());
-
     /** Stands for the report of a member that does not answer. */
     public static final HealthReport EMPTY = new HealthReport("", Map.of(), LatencyHistogram.EMPTY, List.of());
 

@@ -1,6 +1,5 @@
 package dev.tessaline.core.health;
 
-import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.Rpc;
@@ -72,8 +71,7 @@ public final class RoundTripMonitor {
     }
 
     private void pingPeers() {
-        // Release 0.3.0 does not answer.
-        List<Member> peers = localProcess.isActive(FeatureLevel.LEVEL_2) ? selectPeers() : List.of();
+        List<Member> peers = selectPeers();
         samplesByPeerName.keySet().retainAll(peers.stream().map(Member::name).toList());
         for (Member peer : peers) {
             Deque<Duration> samples = samplesByPeerName.computeIfAbsent(peer.name(), _ -> new ArrayDeque<>());

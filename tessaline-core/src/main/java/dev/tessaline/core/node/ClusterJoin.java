@@ -1,6 +1,5 @@
 package dev.tessaline.core.node;
 
-import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.node.identity.ClusterRoster;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeState;
@@ -127,7 +126,7 @@ final class ClusterJoin implements Discovery.Listener {
     private void joinAsNewMember(ClusterRoster roster, int rack, long departedCount) {
         NodeSettings settings = context.settings();
         TokenSetAllocator allocator = new TokenSetAllocator(roster.members(), rack, settings.tokenCount());
-        boolean grouped = allocator.isRackGrouped() && context.localProcess().isActive(FeatureLevel.LEVEL_2);
+        boolean grouped = allocator.isRackGrouped();
         if (!grouped && settings.weight() != 1) {
             lifecycle.rejectSettings(
                     "--weight must be 1 until rack %s has replica groups, got %d; run 'tessaline rebalance' first"

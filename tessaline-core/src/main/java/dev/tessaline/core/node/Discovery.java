@@ -176,8 +176,7 @@ final class Discovery {
         }
         String conflict = survey.findConflict();
         if (survey.isNameRejected()) {
-            blank = false;
-            listener.rejectSettings(Objects.requireNonNull(conflict));
+            rejectSettings(Objects.requireNonNull(conflict));
         } else if (conflict != null || canCreateCluster()) {
             setWaitCause(conflict);
         } else if (survey.isAgreed(stamp.clusterId())) {
@@ -224,6 +223,7 @@ final class Discovery {
         if (!blank || roster == null) {
             return;
         }
+
         List<Member> members = roster.members();
         boolean founder = members.stream()
                 .anyMatch(member -> member.processId() == context.localProcess().getProcessId());
@@ -236,8 +236,14 @@ final class Discovery {
                 fetchRoster(other);
             }
         } else if (founder || checkSeedsConfirm(roster)) {
-            acceptRoster(roster, description.featureLevel());
+            OldClusterCheck.findRefusal(description)
+                    .ifPresentOrElse(this::rejectSettings, () -> acceptRoster(roster, description.featureLevel()));
         }
+    }
+
+    private void rejectSettings(String message) {
+        blank = false;
+        listener.rejectSettings(message);
     }
 
     private boolean checkSeedsConfirm(ClusterRoster roster) {

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * Raises this node's feature level once one poll finds that every member supports it, or that any member has raised its
  * own. Confined to the control loop.
  *
- * <p>A silent member may run release 0.3.0, which ignores the poll, so it blocks the raise until it answers or departs.
+ * <p>A silent member may run an earlier release, so it blocks the raise until it answers or departs.
  * Meanwhile this node asks only one such member and one random peer, so the traffic does not grow with the cluster.
  *
  * <p>An older process that starts during or after the deciding poll cannot exchange messages with the nodes that have
@@ -60,8 +60,16 @@ final class FeatureLevelTracker {
                         bytes == null ? FeatureLevel.LEVEL_1 : new WireReader(bytes).read(FeatureLevel::decode));
     }
 
+    /** Adds and returns the level at which {@code process} starts as a member. */
+    static FeatureLevel addStartLevel(MetadataBatch batch, LocalProcess process) {
+        FeatureLevel level =
+                process.isActive(FeatureLevel.OLDEST_SERVED) ? process.getFeatureLevel() : FeatureLevel.OLDEST_SERVED;
+        addLevel(batch, level);
+        return level;
+    }
+
     /** Adds {@code level} to the state that {@link #loadLevel} reads. */
-    static void addLevel(MetadataBatch batch, FeatureLevel level) {
+    private static void addLevel(MetadataBatch batch, FeatureLevel level) {
         batch.put(KEY, level);
         batch.setFeatureLevel(level);
     }

@@ -1,6 +1,7 @@
 package dev.tessaline.core.node;
 
 import dev.tessaline.core.liveness.MembershipService;
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.node.NodeListener.StopReason;
 import dev.tessaline.core.node.identity.ClusterName;
 import dev.tessaline.core.node.identity.ClusterRoster;
@@ -74,7 +75,9 @@ final class NodeLifecycle implements ClusterJoin.Lifecycle {
         } else if (identity.member().name().equals(settings.name())) {
             Member known = PredecessorCheck.selectLatest(
                     identity.member(), membership.getMember(identity.member().id()));
-            continueMember(new ClusterRoster(identity.cluster(), membership.getMembers(), false), known);
+            ClusterRoster roster = new ClusterRoster(identity.cluster(), membership.getMembers(), false);
+            OldClusterCheck.checkMembers(
+                    context, roster.members(), () -> continueMember(roster, known), this::rejectSettings);
         } else {
             stop(
                     StopReason.REJECTED,
@@ -187,8 +190,8 @@ final class NodeLifecycle implements ClusterJoin.Lifecycle {
     private void persistAndStart(ClusterRoster roster, Member local, StartMode mode, boolean relocated) {
         IdentityRecord record = new IdentityRecord(roster.cluster(), local, mode);
         MetadataBatch batch = record.createBatch();
+        FeatureLevel level = FeatureLevelTracker.addStartLevel(batch, context.localProcess());
         if (identity == null) {
-            FeatureLevelTracker.addLevel(batch, context.localProcess().getFeatureLevel());
             join.addRecords(batch, roster);
             MembershipService.addMembers(batch, roster.members());
             MembershipService.addMembers(batch, List.of(local));
@@ -198,6 +201,7 @@ final class NodeLifecycle implements ClusterJoin.Lifecycle {
                     batch, context.settings().protocol().membership().createTokenMap(roster.members()), local.id());
         }
         context.persist(batch, () -> {
+            context.localProcess().setFeatureLevel(level);
             applyIdentity(record);
             context.getLog()
                     .info("starting as %s in rack %s: state %s, generation %d, start mode %s"

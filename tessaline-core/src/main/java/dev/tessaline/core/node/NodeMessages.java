@@ -40,9 +40,6 @@ final class NodeMessages {
     static final RpcMethod<Empty, ProgressReport> GET_PROGRESS =
             new RpcMethod<>(4, Lane.DATAGRAM, Empty::decode, ProgressReport::decode);
 
-    static final RpcMethod<Empty, StatusSummary> GET_SUMMARY =
-            new RpcMethod<>(5, Lane.DATAGRAM, Empty::decode, StatusSummary::decode);
-
     static final RpcMethod<Empty, OwnershipStatus> GET_OWNERSHIP =
             new RpcMethod<>(6, Lane.CONTROL, Empty::decode, OwnershipStatus::decode);
 
@@ -50,7 +47,6 @@ final class NodeMessages {
     static final RpcMethod<RangeSet, RangeSet> RECOVER =
             new RpcMethod<>(7, Lane.CONTROL, RangeSet::decode, RangeSet::decode);
 
-    /** Replaces {@link #GET_SUMMARY}, which is all that release 0.3.0 asks and answers. */
     static final RpcMethod<HealthRequest, HealthReply> GET_HEALTH =
             new RpcMethod<>(160, Lane.DATAGRAM, HealthRequest::decode, HealthReply::decode);
 

@@ -1,7 +1,6 @@
 package dev.tessaline.core.node;
 
 import dev.tessaline.core.health.Measure;
-import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.node.status.ClusterStatus;
 import dev.tessaline.core.node.status.ClusterStatus.MemberStatus;
 import dev.tessaline.core.node.status.RebalanceShare;
@@ -47,11 +46,7 @@ final class Rebalancer {
     }
 
     /** Asks the nodes of {@code rack} to claim their new sets. Requests can be lost, so the caller repeats the call. */
-    void startRebalance(List<Member> members, int rack) throws AdminException {
-        if (!context.localProcess().isActive(FeatureLevel.LEVEL_2)) {
-            throw new AdminException(
-                    "replica groups need feature level 2, but the cluster is at level 1; upgrade every member to 0.4.0 first");
-        }
+    void startRebalance(List<Member> members, int rack) {
         context.createPoll(NodeMessages.REBALANCE, REQUEST_TIMEOUT)
                 .collectReplies(listChangedMembers(members, rack), Empty.INSTANCE, _ -> {});
     }

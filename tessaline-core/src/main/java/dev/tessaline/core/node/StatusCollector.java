@@ -1,7 +1,5 @@
 package dev.tessaline.core.node;
 
-import dev.tessaline.core.health.HealthReport;
-import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.node.NodeMessages.HealthReply;
 import dev.tessaline.core.node.NodeMessages.HealthRequest;
@@ -51,7 +49,6 @@ final class StatusCollector {
     private final MetadataStore metadata;
     private final LocalProcess localProcess;
     private final MemberPoll<HealthRequest, HealthReply> healthPoll;
-    private final MemberPoll<Empty, StatusSummary> summaryPoll;
     private final MemberPoll<Empty, OwnershipStatus> ownershipPoll;
     private final List<Consumer<ClusterStatus>> waitingCallers = new ArrayList<>();
     private boolean polling;
@@ -67,13 +64,7 @@ final class StatusCollector {
         this.view = services.getMembership();
         this.localProcess = context.localProcess();
         this.healthPoll = context.createPoll(NodeMessages.GET_HEALTH, POLL_TIMEOUT);
-        this.summaryPoll = context.createPoll(NodeMessages.GET_SUMMARY, POLL_TIMEOUT);
         this.ownershipPoll = context.createPoll(NodeMessages.GET_OWNERSHIP, POLL_TIMEOUT);
-        context.rpc().register(NodeMessages.GET_SUMMARY, (_, _, reply) -> {
-            if (started.getAsBoolean()) {
-                reply.accept(createSummary(services.getOwnership().getStatus()));
-            }
-        });
         context.rpc().register(NodeMessages.GET_HEALTH, (_, request, reply) -> {
             if (started.getAsBoolean()) {
                 reply.accept(serveHealthRequest(request));
@@ -81,10 +72,7 @@ final class StatusCollector {
         });
         context.rpc().register(NodeMessages.GET_OWNERSHIP, (_, _, reply) -> {
             if (started.getAsBoolean()) {
-                // Release 0.3.0 counts the moves in this reply.
-                int maxMoveCount =
-                        localProcess.isActive(FeatureLevel.LEVEL_2) ? MAX_MOVES_PER_MEMBER : Integer.MAX_VALUE;
-                reply.accept(services.getOwnership().getStatus().withMostUrgentMoves(maxMoveCount));
+                reply.accept(services.getOwnership().getStatus().withMostUrgentMoves(MAX_MOVES_PER_MEMBER));
             }
         });
     }
@@ -147,20 +135,7 @@ final class StatusCollector {
     private void collectHealth(List<Member> members, Consumer<Map<NodeId, HealthReply>> onComplete) {
         boolean countRecent = context.getTimeNanos() - lastPollNanos < MAX_KEY_COUNT_AGE.toNanos();
         HealthRequest request = new HealthRequest(countRecent ? polledKeyCount : HealthRequest.UNKNOWN_COUNT);
-        healthPoll.collectReplies(members, request, replies -> {
-            if (localProcess.isActive(FeatureLevel.LEVEL_2)) {
-                onComplete.accept(replies);
-                return;
-            }
-            List<Member> silentMembers = members.stream()
-                    .filter(member -> !replies.containsKey(member.id()))
-                    .toList();
-            summaryPoll.collectReplies(silentMembers, Empty.INSTANCE, summaries -> {
-                summaries.forEach(
-                        (id, summary) -> replies.put(id, new HealthReply(summary, 0, HealthReport.RELEASE_0_3)));
-                onComplete.accept(replies);
-            });
-        });
+        healthPoll.collectReplies(members, request, onComplete);
     }
 
     private record Replies(

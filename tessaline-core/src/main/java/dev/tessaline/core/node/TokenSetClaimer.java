@@ -1,7 +1,6 @@
 package dev.tessaline.core.node;
 
 import dev.tessaline.core.liveness.MembershipService;
-import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.TokenSetAllocator;
@@ -65,10 +64,6 @@ final class TokenSetClaimer {
             return;
         }
         claiming = true;
-        if (!context.localProcess().isActive(FeatureLevel.LEVEL_2)) {
-            scheduleNextCheck();
-            return;
-        }
         membership.publishTokens(sets, failure -> {
             if (failure == null) {
                 context.getLog().info("claimed " + sets);

@@ -1,6 +1,5 @@
 package dev.tessaline.core.readiness;
 
-import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.Rpc;
 import dev.tessaline.core.messaging.RpcMethod;
@@ -32,15 +31,12 @@ record PeerCaller(Rpc rpc, ClusterView view, LocalProcess localProcess, RandomGe
     }
 
     void pingMember(RpcMethod<Empty, Empty> method, Member member, Runnable onReply) {
-        callPeer(method, member, Empty.INSTANCE, _ -> onReply.run(), () -> {});
+        callPeer(method, member, Empty.INSTANCE, _ -> onReply.run());
     }
 
-    /**
-     * Passes on the reply only if it comes from the process of {@code peer}. Without a reply it runs {@code onUnsupported}
-     * if the cluster may have members of feature level 1, which ignore the calls of this package.
-     */
+    /** Passes on the reply only if it comes from the process of {@code peer}. */
     <Q extends Encodable, R extends Encodable> void callPeer(
-            RpcMethod<Q, R> method, Member peer, Q request, Consumer<R> onReply, Runnable onUnsupported) {
+            RpcMethod<Q, R> method, Member peer, Q request, Consumer<R> onReply) {
         rpc.call(
                 method,
                 peer.address(),
@@ -51,10 +47,6 @@ record PeerCaller(Rpc rpc, ClusterView view, LocalProcess localProcess, RandomGe
                         onReply.accept(reply);
                     }
                 },
-                () -> {
-                    if (!localProcess.isActive(FeatureLevel.LEVEL_2)) {
-                        onUnsupported.run();
-                    }
-                });
+                () -> {});
     }
 }

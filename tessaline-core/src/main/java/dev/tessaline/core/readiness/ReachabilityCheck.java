@@ -71,8 +71,7 @@ final class ReachabilityCheck {
                     ReadinessMessages.PING_BACK,
                     peer,
                     new Flag(connectingPeers.contains(peer)),
-                    peerStarted -> handleConfirmation(peer, peerStarted.value()),
-                    () -> handleConfirmation(peer, false));
+                    peerStarted -> handleConfirmation(peer, peerStarted.value()));
         }
     }
 

@@ -57,16 +57,11 @@ final class VoterTracker {
     }
 
     private void askPeer(Member peer) {
-        caller.callPeer(
-                ReadinessMessages.IS_VOTING,
-                peer,
-                Empty.INSTANCE,
-                voting -> {
-                    if (voting.value()) {
-                        voters.add(peer);
-                    }
-                },
-                () -> voters.add(peer));
+        caller.callPeer(ReadinessMessages.IS_VOTING, peer, Empty.INSTANCE, voting -> {
+            if (voting.value()) {
+                voters.add(peer);
+            }
+        });
     }
 
     private boolean isVoter(Member member) {

@@ -72,8 +72,6 @@ public final class Replica {
                         "replica_storage_failures", "Replica requests that the storage engine failed or refused.");
         dispatcher.register(ReplicaRequest.Query.TYPE, ReplicaRequest.Query::decode, this::serveRemoteRead);
         dispatcher.register(ReplicaRequest.Store.TYPE, ReplicaRequest.Store::decode, this::serveRemoteStore);
-        dispatcher.register(
-                ReplicaRequest.Store.LEVEL_1_TYPE, ReplicaRequest.Store::decodeLevel1, this::serveRemoteStore);
         dispatcher.register(ReplicaRequest.Scan.TYPE, ReplicaRequest.Scan::decode, this::serveRemoteRead);
     }
 

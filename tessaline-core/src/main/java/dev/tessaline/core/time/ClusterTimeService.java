@@ -237,7 +237,7 @@ public final class ClusterTimeService implements ClusterClock {
                 estimate = new TimeEstimate(
                         state.getValidEstimate(wallOffsetMicros).offsetMicros(), estimate.bounds());
             }
-            return localProcess.isActive(FeatureLevel.LEVEL_2) ? estimate : estimate.assumeLocalClock(wallOffsetMicros);
+            return estimate;
         }
     }
 }

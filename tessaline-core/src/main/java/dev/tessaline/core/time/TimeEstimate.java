@@ -54,11 +54,6 @@ record TimeEstimate(OptionalLong offsetMicros, TimeBounds bounds) {
         return new TimeEstimate(OptionalLong.of(newOffsetMicros), TimeBounds.ofExact(newOffsetMicros));
     }
 
-    /** Returns an exact estimate that keeps the last offset, or else follows the local wall clock without passing it on. */
-    TimeEstimate assumeLocalClock(long wallOffsetMicros) {
-        return new TimeEstimate(offsetMicros, TimeBounds.ofExact(offsetMicros.orElse(wallOffsetMicros)));
-    }
-
     private static List<TimeBounds> findRackOffsets(List<ClockSample> samples) {
         return IntStream.range(0, Member.RACK_COUNT)
                 .mapToObj(rack -> TimeBounds.findMedian(samples.stream()

@@ -17,7 +17,6 @@ import dev.tessaline.core.ring.NodeState;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -48,12 +47,6 @@ public record StatusDocument(
         List<MoveRow> moves,
         List<BlankNodeRow> blankNodes) {
     private static final int MAX_MOVE_ROW_COUNT = 100;
-
-    /** A node of release 0.3.0 sends no {@code featureLevel} and no {@code problems}. */
-    public StatusDocument {
-        featureLevel = Math.max(featureLevel, 1);
-        problems = Objects.requireNonNullElse(problems, List.of());
-    }
 
     /** The failure detector's verdict. */
     public enum Liveness {

@@ -71,9 +71,8 @@ final class StatusTables {
 
     static String formatMovingNodes(StatusDocument status) {
         TextTable table = new TextTable("NODE", "STATE", "RANGES REMAINING", "PROGRESS");
-        // A node of release 0.3.0 reports no load and no progress.
         status.nodes().stream()
-                .filter(node -> node.progress() != null || (node.load() == null && node.moveCount() > 0))
+                .filter(node -> node.progress() != null)
                 .forEach(node -> table.addRow(
                         node.name(),
                         node.state(),

@@ -28,9 +28,7 @@ import redis.clients.jedis.exceptions.JedisException;
 public final class NodeClient implements AutoCloseable {
     private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
     private static final int REPLY_TIMEOUT_MILLIS = 30_000;
-    /** TRYAGAIN and CLUSTERDOWN come from nodes of 0.3.0 during an upgrade. */
-    private static final Set<String> TEMPORARY_ERROR_CODES =
-            Set.of("NOQUORUM", "UNCERTAIN", "OVERLOADED", "NOTREADY", "TRYAGAIN", "CLUSTERDOWN");
+    private static final Set<String> TEMPORARY_ERROR_CODES = Set.of("NOQUORUM", "UNCERTAIN", "OVERLOADED", "NOTREADY");
 
     private static final Set<String> AUTHENTICATION_ERROR_CODES = Set.of("NOAUTH", "NOPERM", "WRONGPASS");
 

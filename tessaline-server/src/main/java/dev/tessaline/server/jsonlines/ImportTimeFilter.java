@@ -4,16 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tessaline.server.client.RetryingPipeline;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the times of imported records with the cluster's time, so that this machine's clock does not matter. */
 final class ImportTimeFilter {
-    /** The fixed limit of release 0.3.0, which does not report it. */
-    private static final long LEVEL_1_MAX_LEAD_MILLIS = Duration.ofDays(1).toMillis();
-
     private final long startMillis;
     private final long startNanos = System.nanoTime();
     private final long maxLeadMillis;
@@ -32,7 +28,7 @@ final class ImportTimeFilter {
             List<?> setting = pipeline.executeListCommand("CONFIG", "GET", "max-event-time-lead-ms");
             return new ImportTimeFilter(
                     parseNumber(time.get(0)) * 1000 + parseNumber(time.get(1)) / 1000,
-                    setting.isEmpty() ? LEVEL_1_MAX_LEAD_MILLIS : parseNumber(setting.get(1)),
+                    parseNumber(setting.get(1)),
                     progress);
         }
     }

@@ -27,7 +27,7 @@ final class DatagramCodec {
         this.secret = secret;
     }
 
-    record Datagram(ProcessStamp stamp, int type, WireReader body) {}
+    record Datagram(FeatureLevel level, ProcessStamp stamp, int type, WireReader body) {}
 
     byte[] encode(FeatureLevel level, ProcessStamp stamp, Message message) {
         WireWriter writer = new WireWriter();
@@ -50,7 +50,6 @@ final class DatagramCodec {
         if (!secret.isAuthentic(ByteBuffer.wrap(bytes, 0, content.getRemainingBytes()), reader.readRaw(TAG_BYTES))) {
             throw new WireFormatException("datagram was not authenticated with this node's cluster secret");
         }
-        var _ = FeatureLevel.decode(content);
-        return new Datagram(ProcessStamp.decode(content), content.readByte(), content);
+        return new Datagram(FeatureLevel.decode(content), ProcessStamp.decode(content), content.readByte(), content);
     }
 }

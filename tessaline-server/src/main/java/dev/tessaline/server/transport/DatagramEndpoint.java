@@ -93,6 +93,7 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
         InetSocketAddress source = packet.sender();
         try {
             DatagramCodec.Datagram datagram = codec.decode(ByteBufUtil.getBytes(packet.content()));
+            WireVersion.checkDatagram(network.localProcess(), datagram.level(), datagram.stamp());
             Sender sender = new ReplyingSender(datagram.stamp(), reply -> sendBytes(source, encodeDatagram(reply)));
             dispatcher.reportSender(sender);
             dispatcher.dispatch(sender, datagram.type(), datagram.body());

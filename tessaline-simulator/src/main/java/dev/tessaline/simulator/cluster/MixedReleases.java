@@ -15,15 +15,15 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Models a cluster that release 0.3.0 created and that is being upgraded. An old process runs the present code at feature
- * level 1, and neither sends nor receives the message types that were added since.
+ * Models a cluster that runs release 0.4.0 and is being upgraded. An old process runs the present code at feature
+ * level 2, and neither sends nor receives the message types that were added since.
  *
  * <p>It checks that the level does not rise while a founder has never been upgraded.
  */
 public final class MixedReleases implements NodeObserver {
-    private static final Set<Integer> LEVEL_1_MESSAGE_TYPES = Set.of(
-            1, 2, 3, 4, 5, 6, 7, 16, 17, 18, 19, 20, 21, 22, 32, 48, 49, 80, 81, 82, 83, 112, 113, 114, 115, 116, 117,
-            118);
+    private static final Set<Integer> LEVEL_2_MESSAGE_TYPES = Set.of(
+            1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 12, 16, 17, 18, 19, 20, 21, 22, 32, 33, 37, 38, 39, 40, 48, 49, 50, 80, 81,
+            82, 83, 84, 112, 113, 114, 115, 116, 117, 118, 160, 161, 170);
 
     private final List<SimulatedNode> founders;
     private final Set<NodeId> upgradedIds = new HashSet<>();
@@ -34,8 +34,8 @@ public final class MixedReleases implements NodeObserver {
     }
 
     /** Initializes {@code cluster} with {@code founderCount} old nodes. Nodes that are added later run the new release. */
-    public static MixedReleases initializeCluster(SimulatedCluster cluster, int founderCount) {
-        cluster.initialize(founderCount, TokenScheme.INDEPENDENT, FeatureLevel.LEVEL_1);
+    public static MixedReleases initializeCluster(SimulatedCluster cluster, int founderCount, TokenScheme scheme) {
+        cluster.initialize(founderCount, scheme, FeatureLevel.LEVEL_2);
         cluster.awaitSettled();
         MixedReleases releases = new MixedReleases(cluster);
         cluster.getNodes().addObserver(releases);
@@ -45,7 +45,7 @@ public final class MixedReleases implements NodeObserver {
     }
 
     public static boolean runsOldRelease(SimulatedHost host) {
-        return host.getSupportedLevel() == FeatureLevel.LEVEL_1;
+        return host.getSupportedLevel() == FeatureLevel.LEVEL_2;
     }
 
     public void upgradeNode(SimulatedNode node) {
@@ -57,13 +57,13 @@ public final class MixedReleases implements NodeObserver {
         if (raisedNodes.contains(node)) {
             return false;
         }
-        installRelease(node, FeatureLevel.LEVEL_1);
+        installRelease(node, FeatureLevel.LEVEL_2);
         return true;
     }
 
     @Override
     public void onMetadataStored(SimulatedNode node, MetadataBatch batch) {
-        if (batch.getFeatureLevel() == FeatureLevel.LEVEL_1 || !raisedNodes.add(node) || raisedNodes.size() > 1) {
+        if (batch.getFeatureLevel() != FeatureLevel.LATEST || !raisedNodes.add(node) || raisedNodes.size() > 1) {
             return;
         }
         for (SimulatedNode founder : founders) {
@@ -96,6 +96,6 @@ public final class MixedReleases implements NodeObserver {
 
     private static boolean isUnknownToOldRelease(Packet packet) {
         return (runsOldRelease(packet.source()) || runsOldRelease(packet.destination()))
-                && !LEVEL_1_MESSAGE_TYPES.contains(packet.requestType());
+                && !LEVEL_2_MESSAGE_TYPES.contains(packet.requestType());
     }
 }

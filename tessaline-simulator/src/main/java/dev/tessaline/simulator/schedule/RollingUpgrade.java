@@ -1,5 +1,6 @@
 package dev.tessaline.simulator.schedule;
 
+import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.simulator.cluster.MixedReleases;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.util.List;
@@ -15,7 +16,10 @@ final class RollingUpgrade {
     /** Initializes the cluster with the old release. Every node is upgraded by the time that faults stop. */
     RollingUpgrade(FaultContext context) {
         this.context = context;
-        this.releases = MixedReleases.initializeCluster(context.cluster, context.parameters.founderCount());
+        this.releases = MixedReleases.initializeCluster(
+                context.cluster,
+                context.parameters.founderCount(),
+                context.random.drawElement(List.of(TokenScheme.values())));
         this.upgradeProbability = context.random.drawElement(List.of(0.1, 0.3, 0.6));
         beginFault();
     }

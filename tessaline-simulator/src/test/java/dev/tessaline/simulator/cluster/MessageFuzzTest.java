@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.Message;
 import dev.tessaline.core.messaging.MessageDispatcher;
@@ -18,6 +17,7 @@ import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.ReplicationSettings;
 import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
@@ -56,11 +56,8 @@ import org.junit.jupiter.api.Test;
 class MessageFuzzTest {
     private static final int SEED_COUNT = Integer.getInteger("fuzz.seedCount", 16);
     private static final int TYPE_COUNT = 256;
-    private static final int GET_SUMMARY_TYPE = 5;
-
-    /** The status poll of release 0.3.0, which a cluster at a later feature level does not use, and the poll of a stuck owner. */
-    private static final List<Integer> RARE_EMPTY_REQUEST_TYPES =
-            List.of(GET_SUMMARY_TYPE, OwnershipRpc.CHECK_FULL_DISK.type());
+    /** The poll of a stuck owner. */
+    private static final List<Integer> RARE_EMPTY_REQUEST_TYPES = List.of(OwnershipRpc.CHECK_FULL_DISK.type());
 
     private static final int MUTATIONS_PER_MESSAGE = 4;
     private static final int ALWAYS_MUTATED_MESSAGE_COUNT = 40;
@@ -142,7 +139,7 @@ class MessageFuzzTest {
         void runScenario(double mutatedTypeShare) {
             cluster.getNetwork().addSendListener(this::observePacket);
             if (upgraded) {
-                MixedReleases releases = MixedReleases.initializeCluster(cluster, 4);
+                MixedReleases releases = MixedReleases.initializeCluster(cluster, 4, TokenScheme.INDEPENDENT);
                 cluster.getNodes().getAllNodes().forEach(releases::upgradeNode);
                 cluster.awaitSettled();
             } else {
@@ -219,10 +216,8 @@ class MessageFuzzTest {
         }
 
         private void requestRebalance(SimulatedNode node) {
-            if (node.getHost().getProcess().getLocalProcess().isActive(FeatureLevel.LEVEL_2)) {
-                assertThatCode(() -> node.getAdmin().startRebalance(node.getRackName()))
-                        .doesNotThrowAnyException();
-            }
+            assertThatCode(() -> node.getAdmin().startRebalance(node.getRackName()))
+                    .doesNotThrowAnyException();
         }
 
         private void requestLeave(SimulatedNode node) {

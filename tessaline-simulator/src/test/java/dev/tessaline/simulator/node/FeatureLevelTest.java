@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.node.status.ProblemFinder;
+import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.simulator.cluster.MixedReleases;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import java.time.Duration;
@@ -16,7 +17,7 @@ class FeatureLevelTest {
     private static final Duration SEVERAL_POLLS = Duration.ofSeconds(20);
 
     private final SimulatedCluster cluster = new SimulatedCluster(1, ClusterSettings.DEFAULT);
-    private final MixedReleases releases = MixedReleases.initializeCluster(cluster, 4);
+    private final MixedReleases releases = MixedReleases.initializeCluster(cluster, 4, TokenScheme.GROUPED);
 
     @Test
     void newClusterStartsAtTheLatestLevel() {
@@ -33,7 +34,7 @@ class FeatureLevelTest {
         cluster.join("b2");
         cluster.awaitSettled();
         cluster.runFor(SEVERAL_POLLS);
-        assertThat(getLevels()).containsOnly(FeatureLevel.LEVEL_1);
+        assertThat(getLevels()).containsOnly(FeatureLevel.LEVEL_2);
 
         upgradeNodes("a2");
         cluster.runFor(SEVERAL_POLLS);
@@ -48,7 +49,7 @@ class FeatureLevelTest {
         upgradeNodes("a1", "b1", "c1");
         cluster.getNode("a2").crash();
         cluster.runFor(SEVERAL_POLLS);
-        assertThat(getLevels()).containsOnly(FeatureLevel.LEVEL_1);
+        assertThat(getLevels()).containsOnly(FeatureLevel.LEVEL_2);
 
         cluster.remove("a1", "a2");
         cluster.runFor(SEVERAL_POLLS);
@@ -78,7 +79,7 @@ class FeatureLevelTest {
         upgradeNodes("a2");
         cluster.runFor(SEVERAL_POLLS);
 
-        assertThat(getLevels()).containsOnly(FeatureLevel.LEVEL_1);
+        assertThat(getLevels()).containsOnly(FeatureLevel.LEVEL_2);
     }
 
     @Test

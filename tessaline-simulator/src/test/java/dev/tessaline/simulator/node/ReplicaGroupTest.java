@@ -10,7 +10,6 @@ import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.TokenChoices;
 import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.ring.TokenSets;
-import dev.tessaline.simulator.cluster.MixedReleases;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.disk.SimulatedDisk;
 import java.time.Duration;
@@ -102,15 +101,6 @@ class ReplicaGroupTest {
         assertThat(listSets("a1", "a2", "a3")).containsExactlyInAnyOrder(0, 1, 2);
         assertThat(listUnbalancedRacks()).containsExactly("b", "c");
         assertThat(cluster.get("a3", "vehicle").getValueId()).isEqualTo(valueId);
-    }
-
-    @Test
-    void rebalanceIsRefusedWhileAMemberRunsTheOldRelease() {
-        MixedReleases.initializeCluster(cluster, 3).upgradeNode(cluster.getNode("a1"));
-        cluster.awaitSettled();
-
-        assertThatThrownBy(() -> cluster.getNode("a1").getAdmin().startRebalance("a"))
-                .hasMessageContaining("upgrade every member");
     }
 
     private void createGroupedCluster(int nodeCount) {

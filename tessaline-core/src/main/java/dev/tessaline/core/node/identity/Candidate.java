@@ -23,7 +23,7 @@ import java.util.function.Function;
 public record Candidate(
         String name, String rackName, NodeAddress address, long processId, int tokenCount, int weight, boolean seed)
         implements Encodable {
-    /** Precedes a weight other than 1, where release 0.3.0 expects a token count and rejects this one. */
+    /** Precedes a weight other than 1. It is not a valid token count, which would otherwise follow. */
     private static final int WEIGHT_TAG = 0;
 
     public Candidate {

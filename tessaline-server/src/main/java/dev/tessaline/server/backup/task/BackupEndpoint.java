@@ -48,9 +48,6 @@ public final class BackupEndpoint implements Closeable {
             case INSPECT -> summarizeAfter(completion -> completion.onComplete(null));
             case BEGIN_RESTORE -> {
                 String backupId = requireBackupId(request);
-                if (!localProcess.isActive(FeatureLevel.LEVEL_2)) {
-                    throw new IllegalArgumentException("a restore needs release 0.4.0 or later on every node");
-                }
                 yield summarizeAfter(completion -> restore.begin(backupId, request.initialPurgedRound(), completion));
             }
             case FINISH_RESTORE -> {
