@@ -155,22 +155,44 @@ class BackupIT {
             BackupData.setKeys(jedis, keys, "bad");
             AdminCommand restore =
                     cluster.startCommand(cluster.getNode(0), "backup", "restore", "--from=" + location, "--match=*");
-            Polling.waitUntil(
-                    "a key is restored",
-                    TIMEOUT,
-                    () -> jedis.mget(Arrays.copyOf(keys, 300)).contains("backed up"));
-            cluster.getNode(2).pause();
-            restore.awaitSuccess(TIMEOUT);
-            BackupData.setKeys(jedis, keys, "later");
-
-            cluster.getNode(2).resume();
-            cluster.waitUntilSettled(TIMEOUT);
-
-            assertThat(exportKeys(cluster.getNode(2)))
-                    .hasSize(keys.length)
-                    .filteredOn(line -> !line.contains("later"))
-                    .isEmpty();
+            assertLaterWritesSurvivePause(restore, jedis, keys, "backed up");
         }
+    }
+
+    @Test
+    void aNodeThatWasPausedInAnImportReplacesNoLaterWrite() throws Exception {
+        startCluster(3);
+        String[] keys =
+                IntStream.range(0, 30_000).mapToObj(index -> "key:" + index).toArray(String[]::new);
+        Path file = Files.write(
+                directory.resolve("keys.jsonl"),
+                Stream.of(keys)
+                        .map(key -> "{\"key\":\"%s\",\"value\":\"imported\"}".formatted(key))
+                        .toList());
+        try (Jedis jedis = connect(cluster.getNode(0))) {
+            AdminCommand command = cluster.startCommand(
+                    cluster.getNode(2), "import", file.toString(), formatHostFlag(cluster.getNode(0)));
+            assertLaterWritesSurvivePause(command, jedis, keys, "imported");
+        }
+    }
+
+    private void assertLaterWritesSurvivePause(AdminCommand job, Jedis jedis, String[] keys, String jobValue)
+            throws Exception {
+        Polling.waitUntil(
+                "the job writes",
+                TIMEOUT,
+                () -> jedis.mget(Arrays.copyOf(keys, 300)).contains(jobValue));
+        cluster.getNode(2).pause();
+        job.awaitSuccess(TIMEOUT);
+        BackupData.setKeys(jedis, keys, "later");
+
+        cluster.getNode(2).resume();
+        cluster.waitUntilSettled(TIMEOUT);
+
+        assertThat(exportKeys(cluster.getNode(2)))
+                .hasSize(keys.length)
+                .filteredOn(line -> !line.contains("later"))
+                .isEmpty();
     }
 
     private void interruptRestore(String activityName) throws Exception {

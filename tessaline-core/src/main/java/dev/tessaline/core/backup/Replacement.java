@@ -1,6 +1,5 @@
 package dev.tessaline.core.backup;
 
-import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.StoredRecord;
 import dev.tessaline.core.replication.Versions;
@@ -9,7 +8,6 @@ import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.store.WriteKind;
 import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.time.TimeBounds;
-import java.util.Arrays;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  * @param sourceReplicatedRound of the read from which the versions follow
  */
 record Replacement(Version provisionalVersion, Version finalVersion, long sourceReplicatedRound) {
-    /** Exceeds the difference between the times of any two coordinators that accept writes. */
-    private static final long CLOCK_MARGIN_MICROS = 3 * ClusterClock.TOLERANCE.toMillis() * 1000;
 
     /** The lowest bit of a write id that {@link WriteKind} leaves free. */
     private static final long PROVISIONAL_FLAG = 2;
@@ -30,10 +26,7 @@ record Replacement(Version provisionalVersion, Version finalVersion, long source
         if (stored == null || isAbsent(stored, now)) {
             return isAbsent(expected, now);
         }
-        return Arrays.equals(stored.value(), expected.value())
-                && stored.expiresAtMillis() == expected.expiresAtMillis()
-                && Versions.getEventTimeMillis(stored.version())
-                        .equals(Versions.getEventTimeMillis(expected.version()));
+        return Versions.hasSameContents(stored, expected);
     }
 
     /** Returns null if {@code stored} needs no write to become and stay {@code expected}. {@code now} must be known. */
@@ -43,15 +36,15 @@ record Replacement(Version provisionalVersion, Version finalVersion, long source
             return null;
         }
         // The first report of a new key may have any event time.
-        long currentMicros = current != null
-                ? current.version().withoutPendingErasure().timestampMicros()
-                : expected.version().hasReportHistory() ? 0 : stored.purgedRound();
+        long currentMicros = current == null && expected.version().hasReportHistory() ? 0 : stored.getTimestampMicros();
         // The backup of another cluster can be ahead of the key. Its timestamp rejects late reports, but one in the
         // future
         // would also supersede later writes.
         long timestampMicros = Math.max(
                 currentMicros + 1,
-                Math.min(expected.version().timestampMicros(), now.earliestMicros() - CLOCK_MARGIN_MICROS));
+                Math.min(
+                        expected.version().timestampMicros(),
+                        now.earliestMicros() - ClusterClock.MAX_WRITER_SKEW_MICROS));
         Version provisional = createVersion(current, expected, timestampMicros, PROVISIONAL_FLAG);
         return new Replacement(
                 provisional,
@@ -78,10 +71,7 @@ record Replacement(Version provisionalVersion, Version finalVersion, long source
     private static Version createVersion(
             @Nullable VersionedValue current, VersionedValue expected, long timestampMicros, long flag) {
         byte[] value = expected.value();
-        long hash = value == null
-                ? 0
-                : Hashing.xxh3_64()
-                        .hashLongLongToLong(Hashing.xxh3_64().hashBytesToLong(value), expected.expiresAtMillis());
+        long hash = value == null ? 0 : Versions.hashContents(value, expected.expiresAtMillis());
         long uniqueBits = (hash << 2) | flag;
         OptionalLong eventTimeMillis = Versions.getEventTimeMillis(expected.version());
         if (value != null && eventTimeMillis.isPresent()) {

@@ -100,6 +100,12 @@ public final class Coordinator implements KeyValueService {
         queue.submitRequest(key, new ClientRequest.Restore(getQueryDeadlineNanos(call), report, call));
     }
 
+    @Override
+    public void importRecord(Key key, ImportedRecord record, ClientCall<ImportedRecord.Outcome> call) {
+        checkValueLength(record.value());
+        new ImportOperation(this, clusterClock, key, record, call).start();
+    }
+
     /** Reads the record of {@code key} without regard to the time. */
     public void readRecord(Key key, ClientCall<StoredRecord> call) {
         queue.submitRequest(key, new ClientRequest.ReadRecord(getQueryDeadlineNanos(call), call));

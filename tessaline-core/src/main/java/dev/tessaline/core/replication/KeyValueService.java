@@ -39,6 +39,9 @@ public interface KeyValueService {
      */
     void restoreReport(Key key, EventTimeWrite report, ClientCall<Boolean> call);
 
+    /** Reads {@code key} and then stores {@code record}, so a later operation on the key may overtake it. */
+    void importRecord(Key key, ImportedRecord record, ClientCall<ImportedRecord.Outcome> call);
+
     /**
      * Lists the first keys of {@code range} in token order, examining about {@code recordCount} records, or fewer with long keys. A page holds
      * every key of its tokens that had a value throughout the call, and none that had no value throughout it.

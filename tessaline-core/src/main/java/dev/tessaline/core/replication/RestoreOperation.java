@@ -2,7 +2,6 @@ package dev.tessaline.core.replication;
 
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
-import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -55,17 +54,11 @@ final class RestoreOperation extends Operation {
         if (found.isTombstone() || Expiry.isExpired(found.expiresAtMillis(), now)) {
             return Versions.createRestoredVersion(version, foundMicros + Versions.WRITE_STEP_MICROS);
         }
-        if (isSameReport(found, report)) {
+        if (Versions.hasSameContents(found, report)) {
             return found.version();
         }
         // Restored reports with one timestamp are ordered by their event times.
         return Versions.isRestored(found.version()) ? Versions.createRestoredVersion(version, foundMicros) : version;
-    }
-
-    private static boolean isSameReport(VersionedValue record, VersionedValue report) {
-        return Versions.getEventTimeMillis(record.version()).equals(Versions.getEventTimeMillis(report.version()))
-                && record.expiresAtMillis() == report.expiresAtMillis()
-                && Arrays.equals(record.value(), report.value());
     }
 
     @Override
@@ -75,6 +68,7 @@ final class RestoreOperation extends Operation {
 
     @Override
     void handleStored(VersionedValue value) {
-        batch.complete(_ -> request.call().onSuccess(isSameReport(value, Objects.requireNonNull(restored))));
+        batch.complete(
+                _ -> request.call().onSuccess(Versions.hasSameContents(value, Objects.requireNonNull(restored))));
     }
 }

@@ -10,4 +10,11 @@ import org.jspecify.annotations.Nullable;
  * @param sourceReplicatedRound the {@link PurgeFence} round under which it was read
  * @param purgedRound at least the timestamp of every tombstone of the key that the quorum has erased
  */
-public record StoredRecord(@Nullable VersionedValue value, long sourceReplicatedRound, long purgedRound) {}
+public record StoredRecord(@Nullable VersionedValue value, long sourceReplicatedRound, long purgedRound) {
+    /** Returns a timestamp that every later SET or DEL of the key exceeds. */
+    public long getTimestampMicros() {
+        return value == null
+                ? purgedRound
+                : value.version().withoutPendingErasure().timestampMicros();
+    }
+}

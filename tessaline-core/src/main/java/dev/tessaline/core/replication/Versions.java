@@ -5,6 +5,7 @@ import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.store.WriteKind;
+import java.util.Arrays;
 import java.util.OptionalLong;
 
 /**
@@ -38,8 +39,7 @@ public final class Versions {
         long statedExpiry = report.expiry().relative()
                 ? -report.expiry().millis()
                 : report.expiry().millis();
-        long hash =
-                Hashing.xxh3_64().hashLongLongToLong(Hashing.xxh3_64().hashBytesToLong(report.value()), statedExpiry);
+        long hash = hashContents(report.value(), statedExpiry);
         return new Version(report.eventTimeMillis() * MICROS_PER_MILLI, WriteKind.REPORT.createWriteId(hash));
     }
 
@@ -50,6 +50,18 @@ public final class Versions {
         return new Version(
                 minTimestampMicros + (minTimestampMicros % MICROS_PER_MILLI == 0 ? 1 : 0),
                 WriteKind.REPORT.createWriteId((eventTimeMillis << RESTORED_HASH_BITS) | hash));
+    }
+
+    /** Returns the unique bits of a write id that every repetition of a write shares. */
+    public static long hashContents(byte[] value, long expiryMillis) {
+        return Hashing.xxh3_64().hashLongLongToLong(Hashing.xxh3_64().hashBytesToLong(value), expiryMillis);
+    }
+
+    /** Returns whether two records have the same value, expiry and event time. */
+    public static boolean hasSameContents(VersionedValue first, VersionedValue second) {
+        return getEventTimeMillis(first.version()).equals(getEventTimeMillis(second.version()))
+                && first.expiresAtMillis() == second.expiresAtMillis()
+                && Arrays.equals(first.value(), second.value());
     }
 
     static boolean isRestored(Version version) {

@@ -8,6 +8,9 @@ public interface ClusterClock {
     /** Clocks that differ by at most this much agree. */
     Duration TOLERANCE = Duration.ofSeconds(1);
 
+    /** Exceeds the difference between the times of any two coordinators that accept writes. */
+    long MAX_WRITER_SKEW_MICROS = 3_000_000;
+
     /** Stands for the time of a peer that has not sent one. */
     long NO_PEER_TIME = 0;
 

@@ -2,7 +2,11 @@ package dev.tessaline.server.jsonlines;
 
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.server.client.NodeClient;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One line of an export.
@@ -32,14 +36,18 @@ record ExportedRecord(byte[] key, byte[] value, long expiresAtMillis, long event
     }
 
     /** Returns the command that stores this record. */
-    List<byte[]> toCommand() {
-        List<byte[]> command = eventTimeMillis == ABSENT
-                ? NodeClient.createCommand("SET", key, value)
-                : NodeClient.createCommand("RESTOREREPORT", key, eventTimeMillis, value);
-        if (expiresAtMillis != ABSENT) {
-            command.addAll(NodeClient.createCommand("PXAT", expiresAtMillis));
+    List<byte[]> toCommand(long fenceMicros) {
+        return NodeClient.createCommand("IMPORTRECORD", key, fenceMicros, value, eventTimeMillis, expiresAtMillis);
+    }
+
+    /** Returns {@code command} with the fence that {@code reply} asks for, or nothing if the command is done. */
+    static Optional<List<byte[]>> raiseFence(List<byte[]> command, @Nullable Object reply) {
+        if (reply instanceof Long result && result < 0) {
+            List<byte[]> repetition = new ArrayList<>(command);
+            repetition.set(2, Long.toString(-result).getBytes(StandardCharsets.US_ASCII));
+            return Optional.of(repetition);
         }
-        return command;
+        return Optional.empty();
     }
 
     ExportedRecord withEventTime(long timeMillis) {

@@ -2,6 +2,7 @@ package dev.tessaline.server.jsonlines;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.server.client.RetryingPipeline;
 import java.io.IOException;
 import java.util.List;
@@ -31,6 +32,11 @@ final class ImportTimeFilter {
                     parseNumber(setting.get(1)),
                     progress);
         }
+    }
+
+    /** Returns a timestamp below that of every write that follows this import. */
+    long getFenceMicros() {
+        return startMillis * 1000 - ClusterClock.MAX_WRITER_SKEW_MICROS;
     }
 
     /** Returns what to store for {@code record}, or null if it has expired. */

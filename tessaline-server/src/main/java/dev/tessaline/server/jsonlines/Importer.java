@@ -16,14 +16,15 @@ public final class Importer {
             throws IOException, InterruptedException {
         JsonLinesReader reader = new JsonLinesReader(input);
         ImportTimeFilter timeFilter = ImportTimeFilter.fetchFromCluster(settings, progress);
-        try (ParallelPipelines writers =
-                new ParallelPipelines(settings, (command, reply) -> countReply(command, reply, progress))) {
+        try (ParallelPipelines writers = new ParallelPipelines(
+                settings, (command, reply) -> countReply(command, reply, progress), ExportedRecord::raiseFence)) {
             for (ExportedRecord record = readRecord(reader, writers);
                     record != null;
                     record = readRecord(reader, writers)) {
                 ExportedRecord filtered = timeFilter.filterRecord(record, reader.getLineNumber());
                 if (filtered != null) {
-                    writers.submitCommand(filtered.toCommand(), OptionalLong.of(reader.getLineNumber()));
+                    writers.submitCommand(
+                            filtered.toCommand(timeFilter.getFenceMicros()), OptionalLong.of(reader.getLineNumber()));
                 }
             }
             writers.awaitCompletion();

@@ -12,12 +12,14 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Spreads single-key commands over several connections, each with its own thread. A key always uses the same
@@ -32,13 +34,25 @@ final class ParallelPipelines implements AutoCloseable {
 
     private final List<Worker> workers = new ArrayList<>();
     private final ReplyHandler handler;
+    private final RepetitionRule repetitionRule;
+
+    /** Returns the command to run instead of accepting a reply, if any. */
+    @FunctionalInterface
+    interface RepetitionRule {
+        Optional<List<byte[]>> findRepetition(List<byte[]> command, @Nullable Object reply);
+    }
 
     /** A command, and the input line that its failure names. */
     private record Submission(List<byte[]> command, OptionalLong lineNumber) {}
 
     /** Creates the pipelines. {@code handler} is called from several threads. */
     ParallelPipelines(TransferSettings settings, ReplyHandler handler) {
+        this(settings, handler, (_, _) -> Optional.empty());
+    }
+
+    ParallelPipelines(TransferSettings settings, ReplyHandler handler, RepetitionRule repetitionRule) {
         this.handler = handler;
+        this.repetitionRule = repetitionRule;
         for (int index = 0; index < settings.connectionCount(); index++) {
             workers.add(new Worker(settings.createPipeline(index)));
         }
@@ -100,12 +114,25 @@ final class ParallelPipelines implements AutoCloseable {
         }
 
         private int runBatch(Deque<Submission> unanswered) throws IOException, InterruptedException {
+            int commandCount = unanswered.size();
+            while (!unanswered.isEmpty()) {
+                sendCommands(unanswered);
+            }
+            return commandCount;
+        }
+
+        private void sendCommands(Deque<Submission> unanswered) throws IOException, InterruptedException {
             List<List<byte[]>> commands =
                     unanswered.stream().map(Submission::command).toList();
             try {
                 pipeline.executeCommands(commands, (command, reply) -> {
-                    unanswered.removeFirst();
-                    handler.handleReply(command, reply);
+                    OptionalLong lineNumber = unanswered.removeFirst().lineNumber;
+                    Optional<List<byte[]>> repetition = repetitionRule.findRepetition(command, reply);
+                    if (repetition.isPresent()) {
+                        unanswered.addLast(new Submission(repetition.get(), lineNumber));
+                    } else {
+                        handler.handleReply(command, reply);
+                    }
                 });
             } catch (ClientException failure) {
                 OptionalLong lineNumber = unanswered.getFirst().lineNumber;
@@ -117,7 +144,6 @@ final class ParallelPipelines implements AutoCloseable {
                                 .formatted(lineNumber.getAsLong(), failure.getMessage()),
                         failure);
             }
-            return commands.size();
         }
 
         void awaitBatch() throws IOException, InterruptedException {

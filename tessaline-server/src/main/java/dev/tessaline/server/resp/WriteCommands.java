@@ -2,12 +2,15 @@ package dev.tessaline.server.resp;
 
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
+import dev.tessaline.core.replication.ImportedRecord;
 import dev.tessaline.core.replication.WriteResult;
+import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.resp.Command.Category;
 import dev.tessaline.server.resp.Command.KeyLayout;
 import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.Reply;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** The commands that change keys. Each validates all of its arguments before it submits anything. */
 final class WriteCommands {
@@ -37,6 +40,7 @@ final class WriteCommands {
                         request -> runSetWithExpiry(request, ExpiryOption.PX)),
                 setNewer,
                 new Command("restorereport", -4, Category.WRITE, KeyLayout.FIRST, this::runRestoreReport),
+                new Command("importrecord", 6, Category.WRITE, KeyLayout.FIRST, this::runImportRecord),
                 new Command("mset", -3, Category.WRITE, KeyLayout.PAIRS, this::runMultiSet),
                 new Command("del", -2, Category.WRITE, KeyLayout.ALL, this::runDelete),
                 new Command("unlink", -2, Category.WRITE, KeyLayout.ALL, this::runDelete));
@@ -74,6 +78,22 @@ final class WriteCommands {
                 request,
                 (service, key, _, call) -> service.restoreReport(key, report, call),
                 restored -> Reply.ofInteger(restored ? 1 : 0));
+    }
+
+    private void runImportRecord(Request request) {
+        long eventTimeMillis = request.getLong(4);
+        var record = new ImportedRecord(
+                request.getBytes(3),
+                Math.max(VersionedValue.NO_EXPIRY, request.getLong(5)),
+                eventTimeMillis == -1 ? OptionalLong.empty() : OptionalLong.of(eventTimeMillis),
+                Math.max(0, request.getLong(2)));
+        KeyCommand.<ImportedRecord.Outcome>run(
+                request,
+                (service, key, _, call) -> service.importRecord(key, record, call),
+                outcome -> switch (outcome) {
+                    case ImportedRecord.Finished(boolean stored) -> Reply.ofInteger(stored ? 1 : 0);
+                    case ImportedRecord.Fenced(long timestampMicros) -> Reply.ofInteger(-timestampMicros);
+                });
     }
 
     private static EventTimeWrite parseEventTimeWrite(Request request) {

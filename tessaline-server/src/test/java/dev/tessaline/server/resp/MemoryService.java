@@ -3,6 +3,7 @@ package dev.tessaline.server.resp;
 import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
+import dev.tessaline.core.replication.ImportedRecord;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.ScanPage;
@@ -75,6 +76,12 @@ final class MemoryService implements KeyValueService {
     @Override
     public void restoreReport(Key key, EventTimeWrite report, ClientCall<Boolean> call) {
         runRequest(key, call, () -> values.putIfAbsent(key, report.toRecord(TestServer.NOW_MILLIS)) == null);
+    }
+
+    @Override
+    public void importRecord(Key key, ImportedRecord record, ClientCall<ImportedRecord.Outcome> call) {
+        var value = new VersionedValue(new Version(1, 1), record.value(), record.expiresAtMillis());
+        runRequest(key, call, () -> new ImportedRecord.Finished(values.putIfAbsent(key, value) == null));
     }
 
     @Override
