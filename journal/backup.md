@@ -47,6 +47,19 @@ any manifest of that id. It waits until all kept backups are later, so a backup 
 A review pointed out that a nightly job would back up the empty successor of a lost cluster, and then prune the real backups. It now
 refuses the first, and keeps the last backup of each cluster.
 
+That was not enough: one test key made the successor non-empty, and its backup was then the default of a restore. Guessing by key counts
+would fail in the same way, so `restore` now asks, and `prune` counts per cluster.
+
+## Stores that misbehave
+
+| Problem | Chosen | Rejected |
+|---|---|---|
+| A written file is gone at the end | List each data directory once before the commit, and repeat the affected ranges | A request per file: millions at 60 TB. Failing: a blip would cost a night's backup. |
+| The SDK's credential chain falls through to the machine's role | Select one source, and fail with it | |
+| A stalled upload | A timeout per attempt, with the SDK's default Apache client, which can abort a write | |
+| Object Lock needs a checksum | CRC32, or MD5 once a service rejects that | The SDK's trailers, which compatible services reject |
+| A lifecycle rule removes files that later backups reuse | Full backups while such a rule exists | Reuse up to some age: a backup would still die before its manifest. |
+
 ## Restoring into an empty cluster
 
 The plan was to load files as a join does. But a joiner does not vote, and these replicas do.
@@ -93,6 +106,10 @@ after the command had ended, and 23-350 of 30,000 keys reverted. These options w
 
 Two jobs that read the same record would tie, so a replacement is stored twice, and the second version exceeds the first of any other
 job. That is three rounds per changed key, as before. Clients' writes step 3 microseconds above what they find, to leave the room.
+
+`import` had the same fault: it failed over, and the paused node later ran the `SET`s in its socket. `IMPORTRECORD` carries a fence,
+at first 3 s before the import began, and stores just above it. For a key that is later, it returns the timestamp, and the command repeats
+the record with that. A first fence of 0 would need no clock, but would send every overwriting value twice.
 
 One order is left to event times. After a job that did not succeed, a paused node's store can still hide a report that it would also
 have hidden had it been prompt: one that is not later than the backup's, or a `RESTOREREPORT` that shares the timestamp of a key that was restored before.

@@ -23,7 +23,7 @@ final class BackupPruneCommand implements Callable<Integer> {
             names = "--keep",
             required = true,
             paramLabel = "COUNT",
-            description = "Keep this many of the latest complete backups.")
+            description = "Keep this many of the latest complete backups of each cluster.")
     private int keepCount;
 
     @Option(names = "--dry-run", description = "Show which backups would be deleted, and change nothing.")

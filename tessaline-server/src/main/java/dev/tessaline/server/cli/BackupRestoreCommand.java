@@ -20,7 +20,10 @@ final class BackupRestoreCommand extends ClientCommand {
     @Mixin
     private final BackupSourceOptions source = new BackupSourceOptions();
 
-    @Option(names = "--id", paramLabel = "ID", description = "The backup. Default: the latest complete one.")
+    @Option(
+            names = "--id",
+            paramLabel = "ID",
+            description = "The backup. Default: the latest one, if all are of one cluster.")
     private @Nullable String id;
 
     @Option(

@@ -16,23 +16,20 @@ final class BackupStoreOptions {
     static final String DESCRIPTION = "A directory that all nodes share, or s3://BUCKET/PREFIX.";
 
     private static final Pattern S3_URL = Pattern.compile("(s3://[A-Za-z0-9][A-Za-z0-9._-]+(/[^/]+)*)/?");
-    private static final Pattern ENDPOINT =
-            Pattern.compile("https?://([A-Za-z0-9.-]+|\\[[0-9A-Fa-f:]+])(:[0-9]{1,5})?(/[\\w./-]*)?");
 
     @Option(
             names = "--s3-endpoint",
             paramLabel = "URL",
-            defaultValue = "${env:AWS_ENDPOINT_URL_S3:-${env:AWS_ENDPOINT_URL}}",
             description =
-                    "An S3-compatible service. Default: AWS_ENDPOINT_URL_S3, AWS_ENDPOINT_URL, or else Amazon S3.")
+                    "An S3-compatible service. Default: AWS_ENDPOINT_URL_S3, AWS_ENDPOINT_URL, the AWS profile, or else Amazon S3.")
     private @Nullable String endpoint;
 
     @Option(
             names = "--s3-region",
             paramLabel = "NAME",
-            defaultValue = "${env:AWS_REGION:-${env:AWS_DEFAULT_REGION:-us-east-1}}",
-            description = "The region of the bucket. Default: AWS_REGION, AWS_DEFAULT_REGION, or else us-east-1.")
-    private String region = "";
+            description =
+                    "The region of the bucket. Default: AWS_REGION, AWS_DEFAULT_REGION, the AWS profile, or else us-east-1.")
+    private @Nullable String region;
 
     /** Returns a source of the location {@code text}, with current credentials. An invalid URL may hold one, so it is not quoted. */
     Supplier<StoreLocation> parseLocation(String text) {
@@ -45,14 +42,6 @@ final class BackupStoreOptions {
         if (!url.matches()) {
             throw new ConfigurationException(
                     "a backup location must be a directory or s3://BUCKET/PREFIX, without credentials; name an S3-compatible service with --s3-endpoint");
-        }
-        if (endpoint != null && !ENDPOINT.matcher(endpoint).matches()) {
-            throw new ConfigurationException(
-                    "--s3-endpoint must have the form https://HOST[:PORT] or http://HOST[:PORT]");
-        }
-        if (!region.matches("[A-Za-z0-9-]+")) {
-            throw new ConfigurationException(
-                    "--s3-region must be a name such as eu-west-1, got '%s'".formatted(region));
         }
         var provider = new S3AccessProvider(endpoint, region);
         String bucketUrl = url.group(1);

@@ -3,10 +3,14 @@ package dev.tessaline.server.cli;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.server.backup.format.Manifest;
 import dev.tessaline.server.backup.job.BackupCluster;
+import dev.tessaline.server.backup.job.BackupJob;
 import dev.tessaline.server.backup.repository.Repository;
 import dev.tessaline.server.client.NodeClient;
 import dev.tessaline.server.config.AddressConverter;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -19,7 +23,10 @@ final class BackupVerifyCommand implements Callable<Integer> {
     @Mixin
     private final BackupSourceOptions source = new BackupSourceOptions();
 
-    @Option(names = "--id", paramLabel = "ID", description = "The backup. Default: the latest complete one.")
+    @Option(
+            names = "--id",
+            paramLabel = "ID",
+            description = "The backup. Default: the latest one of the cluster at --host, or else of each cluster.")
     private @Nullable String id;
 
     @Option(
@@ -38,17 +45,39 @@ final class BackupVerifyCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         BackupJobRunner.runJob(source.parseLocation(), waiter, job -> {
-            Manifest backup = new Repository(job.store()).findManifest(id);
             if (address == null) {
-                job.verifyLocally(backup);
-            } else {
-                try (NodeClient client = createClient(address)) {
-                    job.verifyOnNodes(new BackupCluster(client, this::createClient), backup);
-                }
+                return verifyBackups(job, null);
             }
-            return "Backup %s is intact: %s.".formatted(backup.id(), BackupJobRunner.describeContents(backup));
+            try (NodeClient client = createClient(address)) {
+                return verifyBackups(job, new BackupCluster(client, this::createClient));
+            }
         });
         return CommandLine.ExitCode.OK;
+    }
+
+    private String verifyBackups(BackupJob job, @Nullable BackupCluster cluster)
+            throws IOException, InterruptedException {
+        List<String> lines = new ArrayList<>();
+        var repository = new Repository(job.store());
+        for (String backupId : id == null ? selectIds(repository, cluster) : List.of(id)) {
+            Manifest backup = repository.findManifest(backupId);
+            if (cluster == null) {
+                job.verifyLocally(backup);
+            } else {
+                job.verifyOnNodes(cluster, backup);
+            }
+            lines.add("Backup %s is intact: %s.".formatted(backup.id(), BackupJobRunner.describeContents(backup)));
+        }
+        return String.join("\n", lines);
+    }
+
+    private static List<String> selectIds(Repository repository, @Nullable BackupCluster cluster) throws IOException {
+        Map<String, String> latestIds = repository.findLatestIds();
+        if (latestIds.isEmpty()) {
+            throw new IOException("this location has no complete backup");
+        }
+        String ownId = cluster == null ? null : latestIds.get(cluster.getClusterId());
+        return ownId == null ? List.copyOf(latestIds.values()) : List.of(ownId);
     }
 
     private NodeClient createClient(NodeAddress nodeAddress) {

@@ -2,8 +2,9 @@ package dev.tessaline.server.backup;
 
 import dev.tessaline.server.backup.store.ObjectStore;
 import java.util.Arrays;
-import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /** A store whose operations can be observed, and so interleaved with others. */
@@ -37,13 +38,14 @@ final class MemoryStore implements ObjectStore {
     }
 
     @Override
-    public List<String> listDirectory(String directory) {
+    public Map<String, Long> listSizes(String directory) {
         beforeOperation.run();
-        return files.keySet().stream()
-                .filter(name -> name.startsWith(directory))
-                .map(name -> directory + name.substring(directory.length()).replaceFirst("/.*", "/"))
-                .distinct()
-                .toList();
+        Map<String, Long> sizes = new TreeMap<>();
+        files.subMap(directory, directory + Character.MAX_VALUE)
+                .forEach((name, contents) ->
+                        sizes.put(directory + name.substring(directory.length()).replaceFirst("/.*", "/"), (long)
+                                contents.length));
+        return sizes;
     }
 
     @Override

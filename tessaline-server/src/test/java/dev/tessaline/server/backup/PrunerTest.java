@@ -13,6 +13,7 @@ import dev.tessaline.server.backup.repository.Repository;
 import dev.tessaline.server.backup.store.ConcurrentIo;
 import dev.tessaline.server.backup.store.ObjectStore;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,8 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PrunerTest {
     private final MemoryStore store = new MemoryStore();
@@ -127,6 +130,38 @@ class PrunerTest {
 
         assertThat(new Repository(store).listBackups().completeIds()).containsExactly(lostId, newId);
         assertThat(readBackup(store, lostId)).isEqualTo(createRecords(1));
+    }
+
+    @Test
+    void eachClusterKeepsItsOwnCountAndARestoreMustChooseBetweenThem() throws IOException {
+        String oldestId = createBackup(store, createRecords(0)).id();
+        createBackup(store, createRecords(1));
+        String lostId = createBackup(store, createRecords(2)).id();
+        String newId = createBackup(store, "new", createRecords(3)).id();
+
+        assertThat(new Pruner(store).findOldBackups(2)).containsExactly(oldestId);
+        assertThatThrownBy(() -> readBackup(store, null)).hasMessageContainingAll("--id", lostId, newId);
+    }
+
+    @Test
+    void aBackupOfAnotherClusterDoesNotCancelARunningOne() throws IOException {
+        String runningId =
+                new Repository(store).startBackup("other", Instant.EPOCH, false).id();
+        createBackup(store, createRecords(0));
+
+        keepLatest(store);
+
+        assertThat(new Repository(store).listBackups().incompleteIds()).containsExactly(runningId);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".data", ".part", ".manifest"})
+    void aBackupThatLosesAWrittenFileIsNotComplete(String suffix) throws IOException {
+        var losingStore =
+                new MemoryStore(store.files, () -> store.files.keySet().removeIf(name -> name.endsWith(suffix)));
+
+        assertThatThrownBy(() -> createBackup(losingStore, createRecords(0))).hasMessageContaining("unmounted");
+        assertThat(new Repository(store).listBackups().completeIds()).isEmpty();
     }
 
     @Test

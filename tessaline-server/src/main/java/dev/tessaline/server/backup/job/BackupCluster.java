@@ -34,7 +34,7 @@ public final class BackupCluster {
         return Json.decodeDocument(new String((byte[]) Objects.requireNonNull(reply), UTF_8), replyType);
     }
 
-    String getClusterId() {
+    public String getClusterId() {
         return memberList.clusterId();
     }
 

@@ -3,6 +3,7 @@ package dev.tessaline.server.backup.job;
 import dev.tessaline.core.backup.KeyReplacer;
 import dev.tessaline.server.backup.format.Manifest;
 import dev.tessaline.server.backup.format.PartVerifier;
+import dev.tessaline.server.backup.repository.MissingFilesException;
 import dev.tessaline.server.backup.repository.Repository;
 import dev.tessaline.server.backup.store.ConcurrentIo;
 import dev.tessaline.server.backup.store.ObjectStore;
@@ -17,6 +18,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.DoubleAdder;
@@ -28,18 +30,23 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
     /** Enough for the faster nodes to take over work from the slower ones. */
     private static final int MIN_TASKS_PER_NODE = 16;
 
+    private static final int MAX_COMMIT_ATTEMPT_COUNT = 3;
+
     /** Creates a backup, which reuses the files of the latest one unless {@code full}. */
     public Manifest createBackup(BackupCluster cluster, boolean full) throws IOException, InterruptedException {
         var repository = new Repository(store);
-        Manifest started =
-                repository.startBackup(cluster.getClusterId(), Instant.now().truncatedTo(ChronoUnit.SECONDS), full);
+        Optional<String> ageLimit = full ? Optional.empty() : store.findAgeLimit();
+        ageLimit.ifPresent(rule -> progress.reportWarning(rule
+                + " in this location, so this backup is a full one; replace the rule by `tessaline backup prune`"));
+        Manifest started = repository.startBackup(
+                cluster.getClusterId(), Instant.now().truncatedTo(ChronoUnit.SECONDS), full || ageLimit.isPresent());
         // Tasks end at multiples of a power of two, so successive backups mostly have the same parts.
         int taskCount = MIN_TASKS_PER_NODE * cluster.refreshMembers().size();
         long tokenMask = -1L >>> (Integer.SIZE - Integer.numberOfLeadingZeros(taskCount));
         var phase = new SingleCopyPhase(
                 cluster, new TaskTemplate(Task.Kind.CREATE, location, started), token -> token | tokenMask);
         try {
-            new PhaseRunner(cluster, phase, progress).runUntilDone("backing up");
+            return writeAndCommit(cluster, phase, started);
         } catch (JobException failure) {
             try {
                 repository.abandonBackup(started.id());
@@ -48,11 +55,27 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
             }
             throw failure;
         }
-        return repository.commitBackup(
-                started,
-                phase.getResults().stream()
-                        .map(result -> Objects.requireNonNull(result.part()))
-                        .toList());
+    }
+
+    private Manifest writeAndCommit(BackupCluster cluster, SingleCopyPhase phase, Manifest started)
+            throws IOException, InterruptedException {
+        for (int attemptNumber = 1; ; attemptNumber++) {
+            new PhaseRunner(cluster, phase, progress).runUntilDone("backing up");
+            try {
+                return new Repository(store)
+                        .commitBackup(
+                                started,
+                                phase.getResults().stream()
+                                        .map(result -> Objects.requireNonNull(result.part()))
+                                        .toList());
+            } catch (MissingFilesException failure) {
+                if (attemptNumber == MAX_COMMIT_ATTEMPT_COUNT) {
+                    throw new JobException(String.valueOf(failure.getMessage()));
+                }
+                progress.reportWarning(failure.getMessage() + "; writing those ranges again");
+                phase.repeatParts(failure.getParts());
+            }
+        }
     }
 
     /** Reads every file of {@code backup} in this process, and throws if any is damaged. */

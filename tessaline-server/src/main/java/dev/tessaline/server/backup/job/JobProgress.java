@@ -53,6 +53,10 @@ public final class JobProgress {
         return Duration.ofNanos(System.nanoTime() - lastProgressNanos);
     }
 
+    void reportWarning(String message) {
+        warningListener.accept(message);
+    }
+
     /** Reports only the first problem of each node. */
     void warnAboutNode(String nodeName, String problem) {
         if (warnedNodeNames.add(nodeName)) {

@@ -2,6 +2,7 @@ package dev.tessaline.server.backup.job;
 
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.server.backup.format.PartSummary;
 import dev.tessaline.server.backup.task.BackupRequest;
 import dev.tessaline.server.backup.task.MemberList;
 import dev.tessaline.server.backup.task.ReplicaSummary;
@@ -9,7 +10,9 @@ import dev.tessaline.server.backup.task.Task;
 import dev.tessaline.server.backup.task.TaskStatus;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.DoubleAdder;
 import java.util.function.LongUnaryOperator;
@@ -30,6 +33,16 @@ final class SingleCopyPhase implements Phase {
 
     List<TaskStatus.Result> getResults() {
         return List.copyOf(results);
+    }
+
+    /** Drops the results that wrote {@code parts}, so that their ranges are handed out again. No task may be running. */
+    void repeatParts(Set<PartSummary> parts) {
+        results.removeIf(
+                result -> parts.contains(Objects.requireNonNull(result.part()).summary()));
+        for (PartSummary part : parts) {
+            doneFraction.add(-part.tokens().getRingFraction());
+            queue.finishRange(part.tokens(), null);
+        }
     }
 
     @Override

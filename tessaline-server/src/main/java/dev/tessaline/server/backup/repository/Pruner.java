@@ -11,14 +11,13 @@ import dev.tessaline.server.backup.store.ConcurrentIo;
 import dev.tessaline.server.backup.store.ObjectStore;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /**
  * Deletes old backups, and then the files that nothing uses. It may be interrupted, and may run beside backups and other
@@ -48,19 +47,20 @@ public final class Pruner {
         this.store = store;
     }
 
-    /**
-     * Returns the ids of the complete backups other than the latest {@code keepCount}, and other than the latest of each cluster,
-     * which may be all that remains of it.
-     */
+    /** Returns the ids of the complete backups other than the latest {@code keepCount} of each cluster. */
     public List<String> findOldBackups(int keepCount) throws IOException {
-        List<String> ids = Stage.MANIFEST.findIds(listStageFiles());
-        Map<String, String> latestIdsByCluster = new HashMap<>();
-        for (String id : ids) {
-            readClusterId(Stage.MANIFEST, id).ifPresent(clusterId -> latestIdsByCluster.put(clusterId, id));
-        }
-        return ids.stream()
-                .limit(Math.max(0, ids.size() - keepCount))
-                .filter(id -> !latestIdsByCluster.containsValue(id))
+        Catalog catalog = Catalog.read(store, Stage.MANIFEST.findIds(listStageFiles()));
+        Collection<List<String>> histories = catalog.idsByCluster().values();
+        Stream<String> oldIds =
+                histories.stream().flatMap(ids -> ids.stream().limit(Math.max(0, ids.size() - keepCount)));
+        // An unreadable backup is old if it would be so in every cluster.
+        Stream<String> oldUnreadableIds = catalog.unreadableIds().stream()
+                .filter(id -> !histories.isEmpty()
+                        && histories.stream()
+                                .allMatch(ids ->
+                                        ids.size() >= keepCount && precedes(id, ids.get(ids.size() - keepCount))));
+        return Stream.concat(oldIds, oldUnreadableIds)
+                .sorted(FileNames.ID_ORDER)
                 .toList();
     }
 
@@ -74,15 +74,18 @@ public final class Pruner {
             // Nothing is deleted if a backup that is meant to remain cannot be read.
             markUsedFiles(Stage.MANIFEST, id);
         }
+        Catalog kept = Catalog.read(store, keptIds);
         for (String id : Stage.STARTED.findIds(stageFiles)) {
-            if (!completeIds.isEmpty() && FileNames.ID_ORDER.compare(id, completeIds.getLast()) <= 0) {
+            if (findIdsOfSameCluster(kept, Stage.STARTED, id).stream().anyMatch(keptId -> !precedes(keptId, id))) {
                 store.deleteFile(Stage.STARTED.getFileName(id));
             }
         }
         for (String id : Stage.COMMITTING.findIds(stageFiles)) {
             if (completeIds.contains(id)) {
                 store.deleteFile(Stage.COMMITTING.getFileName(id));
-            } else if (precedesKeptBackups(id, keptIds)) {
+            } else if (findIdsOfSameCluster(kept, Stage.COMMITTING, id).stream()
+                    .limit(1)
+                    .anyMatch(oldestId -> precedes(id, oldestId))) {
                 store.writeFile(FileNames.getCancellationFileName(id), new byte[] {'\n'}, 1);
             }
         }
@@ -102,23 +105,12 @@ public final class Pruner {
         return deletedFileCount.get();
     }
 
-    /** Returns whether the oldest of {@code keptIds} of its cluster is later than {@code committingId}, which may yet complete. */
-    private boolean precedesKeptBackups(String committingId, List<String> keptIds) throws IOException {
-        Optional<String> clusterId = readClusterId(Stage.COMMITTING, committingId);
-        for (String keptId : keptIds) {
-            if (clusterId.isPresent() && clusterId.equals(readClusterId(Stage.MANIFEST, keptId))) {
-                return FileNames.ID_ORDER.compare(committingId, keptId) < 0;
-            }
-        }
-        return false;
+    private List<String> findIdsOfSameCluster(Catalog catalog, Stage stage, String id) throws IOException {
+        return Catalog.readClusterId(store, stage, id).map(catalog::getIds).orElse(List.of());
     }
 
-    private Optional<String> readClusterId(Stage stage, String id) throws IOException {
-        try {
-            return Optional.of(Manifest.read(store, stage, id).clusterId());
-        } catch (DamagedFileException _) {
-            return Optional.empty();
-        }
+    private static boolean precedes(String id, String otherId) {
+        return FileNames.ID_ORDER.compare(id, otherId) < 0;
     }
 
     /** A file that vanishes during a pass has a successor that the listing lacks, so the last pass must see no change. */

@@ -4,13 +4,18 @@ import dev.tessaline.server.backup.format.DamagedFileException;
 import dev.tessaline.server.backup.format.FileNames;
 import dev.tessaline.server.backup.format.FileNames.Stage;
 import dev.tessaline.server.backup.format.Manifest;
+import dev.tessaline.server.backup.format.PartSummary;
 import dev.tessaline.server.backup.format.PartWriter;
 import dev.tessaline.server.backup.store.ObjectStore;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +43,7 @@ public final class Repository {
                         .toList());
     }
 
-    /** Reads the complete backup {@code id}, or the latest one if that is null. */
+    /** Reads the complete backup {@code id}, or if that is null the latest one, provided that all are of one cluster. */
     public Manifest findManifest(@Nullable String id) throws IOException {
         Listing listing = listBackups();
         if (id == null && listing.completeIds.isEmpty()) {
@@ -51,7 +56,40 @@ public final class Repository {
                             : "this location has no backup with the id '%s'; `tessaline backup list` shows the ids"
                                     .formatted(id));
         }
+        if (id == null) {
+            checkSingleCluster(Catalog.read(store, listing.completeIds));
+        }
         return Manifest.read(store, Stage.MANIFEST, id == null ? listing.completeIds.getLast() : id);
+    }
+
+    /** Returns the id of the latest backup of each cluster, by cluster id. It fails if the last manifest is damaged. */
+    public Map<String, String> findLatestIds() throws IOException {
+        List<String> ids = listBackups().completeIds;
+        Catalog catalog = Catalog.read(store, ids);
+        if (!ids.isEmpty()) {
+            var _ = findManifest(ids.getLast());
+        }
+        Map<String, String> latestIds = new LinkedHashMap<>();
+        catalog.idsByCluster().forEach((clusterId, clusterIds) -> latestIds.put(clusterId, clusterIds.getLast()));
+        return latestIds;
+    }
+
+    private void checkSingleCluster(Catalog catalog) throws IOException {
+        List<String> choices = new ArrayList<>();
+        for (List<String> ids : catalog.idsByCluster().values()) {
+            Manifest latest = Manifest.read(store, Stage.MANIFEST, ids.getLast());
+            choices.add(String.format(
+                    Locale.ROOT,
+                    "%s: the latest of cluster %s, with %,d keys",
+                    latest.id(),
+                    latest.clusterId(),
+                    latest.getKeyCount()));
+        }
+        catalog.unreadableIds().forEach(id -> choices.add(id + ": damaged, so its cluster is unknown"));
+        if (choices.size() > 1) {
+            throw new IOException("this location may have backups of several clusters; select one with --id:\n  "
+                    + String.join("\n  ", choices));
+        }
     }
 
     /** Registers a new backup. The parts of the result are those that it may reuse files from: none if {@code full}. */
@@ -62,7 +100,7 @@ public final class Repository {
                     .mapToLong(FileNames::getSequenceNumber)
                     .max()
                     .orElse(0);
-            Manifest base = full ? null : findBase(listing);
+            Manifest base = full ? null : findBase(listing, clusterId);
             String id = FileNames.createBackupId(lastSequenceNumber + 1, startTime);
             var started = new Manifest(id, clusterId, startTime.toString(), 0, base == null ? List.of() : base.parts());
             started.write(store, Stage.STARTED);
@@ -73,7 +111,7 @@ public final class Repository {
         }
     }
 
-    /** Completes the backup {@code started}, whose {@code parts} must be durable and cover the ring. */
+    /** Completes the backup {@code started}, whose {@code parts} must cover the ring, or throws {@link MissingFilesException}. */
     public Manifest commitBackup(Manifest started, Collection<PartWriter.Result> parts) throws IOException {
         String id = started.id();
         var manifest = new Manifest(
@@ -86,12 +124,20 @@ public final class Repository {
                         .sorted(Comparator.comparingLong(part -> part.tokens().first()))
                         .toList());
         checkHidesNoLostCluster(manifest);
+        Map<PartSummary, String> problems = FileInventory.findIncompleteParts(store, manifest);
+        if (!problems.isEmpty()) {
+            throw isOvertaken(id) ? createCancellationError(id) : new MissingFilesException(id, problems);
+        }
         manifest.write(store, Stage.COMMITTING);
         if (!store.hasFile(Stage.STARTED.getFileName(id))) {
             store.deleteFile(Stage.COMMITTING.getFileName(id));
             throw createCancellationError(id);
         }
         manifest.write(store, Stage.MANIFEST);
+        // The part shows that the location is mounted again, in case the manifest went to the bare mount point.
+        if (!store.hasFile(manifest.parts().getFirst().name()) || !store.hasFile(Stage.MANIFEST.getFileName(id))) {
+            throw createCancellationError(id);
+        }
         store.deleteFile(Stage.COMMITTING.getFileName(id));
         store.deleteFile(Stage.STARTED.getFileName(id));
         if (store.hasFile(FileNames.getCancellationFileName(id))) {
@@ -105,13 +151,21 @@ public final class Repository {
         store.deleteFile(Stage.STARTED.getFileName(id));
     }
 
-    private static IOException createCancellationError(String id) {
-        return new IOException("`backup prune` cancelled backup %s, because a later one is complete".formatted(id));
+    private boolean isOvertaken(String id) throws IOException {
+        return !store.hasFile(Stage.STARTED.getFileName(id))
+                && listBackups().completeIds.stream().anyMatch(otherId -> FileNames.ID_ORDER.compare(id, otherId) < 0);
     }
 
-    /** A scheduled backup may run between the loss of a cluster and its restore, which takes the latest backup. */
+    private IOException createCancellationError(String id) throws IOException {
+        return new IOException(
+                isOvertaken(id)
+                        ? "`backup prune` cancelled backup %s, because a later one is complete".formatted(id)
+                        : "backup %s is incomplete: it was discarded, or the location was unmounted".formatted(id));
+    }
+
+    /** A scheduled backup may run between the loss of a cluster and its restore. That restore would then need an id. */
     private void checkHidesNoLostCluster(Manifest backup) throws IOException {
-        Manifest latest = backup.getKeyCount() == 0 ? findBase(listBackups()) : null;
+        Manifest latest = backup.getKeyCount() == 0 ? findBase(listBackups(), backup.clusterId()) : null;
         if (latest != null && latest.getKeyCount() > 0 && !latest.clusterId().equals(backup.clusterId())) {
             abandonBackup(backup.id());
             throw new IOException(
@@ -120,12 +174,14 @@ public final class Repository {
         }
     }
 
-    /** A damaged manifest must not stop new backups, so it makes the next one a full backup. */
-    private @Nullable Manifest findBase(Listing listing) throws IOException {
+    /** A damaged manifest must not stop new backups, so it is never their base. */
+    private @Nullable Manifest findBase(Listing listing, String clusterId) throws IOException {
+        // A restored cluster keeps the versions of its records, so its first backup can reuse the files of its
+        // predecessor.
+        List<String> ownIds = Catalog.read(store, listing.completeIds).getIds(clusterId);
+        List<String> ids = ownIds.isEmpty() ? listing.completeIds : ownIds;
         try {
-            return listing.completeIds.isEmpty()
-                    ? null
-                    : Manifest.read(store, Stage.MANIFEST, listing.completeIds.getLast());
+            return ids.isEmpty() ? null : Manifest.read(store, Stage.MANIFEST, ids.getLast());
         } catch (DamagedFileException _) {
             return null;
         }

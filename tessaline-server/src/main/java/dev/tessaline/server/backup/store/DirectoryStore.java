@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -13,11 +14,11 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
-import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A directory that all nodes have mounted at the same path. */
@@ -66,12 +67,17 @@ public final class DirectoryStore implements ObjectStore {
     }
 
     @Override
-    public List<String> listDirectory(String directory) throws IOException {
-        try (Stream<Path> entries = Files.list(root.resolve(directory))) {
-            return entries.map(entry -> directory + entry.getFileName() + (Files.isDirectory(entry) ? "/" : ""))
-                    .toList();
+    public Map<String, Long> listSizes(String directory) throws IOException {
+        try (DirectoryStream<Path> entries = Files.newDirectoryStream(root.resolve(directory))) {
+            Map<String, Long> sizes = new TreeMap<>();
+            for (Path entry : entries) {
+                sizes.put(
+                        directory + entry.getFileName() + (Files.isDirectory(entry) ? "/" : ""),
+                        entry.toFile().length());
+            }
+            return sizes;
         } catch (NoSuchFileException _) {
-            return List.of();
+            return Map.of();
         } catch (IOException failure) {
             throw describeFailure("list", root.resolve(directory), failure);
         }

@@ -2,6 +2,8 @@ package dev.tessaline.server.backup.store;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,14 +14,23 @@ public interface ObjectStore extends AutoCloseable {
     /** Creates a file with the first {@code length} bytes of {@code contents}. It appears whole or not at all. */
     void writeFile(String name, byte[] contents, int length) throws IOException;
 
-    /** Returns up to {@code maxLength} bytes from {@code offset}, or null if the file does not exist. */
+    /** Returns up to {@code maxLength} bytes from {@code offset}, or null if the file does not exist or is archived. */
     byte @Nullable [] readFile(String name, int offset, int maxLength) throws IOException;
 
-    /** Returns the full names of the entries of {@code directory}. The name of a directory ends with a slash. */
-    List<String> listDirectory(String directory) throws IOException;
+    /** Returns the size of each entry of {@code directory}, by full name. The name of a directory ends with a slash. */
+    Map<String, Long> listSizes(String directory) throws IOException;
 
     /** Deletes a file if it exists. */
     void deleteFile(String name) throws IOException;
+
+    default List<String> listDirectory(String directory) throws IOException {
+        return List.copyOf(listSizes(directory).keySet());
+    }
+
+    /** Describes the rule, if any, by which the store makes old files unreadable. A backup must not reuse such files. */
+    default Optional<String> findAgeLimit() throws IOException {
+        return Optional.empty();
+    }
 
     default boolean hasFile(String name) throws IOException {
         return readFile(name, 0, 1) != null;

@@ -1,24 +1,32 @@
 package dev.tessaline.server.backup.store;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 
 /**
- * How to reach an S3 service.
+ * How to reach an S3 service. It is complete, so a node's own AWS configuration has no effect.
  *
- * @param endpoint null for Amazon's own
+ * @param virtualHosted whether the bucket goes in the host name, and not in the path
  */
 public record S3Access(
-        @Nullable String endpoint,
+        String endpoint,
+        boolean virtualHosted,
         String region,
         String accessKeyId,
         String secretAccessKey,
         @Nullable String sessionToken) {
-    static S3Access of(@Nullable String endpoint, String region, AwsCredentials credentials) {
+    public S3Access {
+        // The command of release 0.4.0 omits an endpoint that only a profile names.
+        Objects.requireNonNull(endpoint, "endpoint");
+    }
+
+    static S3Access of(String endpoint, boolean virtualHosted, String region, AwsCredentials credentials) {
         return new S3Access(
                 endpoint,
+                virtualHosted,
                 region,
                 credentials.accessKeyId(),
                 credentials.secretAccessKey(),
