@@ -4,6 +4,7 @@ import dev.tessaline.bench.cluster.ClusterOptions;
 import dev.tessaline.bench.cluster.ClusterSettings;
 import dev.tessaline.bench.cluster.LocalCluster;
 import dev.tessaline.bench.faults.FinalCheck;
+import dev.tessaline.bench.faults.LinkOptions;
 import dev.tessaline.bench.faults.PrivateNetwork;
 import dev.tessaline.bench.faults.Testbed;
 import dev.tessaline.bench.faults.TestbedFeature;
@@ -22,21 +23,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
-/** What the fault tests share: a testbed, a preload, the test's own events under load, and the final check. */
+/** What the fault tests share: a testbed, the test's own events under load, and the final check. */
 abstract class FaultTestCommand implements Callable<Integer> {
-    @Spec
-    @Nullable
-    CommandSpec commandSpec;
-
     @Option(names = "--rate", paramLabel = "PER_SECOND", description = "Open-loop request rate.")
     double requestsPerSecond = 3000;
 
@@ -48,6 +41,14 @@ abstract class FaultTestCommand implements Callable<Integer> {
             paramLabel = "SECONDS",
             description = "Time for repair and cleanup before the replicas are audited.")
     int quietPeriodSeconds = 30;
+
+    @Option(
+            names = "--no-audit",
+            description = "At the end only read every key back, without stopping the nodes to audit their disks.")
+    boolean skipAudit;
+
+    @Mixin
+    final LinkOptions links = new LinkOptions();
 
     @Mixin
     final ClusterOptions cluster = new ClusterOptions(6, 0, "512m");
@@ -68,7 +69,7 @@ abstract class FaultTestCommand implements Callable<Integer> {
 
     abstract Set<TestbedFeature> getTestbedFeatures();
 
-    /** Runs the test's events, leaves the cluster settled, and returns the expectations that did not hold. */
+    /** Preloads the keys, runs the test's events, leaves the cluster settled, and returns the expectations that did not hold. */
     abstract List<String> runEvents(Testbed testbed, RespDriver driver, LoadGenerator generator, Pacing pacing)
             throws IOException, InterruptedException;
 
@@ -91,16 +92,19 @@ abstract class FaultTestCommand implements Callable<Integer> {
         Workload chosenWorkload = workload.toWorkload();
         RespSettings respSettings = resp.toSettings();
         Pacing pacing = new Pacing.OpenLoop(requestsPerSecond);
-        if (getTestbedFeatures().contains(TestbedFeature.NETWORK) && !PrivateNetwork.isEntered()) {
-            return PrivateNetwork.runInside(Objects.requireNonNull(commandSpec)
-                    .commandLine()
-                    .getParseResult()
-                    .originalArgs());
+        if ((getTestbedFeatures().contains(TestbedFeature.NETWORK)
+                        || links.toCapacity().isLimited())
+                && !PrivateNetwork.isEntered()) {
+            return links.rerunInPrivateNetwork();
         }
         ClusterSettings settings = cluster.prepareSettings(getJoinerCount());
         prepareOutput(settings.directory());
         try (Testbed testbed = new Testbed(
-                        settings, cluster.createLoopbackHosts(), cluster.getNodeCount(), getTestbedFeatures());
+                        settings,
+                        cluster.createLoopbackHosts(),
+                        cluster.getNodeCount(),
+                        getTestbedFeatures(),
+                        links.toCapacity());
                 RespDriver driver = RespDriver.connect(testbed.getCluster().getAddresses(), respSettings)) {
             LoadReport report =
                     run.runScript(driver, chosenWorkload, generator -> runTest(testbed, driver, generator, pacing));
@@ -119,9 +123,12 @@ abstract class FaultTestCommand implements Callable<Integer> {
         LocalCluster nodes = testbed.getCluster();
         generator.measureServerCpu(nodes::getCpuNanos);
         try {
-            generator.preloadKeys();
             List<String> problems = runEvents(testbed, driver, generator, pacing);
-            FinalCheck.verifyCluster(nodes, generator, Duration.ofSeconds(quietPeriodSeconds));
+            if (skipAudit) {
+                generator.readBackKeys();
+            } else {
+                FinalCheck.verifyCluster(nodes, generator, Duration.ofSeconds(quietPeriodSeconds));
+            }
             if (!problems.isEmpty()) {
                 throw new IllegalStateException(String.join("\n", problems));
             }

@@ -86,6 +86,7 @@ final class FaultsCommand extends FaultTestCommand {
     @Override
     List<String> runEvents(Testbed testbed, RespDriver driver, LoadGenerator generator, Pacing pacing)
             throws IOException, InterruptedException {
+        generator.preloadKeys();
         FaultRunner.Settings settings = new FaultRunner.Settings(
                 kinds,
                 run.getSeed(),

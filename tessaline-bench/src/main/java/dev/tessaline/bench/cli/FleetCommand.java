@@ -1,6 +1,7 @@
 package dev.tessaline.bench.cli;
 
 import dev.tessaline.bench.cluster.ClusterOptions;
+import dev.tessaline.bench.faults.LinkOptions;
 import dev.tessaline.bench.load.LoadReport;
 import dev.tessaline.bench.load.Workload;
 import dev.tessaline.bench.load.WorkloadOptions;
@@ -23,6 +24,9 @@ final class FleetCommand implements Callable<Integer> {
     final ClusterOptions cluster = new ClusterOptions(3, 4, "8g");
 
     @Mixin
+    final LinkOptions links = new LinkOptions();
+
+    @Mixin
     final MeasurementOptions measurement = new MeasurementOptions(20, 60);
 
     @Mixin
@@ -39,7 +43,7 @@ final class FleetCommand implements Callable<Integer> {
         Workload chosenWorkload = workload.toWorkload();
         RespSettings respSettings = resp.toSettings();
         RunOptions.Script script = measurement.createScript();
-        return cluster.runOnCluster(0, nodes -> {
+        return links.runOnCluster(cluster, 0, nodes -> {
             try (RespDriver driver = RespDriver.connect(nodes.getAddresses(), respSettings)) {
                 LoadReport report = run.runScript(driver, chosenWorkload, generator -> {
                     generator.measureServerCpu(nodes::getCpuNanos);

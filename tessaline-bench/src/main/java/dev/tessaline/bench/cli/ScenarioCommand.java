@@ -1,5 +1,6 @@
 package dev.tessaline.bench.cli;
 
+import dev.tessaline.bench.faults.LinkCapacity;
 import dev.tessaline.bench.faults.Testbed;
 import dev.tessaline.bench.faults.TestbedFeature;
 import dev.tessaline.bench.load.LoadGenerator;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -48,20 +50,42 @@ final class ScenarioCommand extends FaultTestCommand {
                     "The bin/tessaline of a release that `upgrade` installs on every node before this build; repeatable.")
     List<String> intermediateLaunchers = new ArrayList<>();
 
+    @Option(
+            names = "--outage",
+            paramLabel = "SECONDS",
+            description = "How long the nodes of kill-node and kill-rack stay down; 0 means --hold.")
+    int outageSeconds;
+
+    @Option(
+            names = "--slow-link-mbit",
+            paramLabel = "PER_SECOND",
+            description = "The link of the node in slow-link, in Mbit/s.")
+    double slowLinkMegabitsPerSecond = 20;
+
+    @Option(
+            names = "--disk-mb",
+            paramLabel = "PER_SECOND",
+            description = "Limit of each node's log writes after the preload, in MB/s; 0 for none.")
+    int diskMegabytesPerSecond;
+
     ScenarioCommand() {
         super(Workload.createFleet(100_000), RespSettings.DEFAULT.withRouting(RespSettings.Routing.LISTED_SLOTS));
     }
 
     @Override
     Set<TestbedFeature> getTestbedFeatures() {
-        return scenarios.stream()
-                .flatMap(scenario -> scenario.getTestbedFeatures().stream())
+        return Stream.concat(
+                        scenarios.stream().flatMap(scenario -> scenario.getTestbedFeatures().stream()),
+                        diskMegabytesPerSecond > 0 ? Stream.of(TestbedFeature.SLOW_SYNC) : Stream.empty())
                 .collect(Collectors.toSet());
     }
 
     @Override
     void checkOptions() {
         super.checkOptions();
+        if (scenarios.lastIndexOf(Scenario.NEW_CLUSTER) > 0) {
+            throw new IllegalArgumentException("new-cluster must be the first scenario, got " + scenarios);
+        }
         Arguments.checkRange("--hold", holdSeconds, 1, RateOptions.MAX_SECONDS);
         Arguments.checkRange("--warm-up", warmUpSeconds, 0, RateOptions.MAX_SECONDS);
     }
@@ -74,13 +98,17 @@ final class ScenarioCommand extends FaultTestCommand {
     @Override
     List<String> runEvents(Testbed testbed, RespDriver driver, LoadGenerator generator, Pacing pacing)
             throws IOException, InterruptedException {
-        if (warmUpSeconds > 0) {
-            generator.warmUp(pacing, Duration.ofSeconds(warmUpSeconds));
-        }
+        // Clients that follow the slot map alone reach a returned or new node only after the cluster has settled.
+        boolean unsteered = resp.toSettings().routing() == RespSettings.Routing.SLOTS;
         ScenarioRunner.Settings settings = new ScenarioRunner.Settings(
                 pacing,
+                Duration.ofSeconds(warmUpSeconds),
                 Duration.ofSeconds(holdSeconds),
+                Duration.ofSeconds(outageSeconds > 0 ? outageSeconds : holdSeconds),
+                Duration.ofSeconds(unsteered ? holdSeconds : 0),
                 Duration.ofSeconds(settleTimeoutSeconds),
+                new LinkCapacity(slowLinkMegabitsPerSecond, 0),
+                diskMegabytesPerSecond,
                 intermediateLaunchers);
         return new ScenarioRunner(settings, testbed, driver, generator).runScenarios(scenarios);
     }

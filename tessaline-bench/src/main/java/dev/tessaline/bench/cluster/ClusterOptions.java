@@ -107,8 +107,13 @@ public final class ClusterOptions {
      * @return the exit code: 0 unless an answer was wrong
      */
     public int runOnCluster(int joinerCount, ClusterTask task) throws IOException, InterruptedException {
+        return runOnCluster(createLoopbackHosts(), joinerCount, task);
+    }
+
+    public int runOnCluster(NodeHosts hosts, int joinerCount, ClusterTask task)
+            throws IOException, InterruptedException {
         ClusterSettings settings = prepareSettings(joinerCount);
-        try (LocalCluster nodes = LocalCluster.start(settings, createLoopbackHosts(), nodeCount)) {
+        try (LocalCluster nodes = LocalCluster.start(settings, hosts, nodeCount)) {
             if (task.run(nodes) > 0) {
                 return 1;
             }

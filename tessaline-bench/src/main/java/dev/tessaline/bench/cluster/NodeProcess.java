@@ -110,6 +110,14 @@ public final class NodeProcess {
         return earlierCpuNanos + currentCpuNanos;
     }
 
+    /** Returns the most memory that the running process has had resident. */
+    public long readPeakResidentBytes() throws IOException {
+        return Files.readAllLines(Path.of("/proc", Long.toString(getPid()), "status")).stream()
+                .filter(line -> line.startsWith("VmHWM:"))
+                .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
+                .sum();
+    }
+
     /** Launches the process and returns at once. */
     public void start() throws IOException {
         if (isRunning()) {

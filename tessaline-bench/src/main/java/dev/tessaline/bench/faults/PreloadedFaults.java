@@ -55,16 +55,25 @@ public final class PreloadedFaults implements NodeHosts {
 
     /** Makes the node's wall clock jump, within two seconds, to the true time plus {@code offset}. */
     public void setClockOffset(NodeAddress node, Duration offset) throws IOException {
-        Path temporary = Files.writeString(getControlFile(node, "next"), "%+d\n".formatted(offset.toSeconds()));
-        Files.move(temporary, getControlFile(node, "clock"), StandardCopyOption.ATOMIC_MOVE);
+        writeControlFile(node, "clock", "%+d\n".formatted(offset.toSeconds()));
     }
 
     public void delaySyncs(NodeAddress node) throws IOException {
         Files.createFile(getControlFile(node, "slow"));
     }
 
+    /** Limits the node's synchronous writes, which are those to its log, until {@link #restoreSyncs}. */
+    public void limitDisk(NodeAddress node, int megabytesPerSecond) throws IOException {
+        writeControlFile(node, "slow", megabytesPerSecond + "\n");
+    }
+
     public void restoreSyncs(NodeAddress node) throws IOException {
         Files.delete(getControlFile(node, "slow"));
+    }
+
+    private void writeControlFile(NodeAddress node, String extension, String text) throws IOException {
+        Path temporary = Files.writeString(getControlFile(node, "next"), text);
+        Files.move(temporary, getControlFile(node, extension), StandardCopyOption.ATOMIC_MOVE);
     }
 
     private Path getControlFile(NodeAddress node, String extension) {

@@ -8,7 +8,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -40,11 +43,17 @@ public final class PrivateNetwork implements NodeHosts, AutoCloseable {
     /** A partition in force. */
     public record Partition(List<String> rules) {}
 
+    /** {@code device} is the router's end; {@code enterNamespace} is the command prefix that reaches the node's end. */
+    private record Link(String device, List<String> enterNamespace) {}
+
     private final List<Process> namespaceHolders = new ArrayList<>();
+    private final Map<String, Link> linksByHost = new HashMap<>();
+    private final LinkCapacity defaultCapacity;
 
     private int partitionCount;
 
-    PrivateNetwork() throws IOException, InterruptedException {
+    PrivateNetwork(LinkCapacity defaultCapacity) throws IOException, InterruptedException {
+        this.defaultCapacity = defaultCapacity;
         if (!isEntered()) {
             throw new IllegalStateException("partitions need a process that PrivateNetwork.runInside started");
         }
@@ -93,8 +102,34 @@ public final class PrivateNetwork implements NodeHosts, AutoCloseable {
                         "link set lo up",
                         "link set eth0 up",
                         "route add default via " + ROUTER_ADDRESS));
+        Link created = new Link(link, enterNamespace);
+        linksByHost.put(address, created);
+        if (defaultCapacity.isLimited()) {
+            setCapacity(created, defaultCapacity);
+        }
         return new Host(
                 new NodeAddress(address, CLIENT_PORT), enterNamespace, List.of("--listen", address, "--insecure"));
+    }
+
+    public void limitLink(NodeProcess node, LinkCapacity capacity) throws IOException, InterruptedException {
+        setCapacity(Objects.requireNonNull(linksByHost.get(node.getAddress().host())), capacity);
+    }
+
+    public void restoreLink(NodeProcess node) throws IOException, InterruptedException {
+        limitLink(node, defaultCapacity);
+    }
+
+    /** Returns the bytes that each direction of each link has carried. */
+    public Map<String, Long> readLinkBytes() throws IOException {
+        Map<String, Long> byteCounts = new HashMap<>();
+        for (String line : Files.readAllLines(Path.of("/proc/self/net/dev"))) {
+            String[] fields = line.strip().split("[: ]+", -1);
+            if (fields[0].startsWith("veth")) {
+                byteCounts.put(fields[0] + " from node", Long.parseLong(fields[1]));
+                byteCounts.put(fields[0] + " to node", Long.parseLong(fields[9]));
+            }
+        }
+        return byteCounts;
     }
 
     /** Starts to drop packets between two groups. Partitions may overlap. */
@@ -139,6 +174,12 @@ public final class PrivateNetwork implements NodeHosts, AutoCloseable {
         return holder.pid();
     }
 
+    private static void setCapacity(Link link, LinkCapacity capacity) throws IOException, InterruptedException {
+        String discipline = " root " + capacity.formatQueueDiscipline();
+        runBatch(List.of(), "tc", List.of("qdisc replace dev " + link.device() + discipline));
+        runBatch(link.enterNamespace(), "tc", List.of("qdisc replace dev eth0" + discipline));
+    }
+
     private static String formatSelector(NodeProcess source, NodeProcess destination) {
         return "from " + source.getAddress().host() + " to "
                 + destination.getAddress().host();
@@ -146,8 +187,14 @@ public final class PrivateNetwork implements NodeHosts, AutoCloseable {
 
     private static void runIpCommands(List<String> prefix, List<String> ipCommands)
             throws IOException, InterruptedException {
+        runBatch(prefix, "ip", ipCommands);
+    }
+
+    private static void runBatch(List<String> prefix, String program, List<String> commands)
+            throws IOException, InterruptedException {
         Commands.runWithInput(
-                Stream.concat(prefix.stream(), Stream.of("ip", "-batch", "-")).toList(),
-                ipCommands.stream().map(line -> line + "\n").collect(Collectors.joining()));
+                Stream.concat(prefix.stream(), Stream.of(program, "-batch", "-"))
+                        .toList(),
+                commands.stream().map(line -> line + "\n").collect(Collectors.joining()));
     }
 }

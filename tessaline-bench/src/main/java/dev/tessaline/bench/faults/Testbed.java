@@ -21,7 +21,20 @@ public final class Testbed implements AutoCloseable {
     /** Starts a cluster; {@code loopbackHosts} is used unless {@code features} has NETWORK. */
     public Testbed(ClusterSettings settings, NodeHosts loopbackHosts, int nodeCount, Set<TestbedFeature> features)
             throws IOException, InterruptedException {
-        network = features.contains(TestbedFeature.NETWORK) ? new PrivateNetwork() : null;
+        this(settings, loopbackHosts, nodeCount, features, LinkCapacity.UNLIMITED);
+    }
+
+    /** A limited {@code linkCapacity} implies the feature NETWORK. */
+    public Testbed(
+            ClusterSettings settings,
+            NodeHosts loopbackHosts,
+            int nodeCount,
+            Set<TestbedFeature> features,
+            LinkCapacity linkCapacity)
+            throws IOException, InterruptedException {
+        network = features.contains(TestbedFeature.NETWORK) || linkCapacity.isLimited()
+                ? new PrivateNetwork(linkCapacity)
+                : null;
         preloadedFaults =
                 new PreloadedFaults(network == null ? loopbackHosts : network, settings.directory(), features);
         cluster = LocalCluster.start(settings, preloadedFaults, nodeCount);
@@ -37,6 +50,10 @@ public final class Testbed implements AutoCloseable {
 
     public PrivateNetwork getNetwork() {
         return Objects.requireNonNull(network, "the testbed was started without the feature NETWORK");
+    }
+
+    public boolean hasNetwork() {
+        return network != null;
     }
 
     public boolean hasDiskSnapshot(NodeProcess node) {

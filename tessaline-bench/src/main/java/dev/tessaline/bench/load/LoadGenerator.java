@@ -17,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -37,7 +36,8 @@ public final class LoadGenerator implements AutoCloseable {
     private static final long OPEN_LOOP_MAX_IN_FLIGHT_BYTES = 512 << 20;
 
     private final Workload workload;
-    private final Consumer<PhaseResult> phaseListener;
+    private final Driver driver;
+    private final LoadSettings settings;
     private final LoadStatistics statistics = new LoadStatistics();
     private final int sweepMaxInFlightCount;
     private final HistoryChecker checker;
@@ -50,7 +50,8 @@ public final class LoadGenerator implements AutoCloseable {
 
     public LoadGenerator(Driver driver, Workload workload, LoadSettings settings) {
         this.workload = workload;
-        this.phaseListener = settings.phaseListener();
+        this.driver = driver;
+        this.settings = settings;
         this.sweepMaxInFlightCount = SWEEP_MAX_IN_FLIGHT_COUNT
                 * (int) Math.max(1, settings.flushInterval().toMillis());
         this.checker = workload.deleteFraction() == 0 && settings.historyListener() == null
@@ -86,6 +87,11 @@ public final class LoadGenerator implements AutoCloseable {
         // merged.
         long delayNanos = intervalNanos - System.currentTimeMillis() * 1_000_000 % intervalNanos;
         var _ = sampler.scheduleAtFixedRate(statistics::endInterval, delayNanos, intervalNanos, TimeUnit.NANOSECONDS);
+    }
+
+    /** Returns a generator of the same load that has its own history, and records none. */
+    public LoadGenerator createIndependentCopy() {
+        return new LoadGenerator(driver, workload, LoadSettings.createDefault(settings.threadCount()));
     }
 
     public Workload getWorkload() {
@@ -147,7 +153,7 @@ public final class LoadGenerator implements AutoCloseable {
     /** Ends the current phase under the given name, while the load continues. */
     public PhaseResult endPhase(String name) {
         PhaseResult phase = statistics.endPhase(name);
-        phaseListener.accept(phase);
+        settings.phaseListener().accept(phase);
         return phase;
     }
 

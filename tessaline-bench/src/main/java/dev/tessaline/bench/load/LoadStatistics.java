@@ -27,10 +27,10 @@ final class LoadStatistics {
                     .recordValueWithCount(Math.clamp(latencyNanos / 1000, 0, FAILURE_MICROS), keyCount);
         }
 
-        void recordFailure(Request request, String failure, long latencyNanos) {
+        void recordFailure(OperationType type, long keyCount, String failure, long latencyNanos) {
             maxFailureNanos.accumulateAndGet(latencyNanos, Math::max);
-            (request.getType().isRead() ? reads : writes).recordValueWithCount(FAILURE_MICROS, request.getKeyCount());
-            newFailures.computeIfAbsent(failure, _ -> new LongAdder()).add(request.getKeyCount());
+            (type.isRead() ? reads : writes).recordValueWithCount(FAILURE_MICROS, keyCount);
+            newFailures.computeIfAbsent(failure, _ -> new LongAdder()).add(keyCount);
         }
     }
 

@@ -19,6 +19,8 @@ final class LoadWorker {
     /** In a closed loop a success sends the next request at once; a failure waits for the tick, to avoid spinning. */
     private static final long CLOSED_LOOP_TICK_NANOS = 10_000_000;
 
+    private static final int MAX_BACKLOG_SAMPLE_COUNT = 10_000;
+
     /** The resources of a generator thread, which outlive its workers. */
     record Context(
             EventLoop loop,
@@ -71,9 +73,8 @@ final class LoadWorker {
         context.loop().execute(() -> {
             long stopNanos = System.nanoTime();
             sendDueRequests();
-            for (; isOpenLoop() && nextArrivalNanos - stopNanos <= 0; advanceArrival()) {
-                Request unsent = Objects.requireNonNull(source.createRequest(this, nextArrivalNanos));
-                context.recorder().recordFailure(unsent, "BACKLOG at client", stopNanos - nextArrivalNanos);
+            if (isOpenLoop()) {
+                failBacklog(stopNanos);
             }
             stopped = true;
             terminateIfIdle();
@@ -98,7 +99,7 @@ final class LoadWorker {
         source.recordResult(request, request.getOutcome());
         int successfulKeyCount = failure == null ? request.getKeyCount() : 0;
         if (failure != null) {
-            context.recorder().recordFailure(request, failure, latencyNanos);
+            context.recorder().recordFailure(request.getType(), request.getKeyCount(), failure, latencyNanos);
         }
         Request.Split split = request.getSplit();
         if (split != null) {
@@ -138,6 +139,21 @@ final class LoadWorker {
             context.session().send(request);
         }
         context.session().flush();
+    }
+
+    /** A long backlog is counted by a sample of its requests, so that counting does not delay the replies. */
+    private void failBacklog(long stopNanos) {
+        long weight = Math.max(1, (long) ((stopNanos - nextArrivalNanos) / meanGapNanos / MAX_BACKLOG_SAMPLE_COUNT));
+        while (nextArrivalNanos - stopNanos <= 0) {
+            Request unsent = Objects.requireNonNull(source.createRequest(this, nextArrivalNanos));
+            context.recorder()
+                    .recordFailure(
+                            unsent.getType(),
+                            weight * unsent.getKeyCount(),
+                            "BACKLOG at client",
+                            stopNanos - nextArrivalNanos);
+            nextArrivalNanos += (long) Math.ceil(weight * meanGapNanos);
+        }
     }
 
     private boolean isOpenLoop() {

@@ -2,12 +2,14 @@ package dev.tessaline.bench.resp;
 
 import dev.tessaline.bench.load.Driver;
 import dev.tessaline.bench.resp.RespSettings.Routing;
+import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.NodeAddress;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,24 +30,52 @@ public final class RespDriver implements Driver, AutoCloseable {
     /** Creates a driver, or throws IllegalStateException if none of {@code hosts} answers. */
     public static RespDriver connect(List<NodeAddress> hosts, RespSettings settings) {
         RespDriver driver = new RespDriver(settings);
-        driver.setHosts(hosts);
+        try {
+            driver.setHosts(hosts);
+            driver.loadSlotMap();
+        } catch (RuntimeException exception) {
+            driver.close();
+            throw exception;
+        }
+        if (settings.routing() != Routing.PLAIN) {
+            driver.loader.startReloading();
+        }
+        return driver;
+    }
+
+    /** Probes the listed nodes in turn, and throws IllegalStateException if none answers. */
+    public void loadSlotMap() {
         List<String> errors = new ArrayList<>();
-        for (NodeAddress host : hosts) {
-            if (!(driver.probeHost(host).join() instanceof RespReply.Failure(String text))) {
-                if (settings.routing() != Routing.PLAIN) {
-                    driver.loader.startReloading();
-                }
-                return driver;
+        for (NodeAddress host : loader.getHosts()) {
+            if (!(probeHost(host).join() instanceof RespReply.Failure(String text))) {
+                return;
             }
             errors.add(host + ": " + text);
         }
-        driver.close();
         throw new IllegalStateException("no host is usable: " + String.join("; ", errors));
     }
 
     /** Replaces the listed nodes. Requests that were already routed are not affected. */
     public void setHosts(List<NodeAddress> hosts) {
         loader.setHosts(hosts);
+    }
+
+    /** Returns the node that the present slot map names for {@code key}. */
+    public NodeAddress findSlotNode(byte[] key) {
+        return loader.getSlotMap().getNodes(KeyTokens.computeSlot(key)).stream()
+                .findFirst()
+                .orElseThrow(
+                        () -> new IllegalStateException("no slot map is loaded with routing " + settings.routing()));
+    }
+
+    /** Sends a command outside the checked history, and returns its reply, which must be a bulk string. */
+    public String executeCommand(NodeAddress node, String... arguments) {
+        RespReply reply = SingleCommand.execute(loaderLoop.next(), node, settings, arguments)
+                .join();
+        if (reply instanceof RespReply.Bulk bulk && bulk.bytes() != null) {
+            return new String(bulk.bytes(), StandardCharsets.UTF_8);
+        }
+        throw new IllegalStateException("%s answered %s with %s".formatted(node, List.of(arguments), reply));
     }
 
     @Override

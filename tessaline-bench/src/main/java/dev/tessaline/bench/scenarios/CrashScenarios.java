@@ -4,6 +4,7 @@ import dev.tessaline.bench.cluster.LocalCluster;
 import dev.tessaline.bench.cluster.NodeHttp;
 import dev.tessaline.bench.cluster.NodeProcess;
 import dev.tessaline.bench.faults.Testbed;
+import dev.tessaline.bench.load.LatencyTarget;
 import dev.tessaline.bench.load.PhaseResult;
 import dev.tessaline.core.ownership.OwnershipSettings;
 import dev.tessaline.core.replication.ReplicationSettings;
@@ -80,9 +81,11 @@ final class CrashScenarios {
 
     private void killAndRestart(String label, List<NodeProcess> nodes) throws IOException, InterruptedException {
         load.avoidNodes(nodes);
+        load.beginEvent(label + " killed", LatencyTarget.FAULT);
         NodeProcess.killAll(nodes);
-        load.hold();
+        load.holdOutage();
         load.expectNoFailures(label + " killed");
+        load.beginEvent(label + " returns", LatencyTarget.RESTART);
         load.restartAndSettle();
         load.expectNoFailures(label + " restarts");
     }

@@ -3,8 +3,11 @@ package dev.tessaline.bench.scenarios;
 import dev.tessaline.bench.cluster.Commands;
 import dev.tessaline.bench.cluster.LocalCluster;
 import dev.tessaline.bench.cluster.NodeProcess;
+import dev.tessaline.bench.faults.CpuLimiter;
+import dev.tessaline.bench.faults.LinkCapacity;
 import dev.tessaline.bench.faults.PrivateNetwork;
 import dev.tessaline.bench.faults.Testbed;
+import dev.tessaline.bench.load.LatencyTarget;
 import dev.tessaline.core.ring.NodeAddress;
 import java.io.IOException;
 import java.time.Duration;
@@ -27,7 +30,7 @@ final class DegradationScenarios {
     }
 
     void pauseNode() throws IOException, InterruptedException {
-        NodeProcess node = avoidFirstNode();
+        NodeProcess node = beginFault("node paused");
         node.pause();
         Thread.sleep(PAUSE_DURATION);
         load.expectNoFailures("node paused");
@@ -36,7 +39,7 @@ final class DegradationScenarios {
     }
 
     void isolateNode() throws IOException, InterruptedException {
-        List<NodeProcess> isolated = List.of(avoidFirstNode());
+        List<NodeProcess> isolated = List.of(beginFault("node isolated"));
         PrivateNetwork network = testbed.getNetwork();
         PrivateNetwork.Partition partition =
                 network.createPartition(isolated, cluster.getNodesExcept(isolated), PrivateNetwork.Loss.BOTH_WAYS);
@@ -47,7 +50,7 @@ final class DegradationScenarios {
     }
 
     void slowDisk() throws IOException, InterruptedException {
-        NodeAddress address = avoidFirstNode().getAddress();
+        NodeAddress address = beginFault("disk slow").getAddress();
         testbed.getPreloadedFaults().delaySyncs(address);
         load.hold();
         load.expectNoFailures("disk slow");
@@ -55,8 +58,27 @@ final class DegradationScenarios {
         awaitRecovery("disk recovers");
     }
 
+    void slowLink(LinkCapacity capacity) throws IOException, InterruptedException {
+        NodeProcess node = beginFault("link slow");
+        testbed.getNetwork().limitLink(node, capacity);
+        load.hold();
+        load.expectNoFailures("link slow");
+        testbed.getNetwork().restoreLink(node);
+        awaitRecovery("link recovers");
+    }
+
+    void slowCpu() throws IOException, InterruptedException {
+        try (CpuLimiter limiter = new CpuLimiter(cluster.getDirectory(), 0.25)) {
+            limiter.limitNodes(List.of(beginFault("CPU slow")));
+            load.hold();
+            load.expectNoFailures("CPU slow");
+        }
+        awaitRecovery("CPU recovers");
+    }
+
     /** Gated on {@code /ready} alone, as the operations manual prescribes. */
     void restartEachNode() throws IOException, InterruptedException {
+        load.beginEvent("rolling restart", LatencyTarget.RESTART);
         for (NodeProcess node : cluster.getNodes()) {
             restartNode(node, "restart of " + node);
         }
@@ -90,8 +112,10 @@ final class DegradationScenarios {
         load.expectNoFailures(phaseName);
     }
 
-    private NodeProcess avoidFirstNode() throws InterruptedException {
+    /** Returns the node to break. The event includes its recovery. */
+    private NodeProcess beginFault(String eventName) throws InterruptedException {
         load.avoidNodes(List.of(cluster.getNode(0)));
+        load.beginEvent(eventName, LatencyTarget.FAULT);
         return cluster.getNode(0);
     }
 
@@ -99,5 +123,6 @@ final class DegradationScenarios {
         load.hold();
         cluster.waitUntilSettled(timeout);
         load.expectNoFailures(phaseName);
+        load.endEvent();
     }
 }

@@ -4,29 +4,47 @@ import dev.tessaline.bench.cluster.AdminCommand;
 import dev.tessaline.bench.cluster.LocalCluster;
 import dev.tessaline.bench.cluster.NodeProcess;
 import dev.tessaline.bench.cluster.Polling;
+import dev.tessaline.bench.faults.CpuLimiter;
+import dev.tessaline.bench.faults.Testbed;
+import dev.tessaline.bench.load.LatencyTarget;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Scenarios that move data between nodes. No request to a node that stays may fail in any of them. */
 final class MembershipScenarios {
     static final int JOIN_COUNT = 5;
     private static final int LEAVE_COUNT = 2;
 
+    private final Testbed testbed;
     private final LocalCluster cluster;
     private final ScenarioLoad load;
     private final Duration timeout;
 
-    MembershipScenarios(LocalCluster cluster, ScenarioLoad load, Duration timeout) {
-        this.cluster = cluster;
+    MembershipScenarios(Testbed testbed, ScenarioLoad load, Duration timeout) {
+        this.testbed = testbed;
+        this.cluster = testbed.getCluster();
         this.load = load;
         this.timeout = timeout;
     }
 
     void joinFiveWhileTwoLeave() throws IOException, InterruptedException {
+        runChurn(LatencyTarget.MOVES, null);
+    }
+
+    /** Every node loses a third of its CPU time once the first joiner is a member. */
+    void joinFiveWhileTwoLeaveWithLessCpu() throws IOException, InterruptedException {
+        try (CpuLimiter limiter = new CpuLimiter(cluster.getDirectory(), 2.0 / 3)) {
+            runChurn(LatencyTarget.MOVES_WITH_LESS_CPU, limiter);
+        }
+    }
+
+    private void runChurn(LatencyTarget target, @Nullable CpuLimiter limiter) throws IOException, InterruptedException {
         List<NodeProcess> leaving = chooseDepartingNodes(LEAVE_COUNT);
         load.avoidNodes(leaving);
+        load.beginEvent("five join, two leave", target);
         List<NodeProcess> joining = new ArrayList<>();
         for (int index = 0; index < JOIN_COUNT; index++) {
             joining.add(cluster.addNode(LocalCluster.RACKS.get(index % LocalCluster.RACKS.size())));
@@ -34,6 +52,10 @@ final class MembershipScenarios {
         cluster.startStoppedNodes();
         // A leave that began during the joiners' start and warm-up could finish before any join overlaps it.
         cluster.waitUntilMember(joining.getFirst(), timeout);
+        if (limiter != null) {
+            limiter.limitNodes(cluster.getNodes());
+        }
+        ResourceUse start = ResourceUse.read(testbed);
         List<AdminCommand> leaves = new ArrayList<>();
         for (NodeProcess node : leaving) {
             leaves.add(cluster.startCommand(node, "leave"));
@@ -49,6 +71,7 @@ final class MembershipScenarios {
         leaving.forEach(cluster::retireNode);
         cluster.waitUntilSettled(timeout);
         load.expectNoFailures("five join, two leave");
+        System.out.println("RESULT moves: " + ResourceUse.read(testbed).formatSince(start));
     }
 
     void removeDeadNode() throws IOException, InterruptedException {

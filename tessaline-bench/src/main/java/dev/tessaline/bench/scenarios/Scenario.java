@@ -20,7 +20,13 @@ public enum Scenario {
     SLOW_DISK,
     ROLLING_RESTART,
     UPGRADE,
-    REBALANCE;
+    REBALANCE,
+    SLOW_LINK,
+    SLOW_CPU,
+    CHURN_SLOW_CPU,
+    NEW_CLUSTER,
+    OVERLOAD,
+    VACANCY;
 
     /** Returns the command-line spelling. */
     @Override
@@ -29,12 +35,16 @@ public enum Scenario {
     }
 
     public int getJoinerCount() {
-        return this == CHURN ? MembershipScenarios.JOIN_COUNT : 0;
+        return switch (this) {
+            case CHURN, CHURN_SLOW_CPU -> MembershipScenarios.JOIN_COUNT;
+            case VACANCY -> 1;
+            default -> 0;
+        };
     }
 
     public Set<TestbedFeature> getTestbedFeatures() {
         return switch (this) {
-            case ISOLATE_NODE -> Set.of(TestbedFeature.NETWORK);
+            case ISOLATE_NODE, SLOW_LINK -> Set.of(TestbedFeature.NETWORK);
             case SLOW_DISK -> Set.of(TestbedFeature.SLOW_SYNC);
             default -> Set.of();
         };

@@ -2,6 +2,7 @@ package dev.tessaline.bench.scenarios;
 
 import dev.tessaline.bench.cluster.LocalCluster;
 import dev.tessaline.bench.cluster.NodeProcess;
+import dev.tessaline.bench.load.LatencyTarget;
 import dev.tessaline.bench.load.LoadGenerator;
 import dev.tessaline.bench.load.PhaseResult;
 import dev.tessaline.bench.resp.RespDriver;
@@ -19,10 +20,17 @@ final class ScenarioLoad {
     private final LocalCluster cluster;
     private final RespDriver driver;
     private final LoadGenerator generator;
+    private final LatencyEvents events;
     private final List<String> problems = new ArrayList<>();
     private List<NodeProcess> avoidedNodes = List.of();
 
-    ScenarioLoad(ScenarioRunner.Settings settings, LocalCluster cluster, RespDriver driver, LoadGenerator generator) {
+    ScenarioLoad(
+            ScenarioRunner.Settings settings,
+            LocalCluster cluster,
+            RespDriver driver,
+            LoadGenerator generator,
+            LatencyEvents events) {
+        this.events = events;
         this.settings = settings;
         this.cluster = cluster;
         this.driver = driver;
@@ -46,7 +54,20 @@ final class ScenarioLoad {
         Thread.sleep(settings.holdDuration());
     }
 
-    /** Sends all further requests to the present members other than {@code nodes}. */
+    void holdOutage() throws InterruptedException {
+        Thread.sleep(settings.outageDuration());
+    }
+
+    /** Begins an event, which lasts until the next one, {@link #endEvent} or the end of the scenario. */
+    void beginEvent(String name, LatencyTarget target) {
+        events.beginEvent(name, target);
+    }
+
+    void endEvent() {
+        events.endEvent();
+    }
+
+    /** Excuses failures at {@code nodes}. Unless clients follow the slot map alone, they use only the other present members. */
     void avoidNodes(List<NodeProcess> nodes) throws InterruptedException {
         avoidedNodes = nodes;
         driver.setHosts(cluster.getAddressesExcept(nodes));
@@ -59,8 +80,10 @@ final class ScenarioLoad {
     }
 
     /** Ends a phase in which no request to a node that is not avoided may have failed. */
-    void expectNoFailures(String phaseName) {
-        checkNoFailures(generator.endPhase(phaseName));
+    PhaseResult expectNoFailures(String phaseName) {
+        PhaseResult phase = generator.endPhase(phaseName);
+        checkNoFailures(phase);
+        return phase;
     }
 
     /** Ends a phase in which requests may have failed, and waits for them so that none counts toward the next phase. */

@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -47,6 +49,21 @@ class FaultToleranceIT {
                 .contains("partition", " 0 violations", "Passed.");
         assertThat(Commands.run(Commands.getLauncher(), "bench", "check-history", directory + "/history.gz"))
                 .contains("operations: linearizable");
+    }
+
+    @Test
+    @Tag("external")
+    void overloadedLinksCarryNoMoreThanTheirLimitAndLoseNoWrite() throws Exception {
+        String output =
+                runBench("scenario overload --nodes 3 --hold 3 --keys 3000 --rate 100 --link-mbit 10 --routing slots"
+                        + " --mget-fraction 0.2 --split-mgets --setnewer-ttl 3600 --no-audit");
+
+        // Each request takes a value of about 512 bytes over at least one direction of one of the three links.
+        double maxRate = 6 * 10e6 / 8 / 512;
+        Matcher peak = Pattern.compile("of the peak of (\\d+)/s").matcher(output);
+        assertThat(peak.find()).as(output).isTrue();
+        assertThat(Double.parseDouble(peak.group(1))).isLessThan(maxRate);
+        assertThat(output).contains(" 0 violations", "Passed.");
     }
 
     @Test

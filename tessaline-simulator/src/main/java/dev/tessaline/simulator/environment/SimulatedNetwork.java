@@ -27,6 +27,8 @@ public final class SimulatedNetwork {
     private final List<NetworkRule> rules = new CopyOnWriteArrayList<>();
     private final List<NetworkRule> delayRules = new CopyOnWriteArrayList<>();
     private final List<Consumer<Packet>> sendListeners = new CopyOnWriteArrayList<>();
+    private final Map<SimulatedHost, LinkQueue> outboundLinks = new HashMap<>();
+    private final Map<SimulatedHost, LinkQueue> inboundLinks = new HashMap<>();
     private NetworkConditions conditions = NetworkConditions.RELIABLE;
 
     SimulatedNetwork(Scheduler scheduler, RandomGenerator random) {
@@ -36,6 +38,18 @@ public final class SimulatedNetwork {
 
     public void setConditions(NetworkConditions conditions) {
         this.conditions = conditions;
+    }
+
+    /** Limits each direction of the link of {@code host}, until the result is cancelled or {@link #heal}. */
+    public Cancellable limitLink(SimulatedHost host, LinkCapacity capacity) {
+        LinkQueue outbound = new LinkQueue(scheduler, capacity);
+        LinkQueue inbound = new LinkQueue(scheduler, capacity);
+        outboundLinks.put(host, outbound);
+        inboundLinks.put(host, inbound);
+        return () -> {
+            outboundLinks.remove(host, outbound);
+            inboundLinks.remove(host, inbound);
+        };
     }
 
     public NetworkRule drop(Predicate<Packet> filter) {
@@ -82,10 +96,12 @@ public final class SimulatedNetwork {
         return drop(packet -> sourceSet.contains(packet.source()) && destinationSet.contains(packet.destination()));
     }
 
-    /** Releases every active rule. The conditions stay. */
+    /** Releases every active rule and lifts the limits of links. The conditions stay. */
     public void heal() {
         rules.forEach(NetworkRule::release);
         delayRules.clear();
+        outboundLinks.clear();
+        inboundLinks.clear();
     }
 
     /** Reports each packet as it is sent, before any fault applies. The result removes the listener. */
@@ -120,6 +136,25 @@ public final class SimulatedNetwork {
         traffic.countPacket(packet);
         packet.source().getSentTraffic().countPacket(packet);
         sendListeners.forEach(listener -> listener.accept(packet));
+        if (outboundLinks.isEmpty() || packet.source().equals(packet.destination())) {
+            applyFaults(packet, delivery);
+        } else {
+            long sendNanos = scheduler.getTimeNanos();
+            Runnable enterDestination = () -> passLink(
+                    inboundLinks.get(packet.destination()), packet, sendNanos, () -> applyFaults(packet, delivery));
+            passLink(outboundLinks.get(packet.source()), packet, sendNanos, enterDestination);
+        }
+    }
+
+    private static void passLink(@Nullable LinkQueue link, Packet packet, long sendNanos, Runnable onPassed) {
+        if (link == null) {
+            onPassed.run();
+        } else {
+            link.enqueue(packet, sendNanos, onPassed);
+        }
+    }
+
+    private void applyFaults(Packet packet, Runnable delivery) {
         if (applyFirstMatch(rules, packet, delivery) || applyFirstMatch(delayRules, packet, delivery)) {
             return;
         }

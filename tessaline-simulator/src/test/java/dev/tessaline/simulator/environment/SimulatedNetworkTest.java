@@ -75,6 +75,36 @@ class SimulatedNetworkTest {
                 .hasMessageContaining("at most " + Transport.MAX_DATAGRAM_PAYLOAD_BYTES);
     }
 
+    @Test
+    void limitedLinkDelaysMessagesByTheirBytesAndDropsThoseBeyondItsQueue() {
+        simulation.getNetwork().limitLink(second, LinkCapacity.ofBytesPerSecond(1000));
+        for (int count = 0; count < 10; count++) {
+            sendMessage(Lane.BULK, first, second, 450);
+        }
+        sendDatagram(first, second, 1);
+
+        simulation.runFor(Duration.ofMillis(10));
+        assertThat(receivers).as("the datagram").hasSize(1);
+        simulation.runFor(ONE_SECOND);
+        assertThat(receivers).hasSize(1 + 2);
+        simulation.runFor(Duration.ofMinutes(1));
+        assertThat(receivers).hasSize(1 + 5);
+    }
+
+    @Test
+    void limitedLinkCarriesMessagesOfOneInstantInOnePacket() {
+        simulation.getNetwork().limitLink(first, LinkCapacity.ofPacketsPerSecond(1));
+        sendMessage(Lane.BULK, first, second, 10);
+        sendMessage(Lane.BULK, first, second, 10);
+        simulation.runFor(Duration.ofMillis(10));
+        sendMessage(Lane.BULK, first, second, 10);
+
+        simulation.runFor(ONE_SECOND);
+        assertThat(receivers).hasSize(2);
+        simulation.runFor(ONE_SECOND);
+        assertThat(receivers).hasSize(3);
+    }
+
     private SimulatedHost startProcess(SimulatedHost host) {
         host.startProcess(0)
                 .getControlLoop()
@@ -84,9 +114,10 @@ class SimulatedNetworkTest {
     }
 
     private static void sendDatagram(SimulatedHost source, SimulatedHost destination, int sizeBytes) {
-        source.getProcess()
-                .getControlLoop()
-                .transport()
-                .send(Lane.DATAGRAM, destination.getAddress(), new Padding(sizeBytes));
+        sendMessage(Lane.DATAGRAM, source, destination, sizeBytes);
+    }
+
+    private static void sendMessage(Lane lane, SimulatedHost source, SimulatedHost destination, int sizeBytes) {
+        source.getProcess().getControlLoop().transport().send(lane, destination.getAddress(), new Padding(sizeBytes));
     }
 }

@@ -1,0 +1,118 @@
+package dev.tessaline.bench.scenarios;
+
+import dev.tessaline.bench.cluster.LocalCluster;
+import dev.tessaline.bench.cluster.NodeProcess;
+import dev.tessaline.bench.load.LatencyTarget;
+import dev.tessaline.bench.load.LoadGenerator;
+import dev.tessaline.bench.load.Pacing;
+import dev.tessaline.bench.load.PhaseResult;
+import dev.tessaline.bench.load.ValueCodec;
+import dev.tessaline.bench.resp.RespDriver;
+import dev.tessaline.core.ring.NodeAddress;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/** Scenarios that compare the rate that a cluster serves with its closed-loop peak. */
+final class CapacityScenarios {
+    private static final List<Integer> CONCURRENCIES_PER_NODE = List.of(256, 1024);
+    private static final int OVERLOAD_FACTOR = 3;
+    private static final LatencyTarget RECOVERY = new LatencyTarget(3, 1, 2);
+    private static final int SAMPLED_KEY_COUNT = 1000;
+
+    private final ScenarioRunner.Settings settings;
+    private final LocalCluster cluster;
+    private final RespDriver driver;
+    private final LoadGenerator generator;
+    private final ScenarioLoad load;
+
+    CapacityScenarios(
+            ScenarioRunner.Settings settings,
+            LocalCluster cluster,
+            RespDriver driver,
+            LoadGenerator generator,
+            ScenarioLoad load) {
+        this.settings = settings;
+        this.cluster = cluster;
+        this.driver = driver;
+        this.generator = generator;
+        this.load = load;
+    }
+
+    /** Offers three times the peak. The overload ends when its last request that the generator had accepted has a reply. */
+    void offerOverload() throws IOException, InterruptedException {
+        load.stop();
+        double peakRate = measurePeakRate();
+        long residentBytes = readMaxResidentBytes();
+        generator.startLoad(new Pacing.OpenLoop(OVERLOAD_FACTOR * peakRate));
+        load.hold();
+        PhaseResult overload = generator.endPhase("overload");
+        PhaseResult drain = generator.stopLoad("overload drains");
+        load.start();
+        load.beginEvent("after overload", RECOVERY);
+        System.out.printf(
+                "RESULT overload: served %.0f%% of the peak of %.0f/s, failed %d, drained in %.1f s; highest resident memory %d MiB, %d before%n",
+                100 * overload.requestsPerSecond() / peakRate,
+                peakRate,
+                overload.failureCount(),
+                drain.durationSeconds(),
+                readMaxResidentBytes() >> 20,
+                residentBytes >> 20);
+        load.hold();
+        load.expectNoFailures("after overload");
+        load.endEvent();
+    }
+
+    /** A node of the first rack leaves and one joins the second, which makes one group incomplete and the joiner groupless. */
+    void createVacancy() throws IOException, InterruptedException {
+        load.stop();
+        double completeRate = measurePeakRate();
+        load.start();
+        NodeProcess leaving = cluster.getNode(0);
+        load.avoidNodes(List.of(leaving));
+        cluster.addNode(LocalCluster.RACKS.get(1)).start();
+        cluster.startCommand(leaving, "leave").awaitSuccess(settings.settleTimeout());
+        cluster.retireNode(leaving);
+        cluster.waitUntilSettled(settings.settleTimeout());
+        load.hold();
+        load.stop();
+        double vacancyRate = measurePeakRate();
+        System.out.printf(
+                "RESULT vacancy: %.0f%% of the peak of %.0f/s with complete groups; %.1f%% of keys go straight to a replica%n",
+                100 * vacancyRate / completeRate, completeRate, 100.0 * countDirectKeys() / SAMPLED_KEY_COUNT);
+        load.start();
+    }
+
+    private double measurePeakRate() throws InterruptedException {
+        double peakRate = 1;
+        for (int concurrency : CONCURRENCIES_PER_NODE) {
+            Pacing pacing =
+                    new Pacing.ClosedLoop(concurrency * cluster.getNodes().size());
+            PhaseResult phase = generator.runPhase(
+                    pacing.getDescription(), pacing, settings.holdDuration().dividedBy(CONCURRENCIES_PER_NODE.size()));
+            peakRate = Math.max(peakRate, phase.requestsPerSecond());
+        }
+        return peakRate;
+    }
+
+    private long readMaxResidentBytes() throws IOException {
+        long maxBytes = 0;
+        for (NodeProcess node : cluster.getNodes()) {
+            node.checkNotCrashed();
+            maxBytes = Math.max(maxBytes, node.readPeakResidentBytes());
+        }
+        return maxBytes;
+    }
+
+    private int countDirectKeys() {
+        int directCount = 0;
+        for (int keyIndex = 0; keyIndex < SAMPLED_KEY_COUNT; keyIndex++) {
+            byte[] key = ValueCodec.encodeKey(keyIndex);
+            NodeAddress node = driver.findSlotNode(key);
+            String location =
+                    driver.executeCommand(node, "TESSALINE", "LOCATE", new String(key, StandardCharsets.US_ASCII));
+            directCount += location.contains('"' + node.toString() + '"') ? 1 : 0;
+        }
+        return directCount;
+    }
+}

@@ -1,0 +1,53 @@
+package dev.tessaline.bench.scenarios;
+
+import dev.tessaline.bench.load.LatencySummary;
+import dev.tessaline.bench.load.LatencyTarget;
+import dev.tessaline.bench.load.LoadGenerator;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The events of a run whose latency has a target. A miss is printed and does not fail the run, since it depends on the machine. */
+final class LatencyEvents {
+    private record Event(String name, LatencyTarget target, double startSeconds) {}
+
+    private record EndedEvent(Event event, double endSeconds) {}
+
+    private final LoadGenerator generator;
+    private final List<EndedEvent> endedEvents = new ArrayList<>();
+    private @Nullable Event openEvent;
+
+    LatencyEvents(LoadGenerator generator) {
+        this.generator = generator;
+    }
+
+    /** Ends the previous event, if any. */
+    void beginEvent(String name, LatencyTarget target) {
+        endEvent();
+        openEvent = new Event(name, target, generator.getElapsedSeconds());
+    }
+
+    boolean hasOpenEvent() {
+        return openEvent != null;
+    }
+
+    void endEvent() {
+        if (openEvent != null) {
+            endedEvents.add(new EndedEvent(openEvent, generator.getElapsedSeconds()));
+            openEvent = null;
+        }
+    }
+
+    /** Prints the events that have ended since the last call. */
+    void printResults(LatencySummary steady) {
+        for (EndedEvent ended : endedEvents) {
+            Event event = ended.event();
+            System.out.printf(
+                    "RESULT %s: %s%n",
+                    event.name(),
+                    event.target()
+                            .formatResult(generator.getTimeline(), event.startSeconds(), ended.endSeconds(), steady));
+        }
+        endedEvents.clear();
+    }
+}
