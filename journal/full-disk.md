@@ -31,3 +31,27 @@ it beside the jars for x86-64 and AArch64, at 33 MB. Other platforms still extra
 ## Direct I/O
 
 `LogFile` keeps its fallback to the page cache. On ramfs the direct channel cannot be opened, and a node starts there only with the fallback.
+
+## Receivers that cannot store
+
+In 0.4.0 any pending node that answered counted as cooperating. A joiner with a full disk still writes metadata from its reserve, so it stayed
+pending for good, and its rack could store none of the 16 moving ranges. With one more rack down, 10-14% of the keys failed.
+
+A range report now says whether its sender can store, which also replaced the separate poll of a full owner. The receiver gives up its
+role at once, and the owner aborts at its next exchange. Reporting only the state of the disk is not enough: the abort deletes the partial
+copies, the disk has space again, and the same handoff fills it again. So the receiver waits for more space than the attempt had. If another
+program filled the disk, its removal only restores the earlier space, so twice the received bytes also suffice.
+
+## Claims against a full owner
+
+A takeover from a full owner counted as damage. If the claimant rebooted it disowned its claim, because a restored claimant might have
+finished and voted with one witness. A rebuild in another rack then waited for that claim forever.
+
+| Option | Verdict |
+|---|---|
+| The claimant votes only once both witnesses hold its entry, and keeps its claims across a reboot | Built. Any intact witness now shows whether it ever voted. It costs one round trip per takeover. |
+| The claimant withdraws by granting the claim's term to the old owner | Built, for a witness that is down or a claimant that is full. It needs the first rule, and that a reply which knows itself fenced is no vote. |
+| The fenced owner cancels the claim with one witness | Rejected by argument. It would also cover a dead claimant, but then a claimant could never vote without a witness that was removed, since that node may still run and help the owner. |
+
+The first draw of a full disk almost never reached a takeover, which needs a restart, a leave and 15 s. The schedule now runs that
+sequence as one fault, and counts it only if a claim appears.

@@ -70,6 +70,7 @@ the coordinator, answered for their node that it was not. Release 0.4.0 exempted
 exemption is gone, and the product changed instead: a refusal counts only from the pending process itself, or from a successor whose
 proof shows that the pending process has ended. Counting only the first would have refused writes whenever a receiver restarts
 beside a dead owner. A flag in the reply would have needed a feature level, so any other process omits that entry from its state.
+A receiver that rebooted beside a dead owner takes the range over after 15 s, so that writes do not wait for an operator.
 
 ## A proof lapses
 

@@ -105,13 +105,8 @@ final class DiskScenarios {
     /** Moves two racks to small disks, and fills them in turn. */
     static void runFullDisks(AuditedCluster audit) throws IOException, InterruptedException {
         List<NodeProcess> nodes = audit.cluster.getNodesExcept(audit.getRack(2));
-        for (List<NodeProcess> rack : List.of(audit.getRack(0), audit.getRack(1))) {
-            audit.killNodes(rack);
-            for (NodeProcess node : rack) {
-                audit.mountSmallDisk(node);
-            }
-            audit.restoreCluster();
-        }
+        moveToSmallDisks(audit, audit.getRack(0));
+        moveToSmallDisks(audit, audit.getRack(1));
         audit.expectServed("the disks of one rack are full", audit.cluster.getNodes(), () -> {
             fillDisks(audit.getRack(0));
             sleepSeconds(30);
@@ -121,9 +116,7 @@ final class DiskScenarios {
         audit.recording.logEvent(
                 "storage failures with two racks full: " + audit.sumMetric("replica_storage_failures_total"));
         audit.killNodes(audit.getRack(0));
-        for (NodeProcess node : nodes) {
-            FileUtils.forceDelete(getFile(node, "filler"));
-        }
+        freeDisks(nodes);
         audit.restoreCluster();
         sleepSeconds(10);
         audit.killNodes(audit.getRack(2));
@@ -170,7 +163,22 @@ final class DiskScenarios {
         });
     }
 
-    private static void fillDisks(List<NodeProcess> nodes) throws IOException, InterruptedException {
+    static void moveToSmallDisks(AuditedCluster audit, List<NodeProcess> rack)
+            throws IOException, InterruptedException {
+        audit.killNodes(rack);
+        for (NodeProcess node : rack) {
+            audit.mountSmallDisk(node);
+        }
+        audit.restoreCluster();
+    }
+
+    static void freeDisks(List<NodeProcess> nodes) throws IOException {
+        for (NodeProcess node : nodes) {
+            FileUtils.forceDelete(getFile(node, "filler"));
+        }
+    }
+
+    static void fillDisks(List<NodeProcess> nodes) throws IOException, InterruptedException {
         for (NodeProcess node : nodes) {
             Path filler = getFile(node, "filler").toPath();
             Commands.run("sh", "-c", "! cat /dev/zero > \"$0\"", filler.toString());

@@ -6,6 +6,7 @@ import static dev.tessaline.bench.audit.AuditedCluster.sleepSeconds;
 import dev.tessaline.bench.cluster.AdminCommand;
 import dev.tessaline.bench.cluster.NodeHttp;
 import dev.tessaline.bench.cluster.NodeProcess;
+import dev.tessaline.bench.cluster.Polling;
 import dev.tessaline.bench.faults.PrivateNetwork.Loss;
 import dev.tessaline.bench.faults.PrivateNetwork.Partition;
 import java.io.IOException;
@@ -28,6 +29,24 @@ final class RebootScenario {
         rebootBesideDeadRack();
         rebootBesideWipedRack();
         rollBackRackBesideJoiner();
+        takeOverFromFullOwners();
+    }
+
+    /** A witness rack reboots during the takeover. The disks are tmpfs, so this step comes after those that replace directories. */
+    private void takeOverFromFullOwners() throws IOException, InterruptedException {
+        List<NodeProcess> owners = audit.getRack(2);
+        DiskScenarios.moveToSmallDisks(audit, owners);
+        DiskScenarios.fillDisks(owners);
+        sleepSeconds(5);
+        audit.killNodes(owners);
+        audit.startNodes(owners);
+        NodeProcess joiner = audit.joinNode(2);
+        audit.cluster.waitUntilMember(joiner, TIMEOUT);
+        Polling.waitUntil(joiner + " starts a takeover", TIMEOUT, () -> countTakeovers(joiner) > 0);
+        rebootNodes(audit.getRack(0));
+        sleepSeconds(10);
+        DiskScenarios.freeDisks(owners);
+        audit.restoreCluster();
     }
 
     private void rebootBesideDeadRack() throws IOException, InterruptedException {

@@ -70,6 +70,7 @@ final class NodeServices {
                 settings.ownership(),
                 environment,
                 context.rpc(),
+                context.localProcess(),
                 membership,
                 membership,
                 context.metadata(),

@@ -1,6 +1,5 @@
 package dev.tessaline.core.ownership;
 
-import dev.tessaline.core.ownership.descriptor.Claim;
 import dev.tessaline.core.ownership.persistence.RangeRecord;
 import dev.tessaline.core.ownership.persistence.StartMode;
 
@@ -23,13 +22,6 @@ public enum DiskTrust {
 
     /** Returns the part of {@code record} that a process with this setting trusts if it starts in {@code mode}. */
     RangeRecord adjustRecord(RangeRecord record, StartMode mode) {
-        RangeRecord adjusted =
-                record.adjustForStart(this == NEVER && mode == StartMode.INTACT ? StartMode.UNPROVED : mode);
-        if (this == ALWAYS && mode == StartMode.UNPROVED) {
-            for (Claim claim : record.ownClaims()) {
-                adjusted = adjusted.withOwnClaim(claim);
-            }
-        }
-        return adjusted;
+        return record.adjustForStart(this == NEVER && mode == StartMode.INTACT ? StartMode.UNPROVED : mode);
     }
 }

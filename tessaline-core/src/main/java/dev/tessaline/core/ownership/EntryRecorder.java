@@ -1,19 +1,27 @@
 package dev.tessaline.core.ownership;
 
 import dev.tessaline.core.ownership.descriptor.Entry;
+import dev.tessaline.core.ownership.descriptor.Role;
+import dev.tessaline.core.ownership.message.RangeReport;
 import dev.tessaline.core.ownership.message.RangeRequest;
 import dev.tessaline.core.ownership.persistence.Stage;
 import dev.tessaline.core.ownership.status.MoveKind;
 import dev.tessaline.core.ownership.status.WaitCause;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeId;
+import java.util.stream.Stream;
 
 /** Records an owner's entry with the witnesses, and then writes the successor that a restart or a reservation needs. */
 final class EntryRecorder implements RangeProcedure {
     private final OwnershipContext context;
+    private final RangeClient client;
     private final OwnerLocator locator;
     private final PredecessorDelay predecessorDelay;
 
-    EntryRecorder(OwnershipContext context, OwnerLocator locator, PredecessorDelay predecessorDelay) {
+    EntryRecorder(
+            OwnershipContext context, RangeClient client, OwnerLocator locator, PredecessorDelay predecessorDelay) {
         this.context = context;
+        this.client = client;
         this.locator = locator;
         this.predecessorDelay = predecessorDelay;
     }
@@ -51,16 +59,30 @@ final class EntryRecorder implements RangeProcedure {
         return locator.sendRecord(range, new RangeRequest.RecordEntry(context.rack(), range.getEntry()));
     }
 
-    private static boolean isRecorded(LocalRange range, RecordProgress progress) {
+    private boolean isRecorded(LocalRange range, RecordProgress progress) {
+        if (range.isOpeningTerm()
+                && !Stream.concat(progress.missingWitnesses().stream(), progress.missingClaimants().stream())
+                        .allMatch(node -> isDamaged(range, node))) {
+            // A witness that holds a claim and not its entry must prove that the claimant never voted.
+            return false;
+        }
         Entry entry = range.getEntry();
         if (entry.getHighestTerm().isAbove(entry.epoch().term())) {
             // The successor will supersede every takeover with a term in between. Both witnesses now refuse such
             // claims, and their replies would have shown any that they accepted earlier.
             return progress.isFullyRecorded() && !range.isFenced();
         }
-        return progress.isFullyRecorded()
-                || progress.witnesses().stream()
-                        .anyMatch(witness ->
-                                witness.voting() && !range.getDescriptor().isFenced(witness.rack()));
+        return progress.isFullyRecorded() || progress.hasUnfencedVoter(range.getDescriptor());
+    }
+
+    /** Returns whether {@code node}, which has not accepted the entry in its role, never will. Its rack then needs this owner's vote. */
+    private boolean isDamaged(LocalRange range, NodeId node) {
+        Member member = context.findPeer(node);
+        if (member == null) {
+            return node.equals(NodeId.NONE) || context.isDeparted(node);
+        }
+        RangeReport report = client.askPeer(
+                range, node, member.rack(), new RangeRequest.RecordEntry(context.rack(), range.getEntry()));
+        return report != null && report.getRole() != Role.PENDING;
     }
 }

@@ -33,7 +33,13 @@ final class HandoffReceiver implements RangeProcedure {
 
     @Override
     public void reconcileRange(LocalRange range) {
-        if (range.getRole() == Role.PENDING) {
+        if (range.getStage() == Stage.RECEIVING
+                && range.isLocalProcessPending()
+                && !context.store().isStoring()) {
+            // From now on it refuses stores, and coordinators no longer count it. After RECEIVED, the owner may have
+            // granted the range.
+            range.setStage(Stage.NONE);
+        } else if (range.getRole() == Role.PENDING) {
             followOwner(range);
         } else if (isOffered(range)) {
             becomePending(range);
@@ -44,6 +50,7 @@ final class HandoffReceiver implements RangeProcedure {
         return range.getStage() == Stage.NONE
                 && range.isLocalProcessPending()
                 && range.getWork().claim == null
+                && context.store().isStoring()
                 && context.clusterView().isUp(range.getEntry().owner())
                 && acceptedEpochs.getIntervals(range.getTokens()).stream()
                         .allMatch(accepted -> range.getEntry().epoch().isAbove(accepted.value()));

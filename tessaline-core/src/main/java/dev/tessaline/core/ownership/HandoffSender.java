@@ -85,6 +85,9 @@ final class HandoffSender implements RangeProcedure {
                 || client.isSilent(range, range.target)
                 || !context.clusterView().isUp(range.target)) {
             work.waitFor(MoveKind.HANDOFF_OUT, WaitCause.TARGET, range.target);
+        } else if (!report.storing()) {
+            work.resetTimeout(RangeWork.Timeout.HANDOFF_DELAY);
+            work.waitFor(MoveKind.HANDOFF_OUT, WaitCause.TARGET_DISK, range.target);
         } else if (range.isFenced()) {
             work.waitFor(MoveKind.HANDOFF_OUT, WaitCause.TAKEOVER, range.target);
         } else if (!delayExpired || !canStartHandoff() || range.getStage() != Stage.RECORDED) {
@@ -101,7 +104,7 @@ final class HandoffSender implements RangeProcedure {
         RangeWork work = range.getWork();
         RangeReport report = client.askPeer(range, pending.node(), range.createShareRequest());
         boolean obsolete = !pending.node().equals(range.target)
-                || (report != null && !report.process().equals(pending));
+                || (report != null && (!report.process().equals(pending) || !report.storing()));
         Stage pendingStage = report != null && report.getEntry(context.rack()).equals(range.getEntry())
                 ? report.getStage()
                 : Stage.NONE;

@@ -1,5 +1,6 @@
 package dev.tessaline.core.ownership;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.core.ownership.descriptor.Epoch;
 import dev.tessaline.core.ownership.descriptor.ProcessRef;
@@ -10,6 +11,7 @@ import dev.tessaline.core.ownership.message.RangeReport;
 import dev.tessaline.core.ownership.message.RangeRequest;
 import dev.tessaline.core.ownership.persistence.RangeRecord;
 import dev.tessaline.core.ownership.persistence.Stage;
+import dev.tessaline.core.ownership.persistence.StartMode;
 import dev.tessaline.core.ownership.status.OwnershipEvent;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
@@ -125,6 +127,11 @@ final class LocalRange {
         return getDescriptor().isFenced(context.rack());
     }
 
+    /** Returns whether this owner has the first entry of a term, and may not vote until {@link EntryRecorder} has recorded it. */
+    boolean isOpeningTerm() {
+        return !voting && getStage() == Stage.UNRECORDED && getEntry().epoch().sequence() == 0;
+    }
+
     boolean isLocalTarget() {
         return context.isLocal(target);
     }
@@ -181,7 +188,8 @@ final class LocalRange {
     }
 
     RangeReport createReport(boolean accepted) {
-        return new RangeReport(context.process(), record, voting, accepted);
+        boolean storing = context.store().isStoring() || !context.localProcess().isActive(FeatureLevel.LEVEL_3);
+        return new RangeReport(context.process(), record, voting, accepted, storing);
     }
 
     RangeRequest createShareRequest() {
@@ -246,10 +254,19 @@ final class LocalRange {
         }
         Entry entry = selectLocalEntry(other.getEntry(context.rack()));
         boolean superseded = !entry.equals(getEntry());
+        RangeDescriptor merged = getDescriptor().merge(other).withEntry(context.rack(), entry);
+        if (superseded && isWithdrawalEntry(entry)) {
+            setRecord(record.withStage(Stage.UNRECORDED).withDescriptor(merged));
+            if (!voting) {
+                // The claimant saw another process vote, of which this one may be a clone.
+                setRecord(record.adjustForStart(StartMode.UNPROVED));
+                needsRestartEntry = true;
+            }
+            return;
+        }
         if (superseded && getRole() == Role.OWNER) {
             context.events().recordEvent(OwnershipEvent.ROLE_SUPERSEDED, entry.owner());
         }
-        RangeDescriptor merged = getDescriptor().merge(other).withEntry(context.rack(), entry);
         setRecord(record.withStage(superseded ? Stage.NONE : getStage()).withDescriptor(merged));
     }
 
@@ -258,6 +275,15 @@ final class LocalRange {
         return getRole() == Role.PENDING
                 && context.isLocal(entry.owner())
                 && entry.epoch().equals(getEntry().getNextEpoch());
+    }
+
+    /** Returns whether {@code entry} comes from a {@link ClaimWithdrawal} in favour of this owner. */
+    private boolean isWithdrawalEntry(Entry entry) {
+        return getRole() == Role.OWNER
+                && context.isLocal(entry.owner())
+                && entry.epoch().sequence() == 0
+                && entry.epoch().isAbove(getEntry().epoch())
+                && (!voting || entry.author().equals(context.process()));
     }
 
     private Entry selectLocalEntry(Entry received) {

@@ -1,5 +1,6 @@
 package dev.tessaline.core.ownership;
 
+import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.ownership.descriptor.ProcessRef;
 import dev.tessaline.core.ownership.status.OwnershipEvents;
 import dev.tessaline.core.ring.ClusterView;
@@ -20,6 +21,8 @@ record OwnershipContext(
         Environment environment,
         ClusterView clusterView,
         OwnershipEvents events,
+        StoreMonitor store,
+        LocalProcess localProcess,
         ProcessRef process,
         int rack,
         boolean relocated,

@@ -1,6 +1,7 @@
 package dev.tessaline.core.ownership;
 
 import dev.tessaline.core.health.Problem;
+import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.Rpc;
 import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.core.ownership.descriptor.ProcessRef;
@@ -45,6 +46,7 @@ public final class OwnershipService {
     private final OwnershipSettings settings;
     private final Environment environment;
     private final Rpc rpc;
+    private final LocalProcess localProcess;
     private final ClusterView clusterView;
     private final MembershipControl membershipControl;
     private final MetadataStore metadataStore;
@@ -66,6 +68,7 @@ public final class OwnershipService {
             OwnershipSettings settings,
             Environment environment,
             Rpc rpc,
+            LocalProcess localProcess,
             ClusterView clusterView,
             MembershipControl membershipControl,
             MetadataStore metadataStore,
@@ -75,6 +78,7 @@ public final class OwnershipService {
         this.settings = settings;
         this.environment = environment;
         this.rpc = rpc;
+        this.localProcess = localProcess;
         this.clusterView = clusterView;
         this.membershipControl = membershipControl;
         this.metadataStore = metadataStore;
@@ -115,6 +119,8 @@ public final class OwnershipService {
                 environment,
                 clusterView,
                 new OwnershipEvents(environment, clusterView),
+                new StoreMonitor(environment.loop(), metadataStore, barrier),
+                localProcess,
                 new ProcessRef(local.id(), local.processId()),
                 local.rack(),
                 relocated,
@@ -129,9 +135,10 @@ public final class OwnershipService {
         restoreRanges(table, committer.getDurableRecords(), mode);
         table.updateRanges(
                 salvagedRanges, range -> range.setRecord(range.getRecord().withHoldsData(true)));
-        FullDiskDetector fullDisks = new FullDiskDetector(context, rpc, metadataStore);
-        committer.setReconciler(new RangeReconciler(
-                context, table, committer, client, rangeTransfer, membershipControl, fullDisks)::reconcileRanges);
+
+        committer.setReconciler(
+                new RangeReconciler(context, table, committer, client, rangeTransfer, membershipControl)
+                        ::reconcileRanges);
         committer.runAfterCommit(onDurable);
         if (settings.diskTrust() == DiskTrust.ALWAYS) {
             confirmation.confirmDisk();

@@ -1,5 +1,6 @@
 package dev.tessaline.core.ownership;
 
+import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.ownership.status.MoveKind;
 import dev.tessaline.core.ownership.status.WaitCause;
 import dev.tessaline.core.ring.MembershipControl;
@@ -38,8 +39,7 @@ final class RangeReconciler {
             RangeCommitter committer,
             RangeClient client,
             RangeTransfer rangeTransfer,
-            MembershipControl membershipControl,
-            FullDiskDetector fullDisks) {
+            MembershipControl membershipControl) {
         this.context = context;
         this.table = table;
         this.committer = committer;
@@ -55,13 +55,14 @@ final class RangeReconciler {
         this.handoffSender = new HandoffSender(context, client, locator);
         // The first procedure that waits gives the range its status.
         this.procedures = List.of(
+                new ClaimWithdrawal(context, client, locator),
                 takeover,
                 new Recovery(context, client, locator, puller, takeover),
                 new RestartCatchUp(context, locator, puller),
-                new EntryRecorder(context, locator, predecessorDelay),
+                new EntryRecorder(context, client, locator, predecessorDelay),
                 handoffSender,
                 new HandoffReceiver(context, client, puller, discarder),
-                new TakeoverTrigger(context, client, locator, takeover, predecessorDelay, fullDisks),
+                new TakeoverTrigger(context, client, locator, takeover, predecessorDelay),
                 new RangeCleanup(context, locator, discarder));
     }
 
@@ -81,6 +82,10 @@ final class RangeReconciler {
     }
 
     private void reconcileDueRanges(long nowNanos) {
+        context.store()
+                .updateState(
+                        table.getActiveRanges().stream().anyMatch(range -> range.getRole() == Role.PENDING),
+                        puller.getTransferredBytes());
         handoffSender.countRunningHandoffs(table.getActiveRanges());
         for (LocalRange range : table.getActiveRanges()) {
             if (range.dirty || (!range.isIdle() && nowNanos >= range.getWork().getWakeNanos())) {

@@ -21,6 +21,8 @@ final class RangeWork {
         PENDING_NODE,
         UNKNOWN_OWNER,
         NON_VOTING_OWNER,
+        SILENT_OWNER,
+        BLOCKED_CLAIM,
         RECOVERY_DELAY
     }
 
@@ -52,6 +54,9 @@ final class RangeWork {
     /** Whether the store is ready for a handoff under the present entry, once the range is no longer discarding. */
     boolean copyPrepared;
 
+    /** Whether a takeover by this process has written the present entry, so that no catch-up precedes the vote. */
+    boolean rebuilt;
+
     boolean recoveryRequested;
     boolean recoveryRunning;
 
@@ -79,6 +84,7 @@ final class RangeWork {
         restartAdmitted = other.restartAdmitted;
         awaitsHandoffCapacity = other.awaitsHandoffCapacity;
         copyPrepared = other.copyPrepared;
+        rebuilt = other.rebuilt;
         recoveryRequested = other.recoveryRequested;
         recoveryRunning = other.recoveryRunning;
         abortedHandoffCount = other.abortedHandoffCount;
@@ -170,6 +176,7 @@ final class RangeWork {
     /** Drops everything that was asked, transferred or timed under the previous entry of the local rack. */
     void resetForNewEntry() {
         copyPrepared = false;
+        rebuilt = false;
         resetPulls(MoveKind.RESTART);
         resetPulls(MoveKind.HANDOFF_IN);
         deadlinesNanos.keySet().removeIf(timeout -> timeout != Timeout.RECOVERY_DELAY);

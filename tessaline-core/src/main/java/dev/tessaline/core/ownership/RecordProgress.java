@@ -1,5 +1,6 @@
 package dev.tessaline.core.ownership;
 
+import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.ownership.status.MoveKind;
 import dev.tessaline.core.ownership.status.WaitCause;
 import dev.tessaline.core.ring.NodeId;
@@ -15,6 +16,11 @@ import java.util.List;
 record RecordProgress(List<Witness> witnesses, List<NodeId> missingWitnesses, List<NodeId> missingClaimants) {
     boolean isFullyRecorded() {
         return missingWitnesses.isEmpty() && missingClaimants.isEmpty();
+    }
+
+    /** Returns whether a witness has accepted that votes, and that {@code descriptor} does not fence. */
+    boolean hasUnfencedVoter(RangeDescriptor descriptor) {
+        return witnesses.stream().anyMatch(witness -> witness.voting() && !descriptor.isFenced(witness.rack()));
     }
 
     /** Returns a node that has not accepted. There must be one. */

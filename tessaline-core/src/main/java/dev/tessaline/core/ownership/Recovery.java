@@ -103,9 +103,10 @@ final class Recovery implements RangeProcedure {
                     .filter(holder ->
                             pulls.stream().noneMatch(pull -> pull.source().equals(holder)))
                     .findFirst()
-                    .ifPresentOrElse(
-                            holder -> puller.startPull(range, MoveKind.RECOVERY, holder, _ -> true),
-                            () -> takeover.becomeOwner(range, claim));
+                    .ifPresentOrElse(holder -> puller.startPull(range, MoveKind.RECOVERY, holder, _ -> true), () -> {
+                        takeover.becomeOwner(range, claim);
+                        range.startVoting();
+                    });
         }
     }
 

@@ -25,7 +25,7 @@ final class RestartCatchUp implements RangeProcedure {
 
     @Override
     public void reconcileRange(LocalRange range) {
-        if (range.getRole() != Role.OWNER || range.isVoting()) {
+        if (range.getRole() != Role.OWNER || range.isVoting() || range.isOpeningTerm()) {
             return;
         }
         RangeWork work = range.getWork();

@@ -84,6 +84,13 @@ final class SnapshotPuller {
         return transfer == null || nowNanos - transfer.getLastProgressNanos() < STALL_TIMEOUT.toNanos();
     }
 
+    /** Returns what the running transfers have received. */
+    long getTransferredBytes() {
+        return runningTransfers.values().stream()
+                .mapToLong(RangeTransfer.Transfer::getTransferredBytes)
+                .sum();
+    }
+
     /** Cancels the transfers that no range waits for, and starts the queued ones after the commit of this cycle. */
     void flushTransfers() {
         if (!runningTransfers.isEmpty()) {

@@ -155,6 +155,7 @@ final class StatusReporter {
     private RangeWork.Wait accountForAborts(LocalRange range, RangeWork.Wait wait) {
         RangeWork work = range.getWork();
         boolean failing = (wait.kind() == MoveKind.HANDOFF_OUT || wait.kind() == MoveKind.RECORD)
+                && wait.cause() != WaitCause.TARGET_DISK
                 && work.abortedHandoffCount > 1
                 && context.getUptimeNanos() - work.lastAbortNanos < ABORT_MEMORY.toNanos();
         return failing

@@ -48,7 +48,7 @@ final class Takeover implements RangeProcedure {
         range.getWork().setClaim(claim);
     }
 
-    /** Step 3: replaces {@code claim} with an entry of its term, and votes. */
+    /** Step 3: replaces {@code claim} with an entry of its term. The node votes once that is recorded. */
     void becomeOwner(LocalRange range, Claim claim) {
         context.events()
                 .recordEvent(OwnershipEvent.TAKEOVER_FINISHED, range.getEntry().owner());
@@ -56,13 +56,18 @@ final class Takeover implements RangeProcedure {
         range.setRecord(range.getRecord().withHoldsData(true));
         range.setEntry(new Entry(new Epoch(claim.term(), 0), claim.node(), null, context.process()), Stage.UNRECORDED);
         range.needsRestartEntry = false;
-        range.startVoting();
+        range.setRecord(range.getRecord().asProved());
+        range.getWork().rebuilt = true;
     }
 
     @Override
     public void reconcileRange(LocalRange range) {
         RangeWork work = range.getWork();
         Claim claim = work.claim;
+        if (work.rebuilt && !range.isVoting() && range.getStage() == Stage.RECORDED) {
+            range.startVoting();
+            return;
+        }
         if (claim == null) {
             return;
         }

@@ -12,8 +12,8 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets the target of a range watch its rack's owner, and starts a takeover if the rack has none. Silence is never a
- * reason. A wrong decision costs a transfer but no safety, because a takeover fences the old owner.
+ * Lets the target of a range watch its rack's owner, and starts a takeover if the rack has none. Silence alone is never
+ * a reason. A wrong decision costs a transfer but no safety, because a takeover fences the old owner.
  */
 final class TakeoverTrigger implements RangeProcedure {
     private static final Duration NON_VOTING_OWNER_TIMEOUT = Duration.ofSeconds(15);
@@ -23,21 +23,18 @@ final class TakeoverTrigger implements RangeProcedure {
     private final OwnerLocator locator;
     private final Takeover takeover;
     private final PredecessorDelay predecessorDelay;
-    private final FullDiskDetector fullDisks;
 
     TakeoverTrigger(
             OwnershipContext context,
             RangeClient client,
             OwnerLocator locator,
             Takeover takeover,
-            PredecessorDelay predecessorDelay,
-            FullDiskDetector fullDisks) {
+            PredecessorDelay predecessorDelay) {
         this.context = context;
         this.client = client;
         this.locator = locator;
         this.takeover = takeover;
         this.predecessorDelay = predecessorDelay;
-        this.fullDisks = fullDisks;
     }
 
     @Override
@@ -45,7 +42,9 @@ final class TakeoverTrigger implements RangeProcedure {
         if (!range.isLocalTarget() || range.getWork().claim != null) {
             return;
         }
-        if (range.isFenced() || (range.getRole() == Role.NONE && pollForLostOwner(range))) {
+        if (range.isFenced()
+                || (range.getRole() == Role.NONE && pollForLostOwner(range))
+                || awaitOrphanedHandoff(range)) {
             boolean witnessesVote = awaitVotingWitnesses(range);
             if (predecessorDelay.awaitDelay(range, MoveKind.TAKEOVER) && witnessesVote && awaitPendingNode(range)) {
                 context.events()
@@ -75,17 +74,28 @@ final class TakeoverTrigger implements RangeProcedure {
 
     /**
      * Only a voting owner can hand a range off, and one that has restarted on a full disk never catches up. Any other owner
-     * is awaited, because an open claim leaves the range without tolerance for damage in another rack.
+     * is awaited, because a takeover leaves the range with two replicas until it ends.
      */
     private boolean awaitNonVotingOwner(LocalRange range, @Nullable RangeReport report) {
         if (report == null
                 || report.voting()
                 || client.isSilent(range, range.getEntry().owner())
-                || !fullDisks.pollForFullDisk(range.getEntry().owner())) {
+                || report.storing()
+                || !context.store().isStoring()) {
             range.getWork().resetTimeout(RangeWork.Timeout.NON_VOTING_OWNER);
             return false;
         }
         return range.getWork().awaitTimeout(RangeWork.Timeout.NON_VOTING_OWNER, NON_VOTING_OWNER_TIMEOUT);
+    }
+
+    /** Writes lack a majority while the owner is silent and its pending process may be a clone of this one. */
+    private boolean awaitOrphanedHandoff(LocalRange range) {
+        if (!range.mayOtherProcessReceive()
+                || !client.isSilent(range, range.getEntry().owner())) {
+            range.getWork().resetTimeout(RangeWork.Timeout.SILENT_OWNER);
+            return false;
+        }
+        return range.getWork().awaitTimeout(RangeWork.Timeout.SILENT_OWNER, NON_VOTING_OWNER_TIMEOUT);
     }
 
     /**

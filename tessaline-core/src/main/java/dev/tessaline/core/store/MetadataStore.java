@@ -19,4 +19,7 @@ public interface MetadataStore {
 
     /** Returns false while the disk refuses writes, of records or of metadata. */
     boolean isDiskWritable();
+
+    /** Returns the free space of the disk at its last measurement. It does not block. */
+    long getFreeBytes();
 }

@@ -103,6 +103,11 @@ class OwnershipCodecTest {
         private final NavigableMap<String, byte[]> entries = new TreeMap<>();
 
         @Override
+        public long getFreeBytes() {
+            return Long.MAX_VALUE;
+        }
+
+        @Override
         public boolean isDiskWritable() {
             return true;
         }

@@ -62,7 +62,8 @@ final class RandomValues {
     }
 
     RangeReport nextReport() {
-        return new RangeReport(nextProcess(), nextRecord(), random.nextBoolean(), random.nextBoolean());
+        return new RangeReport(
+                nextProcess(), nextRecord(), random.nextBoolean(), random.nextBoolean(), random.nextBoolean());
     }
 
     RangeRequest nextRequest() {

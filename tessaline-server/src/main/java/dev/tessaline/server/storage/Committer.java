@@ -79,6 +79,10 @@ final class Committer implements AutoCloseable {
         thread.start();
     }
 
+    long getFreeBytes() {
+        return health.getSpace().getFreeBytes();
+    }
+
     boolean isDiskWritable() {
         return lastFailure == null && !health.getSpace().isFull();
     }

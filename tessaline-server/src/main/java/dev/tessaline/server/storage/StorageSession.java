@@ -165,6 +165,11 @@ final class StorageSession implements RecordStore, MetadataStore {
     }
 
     @Override
+    public long getFreeBytes() {
+        return backend.committer().getFreeBytes();
+    }
+
+    @Override
     public boolean isDiskWritable() {
         return backend.committer().isDiskWritable();
     }

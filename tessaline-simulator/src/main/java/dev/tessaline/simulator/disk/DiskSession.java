@@ -53,8 +53,13 @@ public final class DiskSession implements RecordStore, MetadataStore {
     }
 
     @Override
+    public long getFreeBytes() {
+        return disk.getFreeBytes();
+    }
+
+    @Override
     public boolean isDiskWritable() {
-        return !disk.isOnReserve();
+        return !disk.isOnReserve() && !disk.isFull();
     }
 
     @Override
@@ -74,7 +79,7 @@ public final class DiskSession implements RecordStore, MetadataStore {
 
     @Override
     public void writeAll(List<KeyedValue> records, Completion completion) {
-        mutations.submitMutation(() -> records.forEach(disk::mergeRecord), completion);
+        mutations.submitRecords(() -> records.forEach(disk::mergeRecord), completion);
     }
 
     @Override

@@ -37,6 +37,17 @@ final class MutationQueue {
         }
     }
 
+    /** Submits a mutation that adds records, for which the reserved space does not pay. */
+    void submitRecords(Runnable effect, Completion completion) {
+        if (disk.isOnReserve()) {
+            submitMutation(
+                    () -> {},
+                    _ -> completion.onComplete(new StorageException("no space for records on the simulated disk")));
+        } else {
+            submitMutation(effect, completion);
+        }
+    }
+
     void losePower() {
         closed = true;
         for (int count = random.nextInt(unsynced.size() + 1); count > 0 && !disk.isFull(); count--) {

@@ -40,7 +40,7 @@ public final class SimulatedDisk {
     private int changeLogCapacity = DEFAULT_CHANGE_LOG_CAPACITY;
     private RangeSet salvagedRanges = RangeSet.EMPTY;
     private boolean full;
-    private boolean onReserve;
+    private long capacityBytes = Long.MAX_VALUE;
     private double errorProbability;
     private long readRecordCount;
 
@@ -168,13 +168,28 @@ public final class SimulatedDisk {
         this.full = full;
     }
 
-    /** Makes the disk report itself as full although mutations succeed, as they do for metadata on the reserved space. */
+    /** Leaves no space for records. Metadata and erasures still succeed, as they do on the server's reserved space. */
     public void setOnReserve(boolean onReserve) {
-        this.onReserve = onReserve;
+        setCapacityBytes(onReserve ? 0 : Long.MAX_VALUE);
+    }
+
+    /** Puts the disk on reserve whenever its records take {@code byteCount} or more. */
+    public void setCapacityBytes(long byteCount) {
+        capacityBytes = byteCount;
+    }
+
+    public long getUsedBytes() {
+        return image.getRecords().entrySet().stream()
+                .mapToLong(entry -> new KeyedValue(entry.getKey(), entry.getValue()).getSizeBytes())
+                .sum();
+    }
+
+    long getFreeBytes() {
+        return capacityBytes == Long.MAX_VALUE ? capacityBytes : Math.max(0, capacityBytes - getUsedBytes());
     }
 
     boolean isOnReserve() {
-        return onReserve;
+        return getFreeBytes() == 0;
     }
 
     /** Makes each read and each mutation fail with {@code probability}. */
@@ -184,7 +199,7 @@ public final class SimulatedDisk {
 
     /** Returns whether the disk is not full, failing or slowed. */
     public boolean isHealthy() {
-        return !full && errorProbability == 0 && meanLatencyNanos <= DEFAULT_LATENCY.toNanos();
+        return !full && !isOnReserve() && errorProbability == 0 && meanLatencyNanos <= DEFAULT_LATENCY.toNanos();
     }
 
     public boolean isFull() {

@@ -45,7 +45,7 @@ final class SimulatedLoader implements RecordLoader {
 
     @Override
     public void commit(Completion completion) {
-        mutations.submitMutation(() -> stagedRecords.forEach(disk::loadRecord), completion);
+        mutations.submitRecords(() -> stagedRecords.forEach(disk::loadRecord), completion);
     }
 
     @Override

@@ -83,6 +83,14 @@ public final class NodeRegistry {
         return getAllNodes().stream().filter(SimulatedNode::isMember).toList();
     }
 
+    /** Returns the sum of a counter over all nodes that have been members. */
+    public long sumCounter(String name, String... labels) {
+        return getAllNodes().stream()
+                .filter(node -> !node.getId().equals(NodeId.NONE))
+                .mapToLong(node -> node.getHost().getMetrics().getCount(name, labels))
+                .sum();
+    }
+
     public void addObserver(NodeObserver observer) {
         observers.add(observer);
     }

@@ -3,8 +3,10 @@ package dev.tessaline.simulator.schedule;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.store.DiskCondition;
+import dev.tessaline.core.store.DiskFreshness;
 import dev.tessaline.simulator.disk.DiskImage;
 import dev.tessaline.simulator.disk.SimulatedDisk;
+import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -88,6 +90,31 @@ final class DiskDamage {
         return true;
     }
 
+    /** Lets the disk of {@code node} acknowledge writes on another machine that one rack misses, and then starts its old snapshot. */
+    boolean moveDiskAndRollBack(SimulatedNode node, DiskOperator operator) {
+        if (!node.isReady() || node.hasActiveDuplicate() || node.getDisk().isRestored()) {
+            return false;
+        }
+        List<SimulatedNode> laggingNodes = context.nodes.getActiveNodes(drawOtherRack(node));
+        NetworkRule partition = context.cluster.partition(
+                laggingNodes.stream().map(SimulatedNode::getName).toArray(String[]::new));
+        context.log("move the disk of %s to another machine, while %s are cut off".formatted(node, laggingNodes));
+        node.crash();
+        Runnable restoreOnFirstMachine = node.getDisk().moveToOtherMachine();
+        node.start();
+        context.scheduler.runUntil(node::hasPublishedRanges, DiskFreshness.PROOF_LIFETIME);
+        var _ = operator.confirmDiskThrough(node, node);
+        context.scheduler.runUntil(node::isReady, context.random.drawMillis(1000, 60_000), Duration.ofMillis(200));
+        context.cluster.runFor(context.random.drawMillis(100, 3000));
+        boolean rolledBack =
+                !node.isRetired() && damageDisk(node, "restore on its first machine", _ -> restoreOnFirstMachine.run());
+        context.nodes.getActiveNodes().stream()
+                .filter(other -> !laggingNodes.contains(other))
+                .forEach(processFaults::crashNode);
+        partition.remove();
+        return rolledBack;
+    }
+
     /** Starts a snapshot of {@code node} on another host, often beside a rack that the original cannot reach. */
     boolean startClone(SimulatedNode node) {
         takeSnapshot(node);
@@ -111,7 +138,7 @@ final class DiskDamage {
         return true;
     }
 
-    private int drawOtherRack(SimulatedNode node) {
+    int drawOtherRack(SimulatedNode node) {
         return (node.getRack() + context.random.drawInt(1, Member.RACK_COUNT - 1)) % Member.RACK_COUNT;
     }
 

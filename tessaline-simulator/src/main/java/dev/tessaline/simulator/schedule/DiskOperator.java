@@ -25,7 +25,7 @@ final class DiskOperator {
                 && confirmDiskThrough(node, context.random.drawElement(context.nodes.getRunningMembers()));
     }
 
-    private boolean confirmDiskThrough(SimulatedNode node, SimulatedNode contact) {
+    boolean confirmDiskThrough(SimulatedNode node, SimulatedNode contact) {
         if (!node.isMember() || node.getDisk().isRestored()) {
             return false;
         }

@@ -26,6 +26,10 @@ public enum FaultKind {
     SUSPEND_HOST(1),
     SLOW_DISK(2),
     FILL_DISK(1),
+    /** Leaves little or no space for records on a node that receives a range, while its metadata is still written. */
+    FILL_RECEIVER(2),
+    /** Restarts a node on a full disk and lets it leave, until another node claims one of its ranges. */
+    LEAVE_FULL_DISK(1),
     /** Fails a share of all reads and mutations, as a full queue or an I/O error does. */
     FAIL_DISK_OPERATIONS(2),
     WIPE_DISK(3),
@@ -33,6 +37,8 @@ public enum FaultKind {
     ROLL_BACK_DISK(3),
     /** Rolls back writes that one rack missed, while the only other rack that has them is down. */
     ROLL_BACK_BESIDE_LAGGING_RACK(1),
+    /** Runs a disk on another machine after a confirmation, and then its earlier snapshot on the first machine. */
+    MOVE_DISK_AND_ROLL_BACK(1),
     /** Starts a snapshot of a node's disk on another host, while the original may be running. */
     START_CLONE(2),
     /** Confirms a disk that was not restored. */

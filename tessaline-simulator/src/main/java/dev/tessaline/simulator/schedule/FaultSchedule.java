@@ -29,6 +29,7 @@ final class FaultSchedule implements NodeObserver {
     private final DiskDamage disks;
     private final SimulatedOperator operator;
     private final DiskOperator diskOperator;
+    private final FullDiskFaults fullDisks;
     private @Nullable SimulatedNode lastSteppedNode;
     private long stepCount;
 
@@ -42,6 +43,7 @@ final class FaultSchedule implements NodeObserver {
         this.disks = new DiskDamage(context, limit, network, processes);
         this.diskOperator = new DiskOperator(context, limit);
         this.operator = new SimulatedOperator(context, limit, network);
+        this.fullDisks = new FullDiskFaults(context, operator, processes, disks);
     }
 
     /** Runs the simulation through all faults, passes each to {@code onInjected}, and returns as they stop. */
@@ -141,11 +143,14 @@ final class FaultSchedule implements NodeObserver {
             case SUSPEND_HOST -> clocks.suspendHost(node);
             case SLOW_DISK -> processes.slowDisk(node);
             case FILL_DISK -> processes.fillDisk(node);
+            case FILL_RECEIVER -> injected = fullDisks.fillReceiver(node.getRack());
+            case LEAVE_FULL_DISK -> injected = fullDisks.leaveOnFullDisk(node);
             case FAIL_DISK_OPERATIONS -> processes.failDiskOperations(node);
             case WIPE_DISK -> injected = disks.wipeDisk(node);
             case RESTORE_COPY -> injected = disks.restoreCopy(node);
             case ROLL_BACK_DISK -> injected = disks.rollBackDisk(node);
             case ROLL_BACK_BESIDE_LAGGING_RACK -> injected = disks.rollBackBesideLaggingRack(node);
+            case MOVE_DISK_AND_ROLL_BACK -> injected = disks.moveDiskAndRollBack(node, diskOperator);
             case START_CLONE -> injected = disks.startClone(node);
             case CONFIRM_DISK -> injected = diskOperator.confirmDisk(node);
             case CORRUPT_DISK -> injected = disks.corruptDisk(node);

@@ -14,6 +14,7 @@ enum RunProfile {
             FaultKind.RESTORE_COPY,
             FaultKind.ROLL_BACK_DISK,
             FaultKind.ROLL_BACK_BESIDE_LAGGING_RACK,
+            FaultKind.MOVE_DISK_AND_ROLL_BACK,
             FaultKind.START_CLONE))),
     /** Joins, leaves and rebalances without faults. */
     MOVES_ONLY(EnumSet.of(

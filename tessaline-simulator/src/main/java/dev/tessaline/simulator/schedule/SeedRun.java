@@ -57,6 +57,7 @@ public final class SeedRun {
             failure = new CheckFailure(Check.NO_EXCEPTION, e.toString(), e);
         }
         counts.put("virtual seconds", context.scheduler.getTime().toSeconds());
+        counts.put("claims withdrawn", cluster.getNodes().sumCounter("ownership_events", "event", "claim_withdrawn"));
         counts.put("messages", cluster.getNetwork().getTraffic().getMessageCount());
         return new SeedResult(seed, traceHash, counts, failure);
     }

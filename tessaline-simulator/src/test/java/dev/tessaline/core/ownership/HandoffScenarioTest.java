@@ -127,7 +127,10 @@ class HandoffScenarioTest {
     @Test
     void oneFencedWitnessDoesNotRecordAnEntry() {
         network.drop(matchRangeMessages(scenario.ownerC));
-        scenario.restartWithAbandonedClaim(scenario.getSuccessor(scenario.ownerB));
+        SimulatedNode claimant = scenario.getSuccessor(scenario.ownerB);
+        // Otherwise it would withdraw the claim.
+        network.drop(matchRequests(claimant, RangeRequest.Kind.RECORD_CLAIM));
+        scenario.restartWithAbandonedClaim(claimant);
 
         scenario.awaitStage(owner, Stage.UNRECORDED);
         cluster.runFor(LONG_WAIT);

@@ -142,11 +142,12 @@ final class OwnershipScenario {
     }
 
     long countEvents(OwnershipEvent event) {
-        return sumCounter("ownership_events", "event", event.name().toLowerCase(Locale.ROOT));
+        return cluster.getNodes()
+                .sumCounter("ownership_events", "event", event.name().toLowerCase(Locale.ROOT));
     }
 
     long getStreamedBytes() {
-        return sumCounter("streaming_sent_bytes");
+        return cluster.getNodes().sumCounter("streaming_sent_bytes");
     }
 
     /** Writes the key, and returns the id of the value. */
@@ -230,12 +231,5 @@ final class OwnershipScenario {
         Call call = cluster.set(coordinator.getName(), key);
         assertThat(call.isSuccessful()).as("write of %s succeeds", key).isTrue();
         return call.getValueId();
-    }
-
-    private long sumCounter(String name, String... labels) {
-        return cluster.getNodes().getAllNodes().stream()
-                .filter(node -> !node.getId().equals(NodeId.NONE))
-                .mapToLong(node -> node.getHost().getMetrics().getCount(name, labels))
-                .sum();
     }
 }

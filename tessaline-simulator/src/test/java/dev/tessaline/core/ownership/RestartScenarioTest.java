@@ -10,7 +10,6 @@ import dev.tessaline.core.ownership.status.OwnershipEvent;
 import dev.tessaline.simulator.disk.DiskImage;
 import dev.tessaline.simulator.disk.SimulatedDisk;
 import dev.tessaline.simulator.environment.NetworkRule;
-import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -75,19 +74,6 @@ class RestartScenarioTest {
         scenario.assertKeyIsRefused(scenario.ownerC);
         scenario.ownerA.start();
         scenario.healAndVerify();
-    }
-
-    @Test
-    void unprovedDirectoryDisownsTheClaimsOfAnEarlierProcess() {
-        OwnershipScenario scenario = new OwnershipScenario(4);
-        SimulatedNode claimant = scenario.getSuccessor(scenario.ownerA);
-
-        scenario.restartWithAbandonedClaim(claimant);
-        claimant.restartWithDisk(SimulatedDisk::discardProof);
-        scenario.cluster.runUntil("the claimant has loaded its ranges", claimant::hasPublishedRanges);
-
-        assertThat(getRecord(claimant).descriptor().claims()).hasSize(1);
-        assertThat(getRecord(claimant).ownClaims()).isEmpty();
     }
 
     @Test

@@ -10,7 +10,6 @@ import dev.tessaline.core.messaging.MessageDispatcher;
 import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.messaging.Sender;
 import dev.tessaline.core.node.AdminException;
-import dev.tessaline.core.ownership.message.OwnershipRpc;
 import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
@@ -56,8 +55,6 @@ import org.junit.jupiter.api.Test;
 class MessageFuzzTest {
     private static final int SEED_COUNT = Integer.getInteger("fuzz.seedCount", 16);
     private static final int TYPE_COUNT = 256;
-    /** The poll of a stuck owner. */
-    private static final List<Integer> RARE_EMPTY_REQUEST_TYPES = List.of(OwnershipRpc.CHECK_FULL_DISK.type());
 
     private static final int MUTATIONS_PER_MESSAGE = 4;
     private static final int ALWAYS_MUTATED_MESSAGE_COUNT = 40;
@@ -148,7 +145,6 @@ class MessageFuzzTest {
             IntStream.range(0, TYPE_COUNT)
                     .forEach(type -> mutatedTypes.set(type, random.nextDouble() < mutatedTypeShare));
             cluster.getNode("b1").getNode().getHealthMonitor().start(() -> 0);
-            runStep(() -> RARE_EMPTY_REQUEST_TYPES.forEach(this::sendEmptyRequest));
             runStep(() -> cluster.join("b2"));
             runStep(() -> cluster.getNodes().getRunningMembers().forEach(this::requestRebalance));
             runStep(() -> cluster.getNode("c1").crash());
@@ -178,21 +174,6 @@ class MessageFuzzTest {
                 }
             }
             cluster.runFor(STEP_DURATION);
-        }
-
-        private void sendEmptyRequest(int type) {
-            SimulatedLoop loop = cluster.getNode("a1").getHost().getProcess().getControlLoop();
-            loop.transport().send(Lane.DATAGRAM, cluster.getNode("b1").getHost().getAddress(), new Message() {
-                @Override
-                public int getType() {
-                    return type;
-                }
-
-                @Override
-                public void encode(WireWriter writer) {
-                    writer.writeLong(0);
-                }
-            });
         }
 
         private void confirmDisk(SimulatedNode node) {

@@ -16,10 +16,6 @@ public final class OwnershipRpc {
     public static final RpcMethod<Empty, Digest> GET_DIGEST =
             new RpcMethod<>(49, Lane.DATAGRAM, Empty::decode, Digest::decode);
 
-    /** Answered only by a node whose disk refuses writes. */
-    public static final RpcMethod<Empty, Empty> CHECK_FULL_DISK =
-            new RpcMethod<>(50, Lane.DATAGRAM, Empty::decode, Empty::decode);
-
     private OwnershipRpc() {}
 
     /** For each request in order, the reports for the parts of its range. */

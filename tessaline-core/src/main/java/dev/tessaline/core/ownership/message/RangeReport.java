@@ -13,12 +13,19 @@ import dev.tessaline.core.wire.WireWriter;
  * The durable state of one process for a range, as it tells it to a peer.
  *
  * @param accepted in a reply to a Record request, whether the entry or claim was accepted
+ * @param storing whether the process can store more records; always true below feature level 3
  */
-public record RangeReport(ProcessRef process, RangeRecord record, boolean voting, boolean accepted)
+public record RangeReport(ProcessRef process, RangeRecord record, boolean voting, boolean accepted, boolean storing)
         implements Encodable {
+    private static final int ACCEPTED_FLAG = 1;
+    private static final int NOT_STORING_FLAG = 2;
+
     static RangeReport decode(WireReader reader) {
-        return new RangeReport(
-                ProcessRef.decode(reader), RangeRecord.decode(reader), reader.readBoolean(), reader.readBoolean());
+        ProcessRef process = ProcessRef.decode(reader);
+        RangeRecord record = RangeRecord.decode(reader);
+        boolean voting = reader.readBoolean();
+        int flags = reader.readVarInt(ACCEPTED_FLAG | NOT_STORING_FLAG);
+        return new RangeReport(process, record, voting, (flags & ACCEPTED_FLAG) != 0, (flags & NOT_STORING_FLAG) == 0);
     }
 
     public Stage getStage() {
@@ -42,6 +49,6 @@ public record RangeReport(ProcessRef process, RangeRecord record, boolean voting
         process.encode(writer);
         record.encode(writer);
         writer.writeBoolean(voting);
-        writer.writeBoolean(accepted);
+        writer.writeByte((accepted ? ACCEPTED_FLAG : 0) | (storing ? 0 : NOT_STORING_FLAG));
     }
 }

@@ -60,15 +60,11 @@ public record RangeRecord(
         return new RangeRecord(stage, descriptor, ownClaims, holdsData, false);
     }
 
-    /**
-     * Returns the part of this record that a process may trust if it starts in {@code mode}. A claim in an unproved
-     * directory may belong to a takeover that has since finished and acknowledged stores, so the node must not answer as
-     * its maker.
-     */
+    /** Returns the part of this record that a process may trust if it starts in {@code mode}. */
     public RangeRecord adjustForStart(StartMode mode) {
         return switch (mode) {
             case FOUNDER, INTACT -> this;
-            case UNPROVED -> new RangeRecord(stage, descriptor, List.of(), holdsData, stage.getRole() != Role.NONE);
+            case UNPROVED -> new RangeRecord(stage, descriptor, ownClaims, holdsData, stage.getRole() != Role.NONE);
             case STALE -> new RangeRecord(Stage.NONE, descriptor, List.of(), holdsData, false);
         };
     }

@@ -8,6 +8,7 @@ public enum OwnershipEvent {
     HANDOFF_RECEIVED("received %s from %s"),
     TAKEOVER_STARTED("started to rebuild %s last owned by %s"),
     TAKEOVER_FINISHED("rebuilt %s last owned by %s"),
+    CLAIM_WITHDRAWN("withdrew the claim on %s in favour of %s"),
     RECOVERY_STARTED("started to recover %s of %s with accepted data loss"),
     RESTARTED_WITH_BOTH_WITNESSES("caught up on %s from both witnesses, among them %s"),
     RESTARTED_WITH_ONE_WITNESS("caught up on %s from %s, without the other witness or a claimant"),

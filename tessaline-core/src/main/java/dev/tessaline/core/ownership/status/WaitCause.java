@@ -17,6 +17,8 @@ public enum WaitCause {
                     + " run recover --accept-data-loss"),
     OWNER(true, "the peer does not answer as the voting owner in this rack; restart, replace or remove it"),
     TARGET(true, "the peer should receive the range but does not accept it; restart, replace or remove it"),
+    TARGET_DISK(
+            true, "the peer cannot store the range; free space on its disk or replace the disk, or cancel the move"),
     REPEATED_ABORTS(true, "handoffs to the peer fail repeatedly; check its log and its disk, or cancel its join"),
     RETAINED_COPY(true, "the peer is UP and may have a copy, but does not answer"),
     METADATA_WRITE(true, "this node cannot write its ownership metadata; free disk space or replace the disk"),

@@ -44,6 +44,7 @@ public final class DiskSpace {
     private final Path dataDirectory;
     private final SpaceReserve reserve;
     private volatile boolean full;
+    private volatile long measuredFreeBytes = Long.MAX_VALUE;
 
     /** What the reserve has given up since the disk became full, which does not count as free. */
     private long releasedBytes;
@@ -55,6 +56,11 @@ public final class DiskSpace {
 
     public boolean isFull() {
         return full;
+    }
+
+    /** Returns the free space at the last {@link #refreshState}. */
+    public long getFreeBytes() {
+        return measuredFreeBytes;
     }
 
     public void checkNotFull() throws DiskFullException {
@@ -100,6 +106,7 @@ public final class DiskSpace {
      */
     public synchronized void refreshState(long pendingBytes, long compactionBytes) {
         long freeBytes = readFreeBytes();
+        measuredFreeBytes = freeBytes;
         if (freeBytes < MIN_FREE_BYTES) {
             markFull();
         }
