@@ -47,6 +47,28 @@ Both claimants of a set stay in the ring, ordered by precedence, so requests sti
 so it would have finished its join at once and then won as the incumbent; it now stays JOINING until it holds all its sets. All losers
 compute one assignment, so ten joiners need one further claim each and not ten rounds. That fits within `handoffDelay`.
 
+## Vacancies and replacement
+
+Operators renew hardware by adding nodes and then retiring old ones. The joiners take new high sets, so every leave made a vacancy, and a
+spare for a dead node stayed without a group. The table is **computed** with a throwaway loop around `TokenMap`: a rack of 133 gains 33 nodes, which moves 0.20 of its
+data, and then its 33 oldest leave one by one. The last row follows from the design, and `ReplacementTest` checks that no other node receives a record.
+
+| Policy | Fullest node, at worst | Moved by the leaves | Left for `rebalance` | In all |
+|---|---|---|---|---|
+| Vacancies wait (0.4.0) | 1.243 | 0.20 | 0.39 | 0.79 |
+| `VacancyPlanner`, if only this rack grew | 1.012 | 0.44 | 0 | 0.64 |
+| `VacancyPlanner`, if all racks grew | 1.100 | 0.41 | 0.16 | 0.77 |
+| `--replace` | unchanged | 0.25 | 0 | 0.25 |
+
+Refusing an unbalancing leave was rejected on paper: it would break scripts that shrink small racks. Filling every vacancy would double the
+streaming of each weekly death, whose vacancy a joiner soon fills. So one vacancy among complete groups still waits, even in a rack of four, where it gives 1.14.
+
+`--replace` needs no new member state. The joiner gossips the predecessor's sets, loses them by precedence, and keeps its claim until the predecessor is
+LEAVING or removed. The other order, departing first, would let another joiner or a node without a group take the sets.
+
+A cancelled leave used to return to JOINING, where it tied with an empty joiner and won or lost by id. NORMAL settles that, but not the tie with a NORMAL node
+that is filling the vacancy, so members also prefer the returning node for 10 s.
+
 ## Conversion
 
 Converting one node at a time was rejected on paper. A converted node has 80 range ends against 256, so the last unconverted nodes would swell

@@ -9,6 +9,7 @@ import dev.tessaline.core.ring.ClusterIdentity;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeState;
+import dev.tessaline.core.ring.RackBalance;
 import dev.tessaline.core.ring.TokenAllocator;
 import dev.tessaline.core.ring.TokenMap;
 import dev.tessaline.core.ring.TokenScheme;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 
 /**
@@ -114,6 +116,16 @@ final class ClusterCreation {
             if (scheme == TokenScheme.INDEPENDENT && candidate.weight() != 1) {
                 throw new AdminException("--weight must be 1 with independent tokens, got %d for node %s"
                         .formatted(candidate.weight(), candidate.name()));
+            }
+        }
+        for (String rackName : listRackNames(candidates)) {
+            List<Integer> weights = candidates.stream()
+                    .filter(candidate -> candidate.rackName().equals(rackName))
+                    .map(Candidate::weight)
+                    .toList();
+            Optional<String> refusal = RackBalance.findWeightRefusal(rackName, weights);
+            if (refusal.isPresent()) {
+                throw new AdminException(refusal.get());
             }
         }
     }

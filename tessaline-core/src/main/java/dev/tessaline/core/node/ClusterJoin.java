@@ -2,15 +2,15 @@ package dev.tessaline.core.node;
 
 import dev.tessaline.core.node.identity.ClusterRoster;
 import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.NodeState;
-import dev.tessaline.core.ring.TokenAllocator;
-import dev.tessaline.core.ring.TokenMap;
-import dev.tessaline.core.ring.TokenSetAllocator;
+import dev.tessaline.core.ring.NodeTokens;
 import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.core.wire.WireReader;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,24 +124,15 @@ final class ClusterJoin implements Discovery.Listener {
     }
 
     private void joinAsNewMember(ClusterRoster roster, int rack, long departedCount) {
-        NodeSettings settings = context.settings();
-        TokenSetAllocator allocator = new TokenSetAllocator(roster.members(), rack, settings.tokenCount());
-        boolean grouped = allocator.isRackGrouped();
-        if (!grouped && settings.weight() != 1) {
-            lifecycle.rejectSettings(
-                    "--weight must be 1 until rack %s has replica groups, got %d; run 'tessaline rebalance' first"
-                            .formatted(settings.rackName(), settings.weight()));
+        Function<NodeId, NodeTokens> tokenChooser;
+        try {
+            tokenChooser = JoinTokens.createChooser(context.settings(), roster.members(), rack);
+        } catch (AdminException refusal) {
+            lifecycle.rejectSettings(String.valueOf(refusal.getMessage()));
             return;
         }
         Member member = context.createCandidate(false)
-                .createMember(
-                        roster.cluster(),
-                        departedCount,
-                        NodeState.JOINING,
-                        id -> grouped
-                                ? allocator.chooseSets(settings.weight())
-                                : TokenAllocator.chooseTokens(
-                                        TokenMap.of(roster.members()), id, rack, settings.tokenCount()));
+                .createMember(roster.cluster(), departedCount, NodeState.JOINING, tokenChooser);
         // The seed's roster may be outdated, so other members are asked whether this node existed before.
         lifecycle.startBlankMember(roster, member.withProcess(member.address(), 0, member.processId()));
     }

@@ -15,18 +15,14 @@ import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenMap;
-import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.Key;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -143,8 +139,9 @@ public final class NodeAdmin {
             throw new AdminException(NameConflictResolver.describeConflict(winner) + ", so this node must leave");
         }
         if (local.state() == NodeState.LEAVING) {
-            publishState(NodeState.JOINING, onDurable);
-            return NodeState.JOINING;
+            // As a JOINING node it could lose its token sets to a joiner that has none of their data.
+            publishState(NodeState.NORMAL, onDurable);
+            return NodeState.NORMAL;
         }
         throw new AdminException(
                 "node %s is %s, so it has no join or leave to cancel".formatted(local.name(), local.state()));
@@ -205,24 +202,7 @@ public final class NodeAdmin {
 
     private List<PlannedMove> planDeparture(Member member) throws AdminException {
         checkRackRemains(member);
-        TokenMap current = membership.getTokenMap();
-        TokenMap next = current.withMember(member.withState(NodeState.LEFT));
-        Map<String, List<TokenRange>> rangesByTarget = new TreeMap<>();
-        for (TokenRange range : current.getTokenRanges(member.id()).getRanges()) {
-            next.forEachTarget(
-                    range,
-                    member.rack(),
-                    (part, target) -> rangesByTarget
-                            .computeIfAbsent(getMember(target).name(), _ -> new ArrayList<>())
-                            .add(part));
-        }
-        return rangesByTarget.entrySet().stream()
-                .map(entry -> new PlannedMove(
-                        member.name(),
-                        entry.getKey(),
-                        entry.getValue().size(),
-                        RangeSet.of(entry.getValue()).getRingFraction()))
-                .toList();
+        return DeparturePlanner.planMoves(membership, member);
     }
 
     /**

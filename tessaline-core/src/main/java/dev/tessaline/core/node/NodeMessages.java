@@ -12,6 +12,7 @@ import dev.tessaline.core.node.identity.Progress;
 import dev.tessaline.core.ownership.status.OwnershipStatus;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
+import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.wire.Empty;
 import dev.tessaline.core.wire.Encodable;
@@ -52,6 +53,10 @@ final class NodeMessages {
 
     /** Asks a member to claim the token sets that it should hold if its rack has no vacancy. */
     static final RpcMethod<Empty, Empty> REBALANCE = new RpcMethod<>(170, Lane.DATAGRAM, Empty::decode, Empty::decode);
+
+    /** Asks the member with the given id to leave, because the sender replaces it. Since level 3. */
+    static final RpcMethod<NodeId, Empty> REQUEST_LEAVE =
+            new RpcMethod<>(171, Lane.DATAGRAM, NodeId::decode, Empty::decode);
 
     private NodeMessages() {}
 

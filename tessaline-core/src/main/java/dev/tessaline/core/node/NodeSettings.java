@@ -5,6 +5,7 @@ import dev.tessaline.core.node.identity.ClusterName;
 import dev.tessaline.core.ring.NodeAddress;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The configuration of one node.
@@ -12,6 +13,7 @@ import java.util.function.Supplier;
  * @param address the client address that the node advertises
  * @param seedSource the first contacts of a blank node, which change with the DNS records of their names
  * @param weight the number of token sets that the node takes
+ * @param replacedName the member whose token sets the node takes when it joins
  */
 public record NodeSettings(
         String name,
@@ -21,6 +23,7 @@ public record NodeSettings(
         Supplier<List<NodeAddress>> seedSource,
         int tokenCount,
         int weight,
+        @Nullable String replacedName,
         ProtocolSettings protocol) {
     public NodeSettings {
         Candidate.checkArguments(name, rackName, tokenCount, weight);

@@ -3,25 +3,38 @@ package dev.tessaline.core.node;
 import dev.tessaline.core.liveness.MembershipService;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.TokenSetAllocator;
 import dev.tessaline.core.ring.TokenSets;
+import dev.tessaline.core.ring.VacancyPlanner;
 import dev.tessaline.core.wire.Empty;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Claims other token sets for this node when a member with precedence claims one of its own, and replaces its independent
- * tokens once any node of its rack has token sets, so a rack finishes its conversion without the {@link Rebalancer}. The
- * token map only says who should own a range, so a wrong claim costs streaming and never a write.
+ * tokens once any node of its rack has token sets, so a rack finishes its conversion without the {@link Rebalancer}. It also
+ * follows the {@link VacancyPlanner}. The token map only says who should own a range, so a wrong claim costs streaming and never a write.
  * Confined to the control loop.
  */
 final class TokenSetClaimer {
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
+    /** A member that missed a cancelled leave ranks the claims differently, so the preference must end. */
+    private static final Duration CANCELLED_LEAVE_PREFERENCE = Duration.ofSeconds(10);
+
     private final ControlContext context;
     private final MembershipService membership;
     private final NodeId localId;
+    private final NodeReplacement replacement;
+    private final Set<NodeId> leavingIds = new HashSet<>();
+
+    /** The members that have just cancelled a leave. They still have most of their data, so they get their sets back. */
+    private final Set<NodeId> returnedIds = new HashSet<>();
+
     private long checkedMapDigest;
     private boolean claiming;
 
@@ -29,11 +42,13 @@ final class TokenSetClaimer {
         this.context = context;
         this.membership = membership;
         this.localId = context.localProcess().getNodeId();
+        this.replacement = new NodeReplacement(context, membership);
     }
 
     void start() {
         int weight = getLocalMember().tokens().getWeight();
-        if (weight != context.settings().weight()) {
+        replacement.start(this::updateClaim);
+        if (weight != context.settings().weight() && context.settings().replacedName() == null) {
             context.getLog()
                     .warn(
                             "--weight is %d, but this member has weight %d; the option applies when a node first takes token sets"
@@ -45,17 +60,36 @@ final class TokenSetClaimer {
         });
         membership.addListener(() -> {
             if (membership.getTokenMap().getDigest() != checkedMapDigest) {
-                resolveConflicts();
+                updateClaim();
             }
         });
-        resolveConflicts();
+        updateClaim();
     }
 
-    private void resolveConflicts() {
+    private void updateClaim() {
         checkedMapDigest = membership.getTokenMap().getDigest();
+        membership.getMembers().forEach(this::trackLeave);
         TokenSetAllocator allocator = createAllocator();
-        if (allocator.isRackGrouped()) {
-            claimSets(allocator.resolveConflicts(this::getWeight).get(localId));
+        if (!allocator.isRackGrouped() || replacement.isPending()) {
+            return;
+        }
+        Member local = getLocalMember();
+        claimSets(allocator.resolveConflicts(this::getWeight).get(localId));
+        if (allocator.isAboveVacancies(local)) {
+            claimSets(VacancyPlanner.planMoves(membership.getMembers(), local.rack())
+                    .get(localId));
+        }
+    }
+
+    private void trackLeave(Member member) {
+        if (member.state() == NodeState.LEAVING) {
+            leavingIds.add(member.id());
+        } else if (leavingIds.remove(member.id()) && member.state().isStaying()) {
+            returnedIds.add(member.id());
+            context.getLoop().schedule(CANCELLED_LEAVE_PREFERENCE, () -> {
+                returnedIds.remove(member.id());
+                updateClaim();
+            });
         }
     }
 
@@ -75,7 +109,7 @@ final class TokenSetClaimer {
     private void scheduleNextCheck() {
         context.getLoop().schedule(RETRY_DELAY, () -> {
             claiming = false;
-            resolveConflicts();
+            updateClaim();
         });
     }
 
@@ -90,7 +124,8 @@ final class TokenSetClaimer {
         return new TokenSetAllocator(
                 membership.getMembers(),
                 getLocalMember().rack(),
-                context.settings().tokenCount());
+                context.settings().tokenCount(),
+                returnedIds);
     }
 
     private Member getLocalMember() {

@@ -7,7 +7,9 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 
 /**
  * Decides which token sets the nodes of one rack should hold, from one node's view of the members. Nodes with equal views
@@ -21,9 +23,15 @@ public final class TokenSetAllocator {
 
     /** {@code defaultTokenLimit} applies only if no member of any rack has token sets. */
     public TokenSetAllocator(Collection<Member> members, int rack, int defaultTokenLimit) {
+        this(members, rack, defaultTokenLimit, Set.of());
+    }
+
+    /** @param preferredIds the members that keep their sets against any other */
+    public TokenSetAllocator(Collection<Member> members, int rack, int defaultTokenLimit, Set<NodeId> preferredIds) {
         this.rackMembers = members.stream()
                 .filter(member -> member.rack() == rack && !member.state().isDeparted())
-                .sorted(Comparator.comparing(Placement::of, Placement.PRECEDENCE))
+                .sorted(Comparator.comparing((Member member) -> !preferredIds.contains(member.id()))
+                        .thenComparing(Placement::of, Placement.PRECEDENCE))
                 .toList();
         this.tokenLimit = members.stream()
                 .mapToInt(member -> member.tokens() instanceof TokenSets sets ? sets.tokenLimit() : 0)
@@ -41,9 +49,36 @@ public final class TokenSetAllocator {
 
     /** Returns the lowest {@code weight} free sets, for a node that is not a member yet. */
     public TokenSets chooseSets(int weight) {
+        return extendSets(List.of(), weight);
+    }
+
+    /** Returns the sets of {@code predecessor}, and further free ones if {@code weight} is higher than its weight. */
+    public TokenSets inheritSets(Member predecessor, int weight) {
+        return extendSets(listIndexes(predecessor), weight);
+    }
+
+    /** Returns whether {@code member} has a set that the rack would not use if it had no vacancy. */
+    public boolean isAboveVacancies(Member member) {
+        int totalWeight = listStayingMembers().stream()
+                .mapToInt(other -> other.tokens().getWeight())
+                .sum();
+        return listIndexes(member).stream().anyMatch(index -> index >= totalWeight);
+    }
+
+    /** Returns the weights of the rack in the order of its sets, followed by {@code addedWeight}. */
+    public List<Integer> listWeightsWith(int addedWeight) {
+        Stream<Integer> weights = listStayingMembers().stream()
+                .map(this::listIndexes)
+                .filter(indexes -> !indexes.isEmpty())
+                .sorted(Comparator.comparing(List::getFirst))
+                .map(List::size);
+        return Stream.concat(weights, Stream.of(addedWeight)).toList();
+    }
+
+    private TokenSets extendSets(List<Integer> indexes, int weight) {
         BitSet heldIndexes = new BitSet();
         listStayingMembers().forEach(member -> listIndexes(member).forEach(heldIndexes::set));
-        return addFreeSets(List.of(), weight, heldIndexes);
+        return addFreeSets(indexes, weight, heldIndexes);
     }
 
     /**
@@ -74,8 +109,13 @@ public final class TokenSetAllocator {
             }
         }
         Map<NodeId, TokenSets> changes = new LinkedHashMap<>();
-        keptIndexes.forEach((member, indexes) ->
-                changes.put(member.id(), addFreeSets(indexes, weights.applyAsInt(member), heldIndexes)));
+        keptIndexes.forEach((member, indexes) -> {
+            int weight = weights.applyAsInt(member);
+            // Concurrent joiners can together exceed the layout. The last ones then wait for a vacancy.
+            if (heldIndexes.cardinality() + weight - indexes.size() <= TokenLayout.MAX_SET_COUNT) {
+                changes.put(member.id(), addFreeSets(indexes, weight, heldIndexes));
+            }
+        });
         return changes;
     }
 

@@ -4,6 +4,7 @@ import dev.tessaline.core.runtime.Arguments;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -30,6 +31,18 @@ public record TokenSets(int tokenLimit, List<Integer> indexes) implements NodeTo
 
     static TokenSets decodeBody(WireReader reader) {
         return new TokenSets(reader.readVarInt(), reader.readList(WireReader::readVarInt));
+    }
+
+    TokenSets replaceIndex(int oldIndex, int newIndex) {
+        return new TokenSets(
+                tokenLimit,
+                indexes.stream()
+                        .map(index -> index == oldIndex ? newIndex : index)
+                        .toList());
+    }
+
+    public boolean overlapsWith(NodeTokens other) {
+        return other instanceof TokenSets sets && !Collections.disjoint(indexes, sets.indexes);
     }
 
     @Override

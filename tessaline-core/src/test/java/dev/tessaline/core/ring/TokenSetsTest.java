@@ -7,10 +7,14 @@ import static org.assertj.core.api.Assertions.within;
 import dev.tessaline.core.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TokenSetsTest {
     @Test
@@ -110,6 +114,50 @@ class TokenSetsTest {
 
         assertThat(allocator.resolveConflicts(_ -> 1)).isEmpty();
         assertThat(allocator.fillVacancies(_ -> 1)).isEqualTo(Map.of(new NodeId(4), createSets(0)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {133, 166})
+    void retiringTheOldestNodesKeepsTheRackBalanced(int otherRackSize) {
+        Map<NodeId, Member> members = new HashMap<>();
+        createRack(166).forEach(member -> members.put(member.id(), member));
+        for (int index = 0; index < 2 * otherRackSize; index++) {
+            Member member =
+                    TestMembers.createMember(1000 + index, 1 + index % 2, NodeState.NORMAL, createSets(index / 2));
+            members.put(member.id(), member);
+        }
+
+        for (int id = 1; id <= 33; id++) {
+            members.computeIfPresent(new NodeId(id), (_, member) -> member.withState(NodeState.LEAVING));
+            VacancyPlanner.planMoves(members.values(), 0)
+                    .forEach((moverId, sets) ->
+                            members.computeIfPresent(moverId, (_, member) -> member.withTokens(sets)));
+            members.remove(new NodeId(id));
+
+            assertThat(computeMaxOwnershipRatio(TokenMap.of(members.values()), 166))
+                    .isLessThanOrEqualTo(1.10);
+        }
+    }
+
+    @Test
+    void singleVacancyAmongCompleteGroupsWaitsForAJoiner() {
+        List<Member> members = IntStream.range(1, 12)
+                .mapToObj(id -> TestMembers.createMember(id, id % 3, NodeState.NORMAL, createSets(id / 3)))
+                .toList();
+
+        assertThat(VacancyPlanner.planMoves(members, 0)).isEmpty();
+    }
+
+    @Test
+    void refusesOnlyWeightsThatTheSlotsCannotDivide() {
+        assertThat(RackBalance.findWeightRefusal("a", Collections.nCopies(133, 16)))
+                .isEmpty();
+        assertThat(RackBalance.findWeightRefusal("a", Collections.nCopies(333, 16))
+                        .orElseThrow())
+                .contains("--weight", "rack a", "5328");
+        assertThat(RackBalance.findWeightRefusal("a", Collections.nCopies(1025, 16))
+                        .orElseThrow())
+                .contains("16400", "smaller weights");
     }
 
     @Test

@@ -25,7 +25,7 @@ final class CancelCommand extends ClientCommand {
             return;
         }
         waiter.waitUntilDone(() -> StatusFormatter.describeAwaitedNodes(
-                admin.fetchStatus(), node -> node.name().equals(nodeName) && node.state() != NodeState.NORMAL));
+                admin.fetchStatus(), node -> node.name().equals(nodeName) && (!node.ready() || node.moveCount() > 0)));
         System.out.printf("The leave is cancelled, and %s owns its ranges again.%n", nodeName);
     }
 }

@@ -88,6 +88,13 @@ public final class NodeOptions {
                     "The node's share of its rack's data, relative to the other nodes, taken when it first joins.")
     private int weight;
 
+    @Option(
+            names = "--replace",
+            paramLabel = "NAME",
+            description =
+                    "When joining, take over the token sets of this dead or running node of the same rack, which then departs.")
+    private @Nullable String replacedName;
+
     // Saves distributing secrets on an isolated test network. It is off because anyone who reaches the ports could then
     // read, write and remove nodes. See journal/operator-interface.md.
     @Option(
@@ -127,6 +134,9 @@ public final class NodeOptions {
         try {
             Member.checkName("--name", getName());
             Member.checkName("--rack", getRack());
+            if (replacedName != null) {
+                Member.checkName("--replace", replacedName);
+            }
             if (clusterName != null) {
                 Member.checkName("--cluster-name", clusterName);
             }
@@ -209,6 +219,10 @@ public final class NodeOptions {
     public Duration getMaxWarmUpDuration() {
         return Duration.ofMillis(Objects.requireNonNullElse(
                 warmUpMillis, memoryBytes > SMALL_NODE_MAX_BYTES ? DEFAULT_WARM_UP_MILLIS : 0));
+    }
+
+    public @Nullable String getReplacedName() {
+        return replacedName;
     }
 
     public int getWeight() {

@@ -213,6 +213,7 @@ final class NodeRuntime {
                 network.createSeedSource(options.getAddressOptions().getSeeds()),
                 options.getTokenCount(),
                 options.getWeight(),
+                options.getReplacedName(),
                 options.getTuningOptions().createProtocolSettings(options.getMemoryBytes()));
         return new Node(
                 settings,

@@ -35,6 +35,7 @@ public final class SimulatedNode {
     private NodeId lastId = NodeId.NONE;
     private NodeListener.@Nullable StopReason stopReason;
     private int weight = 1;
+    private @Nullable String replacedName;
     private boolean retired;
     private boolean rangesPublished;
 
@@ -67,6 +68,7 @@ public final class SimulatedNode {
                         () -> initialSeeds,
                         settings.tokenCount(),
                         weight,
+                        replacedName,
                         settings.protocol()),
                 process.getLocalProcess(),
                 createContext(process.getControlLoop()),
@@ -91,6 +93,10 @@ public final class SimulatedNode {
 
     public void setWeight(int newWeight) {
         weight = newWeight;
+    }
+
+    public void setReplacedName(String name) {
+        replacedName = name;
     }
 
     public void setClusterName(String name) {

@@ -55,6 +55,8 @@ public enum FaultKind {
     CANCEL_MOVE(2),
     /** Converts a rack to replica groups, or fills its vacancies. */
     REBALANCE(4),
+    /** Starts a node with {@code --replace}, for a running node or one that it destroys first. */
+    REPLACE_NODE(2),
     REMOVE_DEAD_NODE(2),
     /** Cuts a running node off until it is DOWN, and removes it. */
     REMOVE_LIVE_NODE(3);

@@ -161,6 +161,7 @@ final class FaultSchedule implements NodeObserver {
             case LEAVE -> injected = operator.startLeave(node);
             case CANCEL_MOVE -> injected = operator.cancelMove();
             case REBALANCE -> injected = operator.rebalanceRack(node);
+            case REPLACE_NODE -> injected = operator.replaceNode(node);
             case REMOVE_DEAD_NODE -> injected = operator.removeDeadNode(node);
             case REMOVE_LIVE_NODE -> injected = operator.removeLiveNode(node);
         }

@@ -1,6 +1,7 @@
 package dev.tessaline.simulator.schedule;
 
 import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.TokenSetAllocator;
 import dev.tessaline.core.ring.TokenSets;
@@ -120,6 +121,33 @@ final class SimulatedOperator {
         node.retire();
         startRemoval(node, CONVICTION_DURATION.multipliedBy(2));
         return true;
+    }
+
+    boolean replaceNode(SimulatedNode node) {
+        boolean knownToAll = nodes.getActiveNodes().stream()
+                .allMatch(other ->
+                        isKnownGrouped(other, node.getRack()) && other.getView().getMember(node.getId()) != null);
+        if (!knownToAll || !tryReserveRemoval(node)) {
+            return false;
+        }
+        SimulatedNode spare = createNode(node.getRack());
+        context.log("%s replaces %s".formatted(spare, node));
+        if (context.random.drawBoolean(0.5)) {
+            context.log("destroy " + node);
+            node.retire();
+        }
+        spare.setReplacedName(node.getMemberName());
+        spare.start();
+        awaitReplacement(spare, node.getId(), limit.trackRemoval());
+        return true;
+    }
+
+    private void awaitReplacement(SimulatedNode spare, NodeId replacedId, Runnable onEnd) {
+        if (spare.isRetired() || (spare.isMember() && spare.isKnownDeparted(replacedId))) {
+            onEnd.run();
+        } else {
+            context.scheduler.schedule(REMOVAL_RETRY_INTERVAL, () -> awaitReplacement(spare, replacedId, onEnd));
+        }
     }
 
     boolean removeLiveNode(SimulatedNode node) {

@@ -153,6 +153,7 @@ class MessageFuzzTest {
             runStep(this::runCloneInIsolation);
             runStep(() -> cluster.getNode("a2").restartWithDisk(SimulatedDisk::wipe));
             runStep(() -> cluster.getNodes().getRunningMembers().forEach(this::requestRecovery));
+            runStep(this::replaceNode);
             runStep(() -> cluster.getNodes().getRunningMembers().forEach(this::requestLeave));
             cluster.runFor(Duration.ofSeconds(90));
             for (Packet packet : List.copyOf(lastPackets.values())) {
@@ -189,6 +190,13 @@ class MessageFuzzTest {
             clone.start();
             cluster.runFor(STEP_DURATION.multipliedBy(2));
             partition.remove();
+        }
+
+        private void replaceNode() {
+            SimulatedNode spare = cluster.getNodes().addNode("c2");
+            spare.setReplacedName("c1");
+            spare.start();
+            cluster.runFor(STEP_DURATION.multipliedBy(2));
         }
 
         private void requestRecovery(SimulatedNode node) {
