@@ -12,6 +12,7 @@ import dev.tessaline.core.readiness.Readiness;
 import dev.tessaline.core.repair.RepairService;
 import dev.tessaline.core.replication.Coordinator;
 import dev.tessaline.core.replication.Replica;
+import dev.tessaline.core.replication.ReplicationContext;
 import dev.tessaline.core.replication.RequestHealth;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
@@ -105,27 +106,18 @@ final class NodeServices {
     }
 
     private Coordinator createCoordinator(ControlContext context, LoopContext loop) {
-        Replica replica = new Replica(
-                loop.environment(),
-                loop.dispatcher(),
-                loop.store(),
+        var replication = new ReplicationContext(
+                context.settings().protocol().replication(),
                 context.localProcess(),
                 membership,
                 clusterTime,
                 publishedRanges,
                 repair.getPurgeFence(),
-                repair.getLoadFence());
+                repair.getLoadFence(),
+                requestHealth);
+        var replica = new Replica(replication, loop.environment(), loop.dispatcher(), loop.store());
         replicas.add(replica);
-        return new Coordinator(
-                context.settings().protocol().replication(),
-                loop.environment(),
-                loop.transport(),
-                loop.dispatcher(),
-                context.localProcess(),
-                membership,
-                clusterTime,
-                publishedRanges,
-                replica);
+        return new Coordinator(replication, loop.environment(), loop.transport(), loop.dispatcher(), replica);
     }
 
     /** Starts the components, and runs {@code onDurable} once the consequences of {@code mode} are on disk. */

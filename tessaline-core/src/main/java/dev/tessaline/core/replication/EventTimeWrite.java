@@ -17,6 +17,9 @@ public record EventTimeWrite(long eventTimeMillis, byte[] value, Expiry expiry) 
     /** Returns the record that this write stores at {@code nowMillis}, on which only a relative expiry depends. */
     public VersionedValue toRecord(long nowMillis) {
         Arguments.checkRange("eventTimeMillis", eventTimeMillis, 0L, MAX_EVENT_TIME_MILLIS);
-        return new VersionedValue(Versions.createReportVersion(this), value, expiry.toUnixTime(nowMillis));
+        return new VersionedValue(
+                Versions.createReportVersion(eventTimeMillis, value, value.length, expiry),
+                value,
+                expiry.toUnixTime(nowMillis));
     }
 }

@@ -1,14 +1,10 @@
 package dev.tessaline.core.replication;
 
-import dev.tessaline.core.runtime.Clock;
-import dev.tessaline.core.runtime.Completion;
-import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.RecordBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Consumer;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -18,139 +14,211 @@ import org.jspecify.annotations.Nullable;
  * <p>Requests that arrive while their key is busy form the next batch, which costs one query and at most one store
  * however many requests it holds. So a hot key is not limited to one request per round trip. A request never joins a
  * batch that has started, because that batch's query may predate a write that the client has seen acknowledged.
+ *
+ * <p>The hash table and the lists are linked through their elements, and batches are reused, so nothing is allocated.
  */
 final class KeyQueue {
+    private static final int INDEX_BITS = 13;
+    private static final int MAX_SPARE_BATCH_COUNT = 8192;
 
     private final RequestException noQuorum = new RequestException(RequestException.Kind.NOQUORUM);
     private final RequestException uncertain = new RequestException(RequestException.Kind.UNCERTAIN);
-    private final Clock clock;
-    private final Consumer<Batch> executor;
-    private final Map<Key, Batch> batchesByKey = new HashMap<>();
+    private final Operation.Context context;
+    private final long hashMultiplier;
+    private final @Nullable Batch[] buckets = new Batch[1 << INDEX_BITS];
+    private final ArrayDeque<Batch> spareBatches = new ArrayDeque<>();
 
-    /** {@code executor} starts an operation, which ends in a later task by completing or failing its batch. */
-    KeyQueue(Clock clock, Consumer<Batch> executor) {
-        this.clock = clock;
-        this.executor = executor;
+    KeyQueue(Operation.Context context, long hashSeed) {
+        this.context = context;
+        this.hashMultiplier = hashSeed | 1;
     }
 
-    void submitRequest(Key key, ClientRequest request) {
+    void submitRequest(KeyRequest request) {
         if (isExpired(request)) {
-            request.call().onFailure(noQuorum);
+            request.onFailure(noQuorum);
             return;
         }
-        Batch batch = new Batch(key);
-        Batch existing = batchesByKey.putIfAbsent(key, batch);
-        if (existing == null) {
-            batch.start(List.of(request));
+        request.next = null;
+        request.keyExisted = false;
+        int bucket = (int) ((request.getRecord().getToken() * hashMultiplier) >>> (Long.SIZE - INDEX_BITS));
+        for (Batch batch = buckets[bucket]; batch != null; batch = batch.nextInBucket) {
+            if (batch.getKey().hasSameKey(request.getRecord())) {
+                batch.addSuccessor(request);
+                return;
+            }
+        }
+        Batch batch = spareBatches.isEmpty() ? new Batch(request) : spareBatches.pop();
+        batch.bucket = bucket;
+        batch.nextInBucket = buckets[bucket];
+        buckets[bucket] = batch;
+        batch.start(request);
+    }
+
+    private boolean isExpired(KeyRequest request) {
+        return context.rounds().getTimeNanos() - request.queryDeadlineNanos >= 0;
+    }
+
+    private void removeBatch(Batch batch) {
+        Batch previous = Objects.requireNonNull(buckets[batch.bucket]);
+        if (previous.equals(batch)) {
+            buckets[batch.bucket] = batch.nextInBucket;
         } else {
-            existing.successors.add(request);
+            while (!batch.equals(previous.nextInBucket)) {
+                previous = Objects.requireNonNull(previous.nextInBucket);
+            }
+            previous.nextInBucket = batch.nextInBucket;
+        }
+        // A spare batch refers to its last requests, so it would keep their large values from being collected.
+        if (spareBatches.size() < MAX_SPARE_BATCH_COUNT && !batch.hadLargeValue) {
+            spareBatches.push(batch);
         }
     }
 
-    private boolean isExpired(ClientRequest request) {
-        return clock.getTimeNanos() - request.queryDeadlineNanos() >= 0;
-    }
-
-    private static boolean canShareBatch(ClientRequest previous, ClientRequest next) {
-        if (previous instanceof ClientRequest.Write write && next instanceof ClientRequest.Get) {
-            // A read that finds the value expired has to store a tombstone, which needs a batch of its own.
-            return write.expiry().equals(Expiry.NONE);
-        }
-
-        if (previous instanceof ClientRequest.Unbatched || next instanceof ClientRequest.Unbatched) {
+    private static boolean canShareBatch(KeyRequest previous, KeyRequest next) {
+        if (previous.exclusiveOperation != null || next.exclusiveOperation != null) {
             return false;
         }
-        return (previous instanceof ClientRequest.SetNewer) == (next instanceof ClientRequest.SetNewer);
+        if (previous.getKind() == KeyRequest.Kind.SET && next.isRead()) {
+            // A read that finds the value expired has to store a tombstone, which needs a batch of its own.
+            return previous.getExpiry().equals(Expiry.NONE);
+        }
+        return previous.isReport() == next.isReport();
     }
 
     /** The running requests of one key, of which all or none are SETNEWER, and the requests that wait behind them. */
     final class Batch {
-        private final Key key;
-        private final ArrayDeque<ClientRequest> successors = new ArrayDeque<>(0);
-        private List<ClientRequest> requests = List.of();
+        private KeyRequest first;
+        private @Nullable KeyRequest firstSuccessor;
+        private @Nullable KeyRequest lastSuccessor;
+        private @Nullable Batch nextInBucket;
+        private int bucket;
+        private boolean hadLargeValue;
+        private final Operation registerOperation = new RegisterOperation(context, this);
+        private final Operation setNewerOperation = new SetNewerOperation(context, this);
 
-        private Batch(Key key) {
-            this.key = key;
+        private Batch(KeyRequest first) {
+            this.first = first;
         }
 
-        Key getKey() {
-            return key;
+        RecordBuffer getKey() {
+            return first.getRecord();
         }
 
-        List<ClientRequest> getRequests() {
-            return requests;
+        /** Returns the first running request, which has the earliest deadline and links to the others. */
+        KeyRequest getFirst() {
+            return first;
         }
 
-        long getDeadlineNanos() {
-            return requests.getFirst().call().getDeadlineNanos();
+        int countRequests() {
+            int count = 0;
+            for (KeyRequest request = first; request != null; request = request.next) {
+                count++;
+            }
+            return count;
         }
 
-        long getQueryDeadlineNanos() {
-            return requests.getFirst().queryDeadlineNanos();
+        /** Notes that the operation has received or stored {@code record}. */
+        void recordValue(RecordBuffer record) {
+            hadLargeValue |= record.getValueLength() > RecordBuffer.MAX_REUSED_VALUE_BYTES;
         }
 
-        int getMaxReadBytes() {
-            return requests.getFirst().call().getMaxReadBytes();
-        }
-
-        void reserveReadBytes(int valueBytes, Completion completion) {
-            requests.getFirst().call().reserveReadBytes(valueBytes, completion);
-        }
-
-        /** Passes each request to {@code responder}, which runs its callback. */
-        void complete(Consumer<ClientRequest> responder) {
-            requests.forEach(responder);
-            finish();
+        /** Reports the success of the running requests, which hold their results. */
+        void complete() {
+            KeyRequest request = first;
+            if (firstSuccessor == null) {
+                removeBatch(this);
+            } else {
+                startSuccessors(List.of());
+            }
+            while (request != null) {
+                KeyRequest next = request.next;
+                request.onSuccess(request.keyExisted);
+                request = next;
+            }
         }
 
         /** Fails every request after a store was sent. */
         void failAfterStore() {
-            complete(request -> request.call().onFailure(request instanceof ClientRequest.Get ? noQuorum : uncertain));
+            refuseRequests(request -> request.isRead() ? noQuorum : uncertain);
         }
 
         /** Fails the requests whose time is up. Nothing was stored, so the others join the next batch. */
         void failBeforeStore() {
-            requests.reversed().forEach(successors::addFirst);
-            finish();
+            refuseRequests(_ -> null);
         }
 
-        /** Fails each request for which {@code refusals} has a failure. Nothing was stored, so the others join the next batch. */
-        void refuseRequests(Function<ClientRequest, @Nullable RequestException> refusals) {
-            List<ClientRequest> remaining = new ArrayList<>();
-            for (ClientRequest request : requests) {
+        /** Fails each request for which {@code refusals} has a failure. The others join the next batch. */
+        void refuseRequests(Function<KeyRequest, @Nullable RequestException> refusals) {
+            KeyRequest successors = firstSuccessor;
+            KeyRequest last = lastSuccessor;
+            firstSuccessor = null;
+            List<Runnable> failures = new ArrayList<>();
+            KeyRequest next = first;
+            while (next != null) {
+                KeyRequest request = next;
+                next = request.next;
+                request.next = null;
                 RequestException refusal = refusals.apply(request);
                 if (refusal == null) {
-                    remaining.add(request);
+                    addSuccessor(request);
                 } else {
-                    request.call().onFailure(refusal);
+                    failures.add(() -> request.onFailure(refusal));
                 }
             }
-            requests = remaining;
-            failBeforeStore();
-        }
-
-        private void start(List<ClientRequest> newRequests) {
-            requests = newRequests;
-            executor.accept(this);
-        }
-
-        private void finish() {
-            while (!successors.isEmpty() && isExpired(successors.getFirst())) {
-                successors.removeFirst().call().onFailure(noQuorum);
+            if (successors != null) {
+                addSuccessor(successors);
+                lastSuccessor = last;
             }
-            if (successors.isEmpty()) {
-                batchesByKey.remove(key);
+            startSuccessors(failures);
+        }
+
+        private void addSuccessor(KeyRequest request) {
+            recordValue(request.getRecord());
+            if (firstSuccessor == null || lastSuccessor == null) {
+                firstSuccessor = request;
             } else {
-                startSuccessors();
+                lastSuccessor.next = request;
+            }
+            lastSuccessor = request;
+        }
+
+        /** Callbacks may submit requests, so {@code failures} run only once the queue is consistent again. */
+        private void startSuccessors(List<Runnable> failures) {
+            KeyRequest expired = firstSuccessor;
+            KeyRequest next = expired;
+            while (next != null && isExpired(next)) {
+                next = next.next;
+            }
+            firstSuccessor = null;
+            if (next == null) {
+                removeBatch(this);
+            } else {
+                KeyRequest last = next;
+                while (last.next != null && canShareBatch(last, last.next)) {
+                    last = last.next;
+                }
+                firstSuccessor = last.next;
+                last.next = null;
+                start(next);
+            }
+            failures.forEach(Runnable::run);
+            while (expired != null && !expired.equals(next)) {
+                KeyRequest following = expired.next;
+                expired.onFailure(noQuorum);
+                expired = following;
             }
         }
 
-        private void startSuccessors() {
-            List<ClientRequest> next = new ArrayList<>();
-            do {
-                next.add(successors.removeFirst());
-            } while (!successors.isEmpty() && canShareBatch(next.getLast(), successors.getFirst()));
-            start(next);
+        private void start(KeyRequest request) {
+            first = request;
+            recordValue(request.getRecord());
+            if (request.exclusiveOperation != null) {
+                request.exclusiveOperation.apply(this).start();
+            } else if (request.isReport()) {
+                setNewerOperation.start();
+            } else {
+                registerOperation.start();
+            }
         }
     }
 }

@@ -3,6 +3,9 @@ package dev.tessaline.core.replication;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.time.TimeBounds;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable request on one key, and the receiver of its result. The caller calls one of the {@code prepare} methods, puts the
@@ -29,6 +32,19 @@ public abstract class KeyRequest {
     private boolean expiryRelative;
     private long eventTimeMillis;
     private long deadlineNanos;
+
+    /** When the query phase must end, so that a store still fits before the deadline. */
+    long queryDeadlineNanos;
+
+    /** The following request of the same batch, or of those that wait for the key. */
+    @Nullable
+    KeyRequest next;
+
+    /** Creates the operation of a rare request that needs a batch of its own. */
+    @Nullable
+    Function<KeyQueue.Batch, Operation> exclusiveOperation;
+
+    boolean keyExisted;
 
     public final void prepareGet() {
         prepare(Kind.GET, VersionedValue.NO_EXPIRY, false);
@@ -74,6 +90,22 @@ public abstract class KeyRequest {
 
     public final Expiry getExpiry() {
         return new Expiry(expiryMillis, expiryRelative);
+    }
+
+    final boolean isRead() {
+        return kind == Kind.GET;
+    }
+
+    final boolean isReport() {
+        return kind == Kind.SET_NEWER;
+    }
+
+    final boolean isExpiryRelative() {
+        return expiryRelative;
+    }
+
+    final long computeExpiresAtMillis(TimeBounds now) {
+        return getExpiry().toUnixTime(now.getEarliestMillis());
     }
 
     public final long getEventTimeMillis() {

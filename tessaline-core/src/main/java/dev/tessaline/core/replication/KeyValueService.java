@@ -16,22 +16,32 @@ public interface KeyValueService {
     Duration getMaxEventTimeLead();
 
     /** Starts {@code request}, which the caller must not use until one of its callbacks runs. */
-    default void submit(KeyRequest request) {
-        KeyRequestAdapter.submit(this, request);
-    }
+    void submit(KeyRequest request);
 
     /** Reads a key. The result is null if the key is absent, deleted or expired, so it is never a tombstone. */
-    void get(Key key, ClientCall<@Nullable VersionedValue> call);
+    default void get(Key key, ClientCall<@Nullable VersionedValue> call) {
+        submit(CallRequest.createGet(key, call));
+    }
 
-    void set(Key key, byte[] value, Expiry expiry, ClientCall<WriteResult> call);
+    default void set(Key key, byte[] value, Expiry expiry, ClientCall<WriteResult> call) {
+        KeyRequest request = CallRequest.createWrite(key, call);
+        request.prepareSet(expiry.millis(), expiry.relative());
+        request.getRecord().shareValue(value);
+        submit(request);
+    }
 
-    void delete(Key key, ClientCall<WriteResult> call);
+    default void delete(Key key, ClientCall<WriteResult> call) {
+        KeyRequest request = CallRequest.createWrite(key, call);
+        request.prepareDelete();
+        submit(request);
+    }
 
-    /**
-     * Stores {@code report} unless the key holds a later record; success does not say which happened. A SET or DEL counts
-     * as an event at its own version's timestamp. Repeating a call has no further effect.
-     */
-    void setNewer(Key key, EventTimeWrite report, ClientCall<WriteResult> call);
+    /** See {@link KeyRequest.Kind#SET_NEWER}. */
+    default void setNewer(Key key, EventTimeWrite report, ClientCall<WriteResult> call) {
+        CallRequest<WriteResult> request = CallRequest.createWrite(key, call);
+        request.prepareReport(report);
+        submit(request);
+    }
 
     /**
      * Like {@link #setNewer}, but also stores {@code report} if the key was deleted or has expired since. The result is

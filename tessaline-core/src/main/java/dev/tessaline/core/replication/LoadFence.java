@@ -3,8 +3,6 @@ package dev.tessaline.core.replication;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Cancellable;
-import dev.tessaline.core.store.Key;
-import dev.tessaline.core.store.VersionedValue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -27,12 +25,12 @@ public final class LoadFence {
         return () -> updateCommits(list -> list.remove(commit));
     }
 
-    public boolean refusesWrite(Key key, VersionedValue value) {
+    public boolean refusesWrite(long token, long timestampMicros) {
         List<Commit> running = commits;
         return !running.isEmpty()
                 && running.stream()
-                        .anyMatch(commit -> commit.range.contains(key.getToken())
-                                && value.version().timestampMicros() <= commit.maxTimestampMicros);
+                        .anyMatch(
+                                commit -> commit.range.contains(token) && timestampMicros <= commit.maxTimestampMicros);
     }
 
     public void refuseReads(RangeSet ranges) {

@@ -1,55 +1,87 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.runtime.Metrics;
+import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.Version;
-import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.time.TimeBounds;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One run of the register protocol for a batch of requests on one key. It starts query and store rounds and receives
- * their outcomes. Confined to one data loop.
+ * Runs the register protocol for a batch of requests on one key, and again for each later batch. It starts query and store rounds
+ * and receives their outcomes. Confined to one data loop.
  */
 abstract class Operation {
+    /** What the operations of one coordinator share. */
+    record Context(RoundTable rounds, TimeAdmission timeAdmission, Versions versions, Metrics.Counter ignoredReports) {}
+
     final RoundTable rounds;
     final KeyQueue.Batch batch;
-
     final TimeAdmission timeAdmission;
 
-    /** The time at which the batch runs. It is unknown before {@link #admitBatch}, which most reads do not need. */
+    /** The time at which the batch runs. It is set by {@link #updateTime}, which most reads do not need. */
     TimeBounds now = TimeBounds.UNKNOWN;
 
     /** The time that the last query found on the replicas, of which one is in another rack. */
-    long peerTimeMillis = ClusterClock.NO_PEER_TIME;
+    long peerTimeMillis;
 
-    Operation(RoundTable rounds, TimeAdmission timeAdmission, KeyQueue.Batch batch) {
-        this.timeAdmission = timeAdmission;
-        this.rounds = rounds;
+    private @Nullable QueryRound queryRound;
+    private @Nullable StoreRound storeRound;
+
+    Operation(Context context, KeyQueue.Batch batch) {
+        this.rounds = context.rounds;
+        this.timeAdmission = context.timeAdmission;
         this.batch = batch;
     }
 
-    abstract void start();
+    /** Starts the running requests of the batch. The operation ends in a later task, by completing or failing them. */
+    final void start() {
+        now = TimeBounds.UNKNOWN;
+        peerTimeMillis = ClusterClock.NO_PEER_TIME;
+        run();
+    }
+
+    abstract void run();
 
     abstract void handleQueryResult(QueryResult result);
 
-    abstract void handleStored(VersionedValue value);
+    abstract void handleStored(RecordBuffer record);
 
     /** Like {@link #handleStored}, if a replica has answered that it holds the later {@code version}. */
-    void handleSuperseded(VersionedValue value, Version version) {
-        handleStored(value);
+    void handleSuperseded(RecordBuffer record, Version version) {
+        handleStored(record);
     }
 
     /** Returns, during a query, whether a write of the batch may have taken effect already. */
     abstract boolean isPossiblyApplied();
 
+    /** Returns a buffer that a query may overwrite with the value that it finds. */
+    RecordBuffer getValueBuffer() {
+        return new RecordBuffer();
+    }
+
+    final void startQuery(boolean includeValue) {
+        if (queryRound == null) {
+            queryRound = new QueryRound(this);
+        }
+        queryRound.start(includeValue ? getValueBuffer() : null);
+    }
+
+    final StoreRound getStoreRound() {
+        if (storeRound == null) {
+            storeRound = new StoreRound(this);
+        }
+        return storeRound;
+    }
+
     /** Sets {@link #now}, or returns false if {@link TimeAdmission#admitBatch} has ended this operation. */
-    final boolean admitBatch(@Nullable VersionedValue found) {
+    final boolean admitBatch(@Nullable RecordBuffer found) {
         updateTime();
         return timeAdmission.admitBatch(batch, found, now);
     }
 
     final void updateTime() {
-        now = timeAdmission.getTimeAfter(peerTimeMillis);
+        now = timeAdmission.getTimeAfter(peerTimeMillis, rounds.getReplyGroup());
     }
 
     final void handleQueryTimeout() {
@@ -62,27 +94,27 @@ abstract class Operation {
 
     /** Handles a query that ended because the value, of {@code valueBytes}, exceeds what the batch has room for. */
     final void handleLargeValue(int valueBytes) {
-        batch.reserveReadBytes(valueBytes, refusal -> {
+        batch.getFirst().reserveReadBytes(valueBytes, refusal -> {
             if (refusal == null) {
                 repeatQuery();
             } else {
-                handleQueryRefusal(refusal);
+                handleQueryRefusal((RequestException) refusal);
             }
         });
     }
 
-    final void handleQueryRefusal(Exception refusal) {
+    final void handleQueryRefusal(RequestException refusal) {
         if (isPossiblyApplied()) {
             batch.failAfterStore();
         } else {
-            batch.complete(request -> request.call().onFailure(refusal));
+            batch.refuseRequests(_ -> refusal);
         }
     }
 
     /** Queries again after replicas refused a store, unless the time for queries is up. */
     final void repeatQuery() {
-        if (rounds.getTimeNanos() - batch.getQueryDeadlineNanos() < 0) {
-            QueryRound.start(this, true);
+        if (rounds.getTimeNanos() - batch.getFirst().queryDeadlineNanos < 0) {
+            startQuery(true);
         } else {
             handleQueryTimeout();
         }

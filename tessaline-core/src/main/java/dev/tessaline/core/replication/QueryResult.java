@@ -1,57 +1,71 @@
 package dev.tessaline.core.replication;
 
 import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
-import dev.tessaline.core.replication.protocol.ReplyBody;
-import dev.tessaline.core.store.VersionedValue;
-import org.jspecify.annotations.Nullable;
+import dev.tessaline.core.replication.quorum.ReplicaReply;
+import dev.tessaline.core.replication.quorum.ReplySet;
+import dev.tessaline.core.store.RecordBuffer;
 
-/**
- * What a query quorum holds for one key.
- *
- * @param latest the highest record, or null if no replica of the quorum has one
- * @param sourceReplicatedRound the replicated round of a reply that held {@code latest}; without a record, the lowest replicated round
- * @param purgedRound the highest purged round in the quorum
- * @param highestTimestampMicros the highest version timestamp or replicated round in the quorum
- * @param storedByQuorum whether the replies prove that every later query returns {@code latest} or a later record
- * @param descriptor the merged descriptor of the quorum, which routes the store phase
- */
-record QueryResult(
-        @Nullable VersionedValue latest,
-        long sourceReplicatedRound,
-        long purgedRound,
-        long highestTimestampMicros,
-        boolean storedByQuorum,
-        RangeDescriptor descriptor) {
+/** What a query quorum holds for one key. Reusable, and valid until its round starts again. */
+final class QueryResult {
+    private RecordBuffer latest = new RecordBuffer();
+    private long sourceReplicatedRound;
+    private long purgedRound;
+    private long highestTimestampMicros;
+    private boolean storedByQuorum;
+    private RangeDescriptor descriptor = RangeDescriptor.UNKNOWN;
 
-    static QueryResult of(QuorumRule.OwnerPair pair) {
-        ReplyBody.Found first = (ReplyBody.Found) pair.first().body();
-        ReplyBody.Found second = (ReplyBody.Found) pair.second().body();
-        RangeDescriptor descriptor =
-                pair.first().getDescriptor().merge(pair.second().getDescriptor());
+    /** Sets the result from the records that the two votes of {@code quorum} had. */
+    void combine(ReplySet.QueryQuorum quorum, RecordBuffer firstRecord, RecordBuffer secondRecord) {
+        ReplicaReply first = quorum.pair().first();
+        ReplicaReply second = quorum.pair().second();
+        boolean secondLater = isLater(secondRecord, firstRecord);
+        boolean equal = !secondLater && !isLater(firstRecord, secondRecord);
         long highestReplicatedRound = Math.max(first.replicatedRound(), second.replicatedRound());
-        long purgedRound = Math.max(first.purgedRound(), second.purgedRound());
-        ReplyBody.Found source = isLater(second, first) ? second : first;
-        VersionedValue latest = source.value();
-        if (latest == null) {
-            return new QueryResult(
-                    null,
-                    Math.min(first.replicatedRound(), second.replicatedRound()),
-                    purgedRound,
-                    highestReplicatedRound,
-                    true,
-                    descriptor);
+        latest = secondLater ? secondRecord : firstRecord;
+        descriptor = quorum.descriptor();
+        purgedRound = Math.max(first.purgedRound(), second.purgedRound());
+        if (latest.isAbsent()) {
+            sourceReplicatedRound = Math.min(first.replicatedRound(), second.replicatedRound());
+            highestTimestampMicros = highestReplicatedRound;
+            storedByQuorum = true;
+        } else {
+            sourceReplicatedRound = equal ? highestReplicatedRound : (secondLater ? second : first).replicatedRound();
+            highestTimestampMicros = Math.max(highestReplicatedRound, latest.getTimestampMicros());
+            storedByQuorum = equal && !quorum.hasPendingNode();
         }
-        boolean equal = !isLater(first, second) && !isLater(second, first);
-        return new QueryResult(
-                latest,
-                equal ? highestReplicatedRound : source.replicatedRound(),
-                purgedRound,
-                Math.max(highestReplicatedRound, latest.version().timestampMicros()),
-                equal && !pair.hasPendingNode(),
-                descriptor);
     }
 
-    private static boolean isLater(ReplyBody.Found candidate, ReplyBody.Found other) {
-        return candidate.value() != null && candidate.value().supersedes(other.value());
+    /** Returns the highest record, without its key. It is absent if no replica of the quorum has one. */
+    RecordBuffer getLatest() {
+        return latest;
+    }
+
+    /** Returns the replicated round of a reply that held the latest record; without a record, the lowest replicated round. */
+    long getSourceReplicatedRound() {
+        return sourceReplicatedRound;
+    }
+
+    /** Returns the highest purged round in the quorum. */
+    long getPurgedRound() {
+        return purgedRound;
+    }
+
+    /** Returns the highest version timestamp or replicated round in the quorum. */
+    long getHighestTimestampMicros() {
+        return highestTimestampMicros;
+    }
+
+    /** Returns whether the replies prove that every later query returns the latest record or a later one. */
+    boolean isStoredByQuorum() {
+        return storedByQuorum;
+    }
+
+    /** Returns the merged descriptor of the quorum, which routes the store phase. */
+    RangeDescriptor getDescriptor() {
+        return descriptor;
+    }
+
+    private static boolean isLater(RecordBuffer candidate, RecordBuffer other) {
+        return !candidate.isAbsent() && candidate.supersedes(other);
     }
 }

@@ -1,9 +1,16 @@
 package dev.tessaline.core.replication;
 
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
-import dev.tessaline.core.replication.protocol.ReplyBody;
-import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.replication.protocol.Reply;
+import dev.tessaline.core.replication.protocol.RequestKind;
+import dev.tessaline.core.replication.quorum.ReplySet;
+import dev.tessaline.core.replication.routing.Peer;
+import dev.tessaline.core.replication.routing.Route;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.store.RecordBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,67 +19,116 @@ import org.jspecify.annotations.Nullable;
  */
 final class QueryRound extends Round {
     private final Operation operation;
-    private final boolean includeValue;
-    private @Nullable VersionedValue knownValue;
+    private final QueryResult result = new QueryResult();
 
-    private QueryRound(Operation operation, boolean includeValue) {
-        super(operation.rounds, operation.batch.getKey().getToken(), operation.batch.getQueryDeadlineNanos());
+    /** The record of each reply, by its index in the {@link ReplySet}. */
+    private final List<Answer> answers = new ArrayList<>(Member.RACK_COUNT);
+
+    /** Receives the first value, or is null if the query needs none. */
+    private @Nullable RecordBuffer knownValue;
+
+    /** The second owner, while it waits for the local version. Without that, it would read the value from its disk as well. */
+    private @Nullable Peer deferredOwner;
+
+    private int largeValueBytes;
+
+    private static final class Answer {
+        private final RecordBuffer record = new RecordBuffer();
+        private boolean isKnownValue;
+    }
+
+    QueryRound(Operation operation) {
+        super(operation.rounds, new ReplicaRequest(RequestKind.QUERY, operation.batch.getKey()));
         this.operation = operation;
-        this.includeValue = includeValue;
     }
 
-    static void start(Operation operation, boolean includeValue) {
-        long token = operation.batch.getKey().getToken();
-        new QueryRound(operation, includeValue)
-                .start(operation.rounds.getRouter().chooseQueryNodes(token));
-    }
-
-    @Override
-    ReplicaRequest createRequest(long roundId) {
-        return new ReplicaRequest.Query(
-                roundId,
-                operation.batch.getKey(),
-                includeValue ? operation.batch.getMaxReadBytes() : 0,
-                knownValue == null ? null : knownValue.version().combineWithExpiry(knownValue.expiresAtMillis()));
-    }
-
-    @Override
-    @Nullable
-    ReplyBody acceptBody(ReplyBody body) {
-        if (body instanceof ReplyBody.Found found) {
-            if (includeValue
-                    && knownValue == null
-                    && found.value() != null
-                    && !found.value().isTombstone()) {
-                knownValue = found.value();
+    /** {@code valueBuffer} is overwritten with a value that is found. If it is null, the result has only the header. */
+    void start(@Nullable RecordBuffer valueBuffer) {
+        KeyQueue.Batch batch = operation.batch;
+        knownValue = valueBuffer;
+        deferredOwner = null;
+        largeValueBytes = 0;
+        request.prepareQuery(
+                batch.getKey(), valueBuffer == null ? 0 : batch.getFirst().getMaxReadBytes());
+        begin(batch.getFirst().queryDeadlineNanos);
+        Route route = router.guessRoute(request.getToken());
+        Peer spare = router.chooseSpareOwner(route, request.getToken());
+        boolean localAsked = false;
+        for (Peer owner : route.owners()) {
+            if (owner.isLocal() && !owner.equals(spare)) {
+                askPeer(owner, false);
+                localAsked = true;
             }
-            return found;
         }
-        return body instanceof ReplyBody.Matched matched && knownValue != null
-                ? new ReplyBody.Found(matched.replicatedRound(), matched.purgedRound(), knownValue)
-                : null;
+        for (Peer owner : route.owners()) {
+            if (!owner.isLocal() && !owner.equals(spare)) {
+                if (localAsked && valueBuffer != null) {
+                    deferredOwner = owner;
+                } else {
+                    askPeer(owner, false);
+                }
+            }
+        }
     }
 
     @Override
-    void evaluateReplies(List<ReplicaReply> replies) {
-        QuorumRule.OwnerPair pair = QuorumRule.findQueryQuorum(replies);
-        if (pair != null) {
+    boolean acceptReply(Reply reply, int index) {
+        while (index >= answers.size()) {
+            answers.add(new Answer());
+        }
+        Answer answer = answers.get(index);
+        switch (reply.getStatus()) {
+            case FOUND -> {
+                operation.batch.recordValue(reply.getRecord());
+                if (knownValue != null
+                        && !request.isVersionKnown()
+                        && reply.getRecord().hasValue()) {
+                    knownValue.copyRecord(reply.getRecord());
+                    request.setKnownVersion(knownValue);
+                    answer.isKnownValue = true;
+                } else {
+                    answer.record.copyRecord(reply.getRecord());
+                    answer.isKnownValue = false;
+                }
+            }
+            case MATCHED -> {
+                if (!request.isVersionKnown()) {
+                    return false;
+                }
+                answer.isKnownValue = true;
+            }
+            case TOO_LARGE -> largeValueBytes = Math.max(1, reply.getRecord().getValueLength());
+            default -> {
+                return !reply.getStatus().isSuccess();
+            }
+        }
+        return true;
+    }
+
+    @Override
+    boolean evaluateReplies(ReplySet replySet) {
+        ReplySet.QueryQuorum quorum = replySet.getQueryQuorum();
+        if (quorum != null) {
             finishWithQuorum();
             operation.peerTimeMillis = getPeerTimeMillis();
-            operation.handleQueryResult(QueryResult.of(pair));
-            return;
-        }
-        if (QuorumRule.isAwaitingRestore(replies)) {
+            result.combine(quorum, getRecord(quorum.firstIndex()), getRecord(quorum.secondIndex()));
+            operation.handleQueryResult(result);
+        } else if (replySet.isAwaitingRestore()) {
             finish();
             operation.handleQueryRefusal(RequestException.createNotRestoredError());
-            return;
+        } else if (largeValueBytes > 0) {
+            finish();
+            operation.handleLargeValue(largeValueBytes);
+        } else {
+            return false;
         }
-        for (ReplicaReply reply : replies) {
-            if (reply.body() instanceof ReplyBody.TooLarge(int valueBytes)) {
-                finish();
-                operation.handleLargeValue(valueBytes);
-                return;
-            }
+        return true;
+    }
+
+    @Override
+    void askDeferredNodes(@Nullable Reply reply) {
+        if (deferredOwner != null) {
+            askPeer(deferredOwner, false);
         }
     }
 
@@ -81,19 +137,8 @@ final class QueryRound extends Round {
         operation.handleQueryTimeout();
     }
 
-    /** Without the local version, a second replica would read the value from its disk as well. */
-    @Override
-    boolean isLocalReplyAwaited() {
-        return includeValue;
-    }
-
-    @Override
-    int getValueBytes() {
-        return includeValue ? operation.batch.getMaxReadBytes() : 0;
-    }
-
-    @Override
-    boolean isLatencySample() {
-        return true;
+    private RecordBuffer getRecord(int index) {
+        Answer answer = answers.get(index);
+        return answer.isKnownValue ? Objects.requireNonNull(knownValue) : answer.record;
     }
 }

@@ -1,6 +1,6 @@
 package dev.tessaline.core.replication;
 
-import dev.tessaline.core.store.Version;
+import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.VersionedValue;
 import org.jspecify.annotations.Nullable;
 
@@ -17,69 +17,79 @@ import org.jspecify.annotations.Nullable;
  * write return the queried value without a write-back, because the store hides every older value.
  */
 final class RegisterOperation extends Operation {
-
     private final Versions versions;
-    private ClientRequest.@Nullable Write lastWrite;
-    /** The value that the next request of the batch observes, or null if the key has none. */
-    private @Nullable VersionedValue current;
 
-    RegisterOperation(RoundTable rounds, TimeAdmission timeAdmission, Versions versions, KeyQueue.Batch batch) {
-        super(rounds, timeAdmission, batch);
-        this.versions = versions;
-        for (ClientRequest request : batch.getRequests()) {
-            if (request instanceof ClientRequest.Write write) {
-                lastWrite = write;
-            }
-        }
+    /** The value that the first request of the batch observes, or null if the key has none. */
+    private @Nullable RecordBuffer queriedValue;
+
+    RegisterOperation(Context context, KeyQueue.Batch batch) {
+        super(context, batch);
+        this.versions = context.versions();
     }
 
     @Override
-    void start() {
-        QueryRound.start(this, startsWithRead());
+    void run() {
+        startQuery(batch.getFirst().isRead());
     }
 
-    private boolean startsWithRead() {
-        return batch.getRequests().getFirst() instanceof ClientRequest.Get;
+    @Override
+    RecordBuffer getValueBuffer() {
+        return batch.getFirst().isRead() ? batch.getFirst().getRecord() : super.getValueBuffer();
     }
 
     @Override
     void handleQueryResult(QueryResult result) {
-        VersionedValue latest = result.latest();
-
-        boolean needsTime =
-                lastWrite != null || (latest != null && latest.expiresAtMillis() != VersionedValue.NO_EXPIRY);
-        if (needsTime && !admitBatch(latest)) {
+        RecordBuffer latest = result.getLatest();
+        KeyRequest lastWrite = findLastWrite();
+        boolean needsTime = lastWrite != null || latest.getExpiresAtMillis() != VersionedValue.NO_EXPIRY;
+        if (needsTime && !admitBatch(latest.isAbsent() ? null : latest)) {
             return;
         }
-        boolean expired = latest != null && Expiry.isExpired(latest.expiresAtMillis(), now);
-        current = latest == null || latest.isTombstone() || expired ? null : latest;
+        boolean expired = Expiry.isExpired(latest.getExpiresAtMillis(), now);
+        queriedValue = latest.hasValue() && !expired ? latest : null;
         if (lastWrite != null) {
-            VersionedValue value =
-                    lastWrite.createRecord(versions.createVersionAfter(result, now.earliestMicros()), now);
-            new StoreRound(this, StoreRound.Kind.WRITE, value, 0).start(result.descriptor());
-        } else if (latest != null && (expired || !result.storedByQuorum())) {
-            VersionedValue value = expired ? VersionedValue.createTombstone(latest.version()) : latest;
-            new StoreRound(this, StoreRound.Kind.WRITE_BACK, value, result.sourceReplicatedRound())
-                    .start(result.descriptor());
+            versions.setVersionAfter(lastWrite, result, now);
+            getStoreRound().startAfterQuery(StoreRound.Kind.WRITE, lastWrite.getRecord(), result);
+        } else if (expired || !result.isStoredByQuorum()) {
+            if (expired) {
+                replaceByTombstone(latest);
+            }
+            getStoreRound().startAfterQuery(StoreRound.Kind.WRITE_BACK, latest, result);
         } else {
-            batch.complete(request -> ((ClientRequest.Get) request).call().onSuccess(current));
+            handleStored(latest);
         }
+    }
+
+    private @Nullable KeyRequest findLastWrite() {
+        KeyRequest lastWrite = null;
+        for (KeyRequest request = batch.getFirst(); request != null; request = request.next) {
+            lastWrite = request.isRead() ? lastWrite : request;
+        }
+        return lastWrite;
+    }
+
+    private static void replaceByTombstone(RecordBuffer record) {
+        record.setHeader(
+                record.getTimestampMicros(), record.getWriteId(), VersionedValue.NO_EXPIRY, RecordBuffer.TOMBSTONE);
     }
 
     @Override
-    void handleStored(VersionedValue value) {
-        batch.complete(request -> answerRequest(request, value.version()));
-    }
-
-    private void answerRequest(ClientRequest request, Version version) {
-        if (request instanceof ClientRequest.Write write) {
-            WriteResult result =
-                    new WriteResult(version, current != null && !Expiry.isExpired(current.expiresAtMillis(), now));
-            current = write.value() == null ? null : write.createRecord(version, now);
-            write.call().onSuccess(result);
-        } else {
-            ((ClientRequest.Get) request).call().onSuccess(current);
+    void handleStored(RecordBuffer stored) {
+        RecordBuffer current = queriedValue;
+        for (KeyRequest request = batch.getFirst(); request != null; request = request.next) {
+            RecordBuffer record = request.getRecord();
+            if (!request.isRead()) {
+                request.keyExisted = current != null && !Expiry.isExpired(current.getExpiresAtMillis(), now);
+                record.setVersion(
+                        stored.getTimestampMicros(), stored.getWriteId(), request.computeExpiresAtMillis(now));
+                current = record.hasValue() ? record : null;
+            } else if (current == null) {
+                record.setAbsent();
+            } else if (!current.equals(record)) {
+                record.copyRecord(current);
+            }
         }
+        batch.complete();
     }
 
     @Override

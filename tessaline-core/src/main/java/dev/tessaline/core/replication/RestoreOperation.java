@@ -1,9 +1,8 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.Version;
-import dev.tessaline.core.store.VersionedValue;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Restores one report from a backup. It queries first: a value yields to the report only as it would to SETNEWER, but a
@@ -11,64 +10,68 @@ import org.jspecify.annotations.Nullable;
  * tombstone rejected stays rejected, and every other one still takes effect.
  */
 final class RestoreOperation extends Operation {
+    private final CallRequest<Boolean> request;
+    private final RecordBuffer report;
 
-    private final ClientRequest.Restore request;
+    /** The version is chosen at the first query only: a record that was stored under two versions could take effect twice. */
+    private boolean versionChosen;
 
-    /** Chosen at the first query only: a record that was stored under two versions could take effect twice. */
-    private @Nullable VersionedValue restored;
-
-    RestoreOperation(RoundTable rounds, TimeAdmission timeAdmission, KeyQueue.Batch batch) {
-        super(rounds, timeAdmission, batch);
-        this.request = (ClientRequest.Restore) batch.getRequests().getFirst();
+    RestoreOperation(Context context, KeyQueue.Batch batch, CallRequest<Boolean> request) {
+        super(context, batch);
+        this.request = request;
+        this.report = request.getRecord();
     }
 
     @Override
-    void start() {
-        QueryRound.start(this, true);
+    void run() {
+        startQuery(true);
     }
 
     @Override
     void handleQueryResult(QueryResult result) {
-        if (restored == null) {
-            if (!admitBatch(result.latest())) {
+        RecordBuffer found = result.getLatest();
+        if (!versionChosen) {
+            if (!admitBatch(found.isAbsent() ? null : found)) {
                 return;
             }
-            VersionedValue report = request.write().toRecord(now.getEarliestMillis());
-            restored = new VersionedValue(
-                    chooseVersion(report, result.latest()), report.value(), report.expiresAtMillis());
+            Versions.setReportVersion(request, now);
+            Version version = chooseVersion(found);
+            report.setVersion(version.timestampMicros(), version.writeId(), report.getExpiresAtMillis());
+            versionChosen = true;
         }
-        VersionedValue value = SetNewerOperation.selectLater(restored, result.latest());
-        new StoreRound(this, StoreRound.Kind.QUERIED_REPORT, value, result.sourceReplicatedRound())
-                .start(result.descriptor());
+        getStoreRound()
+                .startAfterQuery(StoreRound.Kind.QUERIED_REPORT, SetNewerOperation.selectLater(report, found), result);
     }
 
-    private Version chooseVersion(VersionedValue report, @Nullable VersionedValue found) {
-        Version version = report.version();
-        if (found == null) {
+    private Version chooseVersion(RecordBuffer found) {
+        Version version = report.getVersion();
+        long foundMicros = found.getVersion().withoutPendingErasure().timestampMicros();
+        if (found.isAbsent() || foundMicros < version.timestampMicros()) {
             return version;
         }
-        long foundMicros = found.version().withoutPendingErasure().timestampMicros();
-        if (foundMicros < version.timestampMicros()) {
-            return version;
-        }
-        if (found.isTombstone() || Expiry.isExpired(found.expiresAtMillis(), now)) {
+        if (found.isTombstone() || Expiry.isExpired(found.getExpiresAtMillis(), now)) {
             return Versions.createRestoredVersion(version, foundMicros + Versions.WRITE_STEP_MICROS);
         }
-        if (Versions.hasSameContents(found, report)) {
-            return found.version();
+        if (isSameReport(found)) {
+            return found.getVersion();
         }
         // Restored reports with one timestamp are ordered by their event times.
-        return Versions.isRestored(found.version()) ? Versions.createRestoredVersion(version, foundMicros) : version;
+        return Versions.isRestored(found.getVersion()) ? Versions.createRestoredVersion(version, foundMicros) : version;
+    }
+
+    private boolean isSameReport(RecordBuffer record) {
+        return Versions.hasSameContents(
+                Objects.requireNonNull(record.toRecord()), Objects.requireNonNull(report.toRecord()));
     }
 
     @Override
     boolean isPossiblyApplied() {
-        return restored != null;
+        return versionChosen;
     }
 
     @Override
-    void handleStored(VersionedValue value) {
-        batch.complete(
-                _ -> request.call().onSuccess(Versions.hasSameContents(value, Objects.requireNonNull(restored))));
+    void handleStored(RecordBuffer stored) {
+        request.setResult(isSameReport(stored));
+        batch.complete();
     }
 }

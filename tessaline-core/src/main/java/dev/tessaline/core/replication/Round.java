@@ -1,90 +1,80 @@
 package dev.tessaline.core.replication;
 
-import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.core.replication.ContactTable.Contact;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
-import dev.tessaline.core.replication.protocol.ReplyBody;
-import dev.tessaline.core.replication.protocol.ReplyMessage;
+import dev.tessaline.core.replication.protocol.Reply;
+import dev.tessaline.core.replication.protocol.ReplyStatus;
+import dev.tessaline.core.replication.protocol.RequestKind;
+import dev.tessaline.core.replication.quorum.ReplicaReply;
+import dev.tessaline.core.replication.quorum.ReplySet;
+import dev.tessaline.core.replication.routing.Peer;
+import dev.tessaline.core.replication.routing.RequestQueue;
+import dev.tessaline.core.replication.routing.Router;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.wire.WireFormatException;
 import java.time.Duration;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One phase of an operation: it sends one request to the replicas of a token until their replies form a quorum or its
- * deadline passes. Confined to one data loop.
+ * deadline passes. It can then start again. Confined to one data loop.
  *
  * <p>A round starts with the nodes most likely to suffice. When one of them refuses, or their replies do not form a
  * quorum, or the hedge delay passes, it also asks every node that a reply names, and walks clockwise through each rack
- * whose owner is unknown. With exponential backoff it asks again those whose replies were refusals or outdated. Less
- * often it asks all of them again, which covers lost messages and owners that have aborted a handoff.
+ * whose owner is unknown. With exponential backoff it repeats the requests that were lost, refused or answered under an outdated
+ * state. A request that is only slow is never repeated. While no awaited replica makes progress, the round also polls those that
+ * have answered, since they may have aborted a handoff.
  */
 abstract class Round {
     private static final long MAX_RETRY_DELAY_NANOS = Duration.ofMillis(64).toNanos();
-    private static final long MIN_RESEND_DELAY_NANOS = Duration.ofMillis(150).toNanos();
+    private static final long MIN_SILENCE_NANOS = Duration.ofMillis(150).toNanos();
 
     /** A large value is probably still on its way, and sending it again would delay it further. */
-    private static final long RESEND_DELAY_NANOS_PER_BYTE = 64;
+    private static final long SILENCE_NANOS_PER_BYTE = 64;
 
     private static final int CLOCKWISE_NODES_PER_ATTEMPT = 4;
+    private static final int MAX_LAG_HEDGE_DELAYS = 3;
 
-    private final RoundTable table;
-    private final Router router;
-    private final long token;
-    private final long deadlineNanos;
+    final RoundTable table;
+    final Router router;
+    final ReplicaRequest request;
+
     private final ContactTable contacts = new ContactTable();
-
-    private List<NodeId> deferredNodes = List.of();
-    private long id;
+    private ReplySet replies;
     private long startNanos;
+    private long deadlineNanos;
     private long retryNanos;
-    private long lastResendNanos;
-    private long peerTimeMillis = ClusterClock.NO_PEER_TIME;
-    private int initialContactCount;
+    private long lastPollNanos;
+    private long peerTimeMillis;
     private int retryCount;
-    private boolean finished;
+    private boolean widened;
+    private boolean running;
 
-    Round(RoundTable table, long token, long deadlineNanos) {
+    Round(RoundTable table, ReplicaRequest request) {
         this.table = table;
         this.router = table.getRouter();
-        this.token = token;
-        this.deadlineNanos = deadlineNanos;
+        this.request = request;
+        this.replies = table.getReplySets().getEmptySet();
     }
 
-    abstract ReplicaRequest createRequest(long roundId);
+    /**
+     * Keeps what this round needs of {@code reply}, or returns false if it is a success that does not fit the request.
+     *
+     * @param index the index that the reply gets in the round's {@link ReplySet}
+     */
+    abstract boolean acceptReply(Reply reply, int index);
 
-    /** Returns the successful {@code body} in the form that this round evaluates, or null if it does not fit the request. */
-    abstract @Nullable ReplyBody acceptBody(ReplyBody body);
+    /** Calls {@link #finish} and then reports the result if {@code replySet} decides this round. Returns whether it did. */
+    abstract boolean evaluateReplies(ReplySet replySet);
 
-    /** Calls {@link #finish} and then reports the result if {@code replies} decide this round. */
-    abstract void evaluateReplies(List<ReplicaReply> replies);
+    /** Asks the nodes that had to wait for {@code reply}, which has not decided the round, or for the hedge delay if it is null. */
+    abstract void askDeferredNodes(@Nullable Reply reply);
 
     abstract void handleTimeout();
 
-    /** Returns the size of the value that each request or reply is expected to carry. */
-    int getValueBytes() {
-        return 0;
-    }
-
-    /** Returns whether every replica is asked at once, instead of two owners first. */
-    boolean isSentToAllReplicas() {
-        return false;
-    }
-
-    /** Returns whether the round trips of this round say how responsive a replica is. */
-    boolean isLatencySample() {
-        return false;
-    }
-
-    /** Returns whether the other nodes are asked only after the local replica's reply, or else after the hedge delay. */
-    boolean isLocalReplyAwaited() {
-        return false;
-    }
-
-    /** Returns whether the nodes of {@code rack} must not be asked yet. A later reply that names them adds them. */
+    /** Returns whether the nodes of {@code rack} must not be asked yet. */
     boolean isRackDeferred(int rack) {
         return false;
     }
@@ -94,48 +84,46 @@ abstract class Round {
         return peerTimeMillis;
     }
 
-    final void start(List<NodeId> initialNodes) {
+    /** Starts the round for the prepared {@link #request}. The caller then asks the first nodes. */
+    final void begin(long newDeadlineNanos) {
         startNanos = table.getTimeNanos();
-        lastResendNanos = startNanos;
-        id = table.addRound(this);
-        if (deadlineNanos - startNanos < table.getLatencies().getHedgeDelayNanos()) {
-            // The table's timer first visits a round after the hedge delay, which is too late for this one.
-            table.getLoop()
-                    .schedule(
-                            Duration.ofNanos(Math.max(0, deadlineNanos - startNanos)),
-                            () -> handleTimer(table.getTimeNanos()));
-        }
-        // All contacts are added first, because the local replica may answer during the first send.
-        initialNodes.forEach(this::addContact);
-        initialContactCount = contacts.size();
-        for (int index = 0; index < initialContactCount; index++) {
-            Contact contact = contacts.getContact(index);
-            sendRequest(contact, startNanos);
-            if (index == 0 && contact.isAwaitingReply() && isLocalReplyAwaited() && router.isLocal(contact.node)) {
-                contacts.retainFirstContact();
-                deferredNodes = initialNodes;
-                return;
-            }
-        }
+        deadlineNanos = newDeadlineNanos;
+        lastPollNanos = startNanos;
+        peerTimeMillis = ClusterClock.NO_PEER_TIME;
+        retryCount = 0;
+        widened = false;
+        running = true;
+        contacts.clear();
+        replies = table.getReplySets().getEmptySet();
+        request.setRoundId(table.addRound(this, deadlineNanos));
     }
 
+    /** Ends a round that has no quorum. */
     final void finish() {
-        finished = true;
-        table.removeRound(id);
+        end(false);
     }
 
-    /** Like {@link #finish}, for a round whose replies form a quorum. */
     final void finishWithQuorum() {
-        finish();
-        if (contacts.size() > initialContactCount) {
-            router.recordOwners(token, QuorumRule.mergeDescriptors(contacts.getReplies()));
+        table.recordQuorum(table.getTimeNanos() - startNanos);
+        end(request.getKind() == RequestKind.STORE);
+        if (widened) {
+            router.recordOwners(request.getToken(), replies.getMergedDescriptor());
         }
     }
 
-    /** Lets the {@link LagDetector}, if it is free, follow the contacts that have not executed the request. */
-    final void sampleLag() {
-        if (!table.getLagDetector().isSampling() && !wasRetried()) {
-            table.getLagDetector().startSample(id, contacts.getNodesWithoutSuccess());
+    /** With {@code stored}, the replicas that have not answered still get the request, and are expected to store it soon. */
+    private void end(boolean stored) {
+        running = false;
+        table.removeRound(request.getRoundId());
+        for (int index = 0; index < contacts.size(); index++) {
+            Contact contact = contacts.getContact(index);
+            if (contact.position != Contact.UNTRACKED) {
+                getQueue(contact).cancel(contact.position, stored);
+                if (stored && contact.awaitingReply && !contact.delayed) {
+                    long maxLagNanos = MAX_LAG_HEDGE_DELAYS * table.getHedges().getDelayNanos();
+                    contact.peer.sampleLag(contact.position, table.getTimeNanos() + maxLagNanos);
+                }
+            }
         }
     }
 
@@ -145,139 +133,188 @@ abstract class Round {
 
     /** Returns when {@link #handleTimer} should run next. */
     final long getDueNanos() {
-        return wasRetried() ? retryNanos : startNanos + table.getLatencies().getHedgeDelayNanos();
+        return wasRetried() ? retryNanos : startNanos + table.getHedges().getDelayNanos();
     }
 
-    final void handleReply(NodeId node, long processId, ReplyMessage message) {
-        if (finished) {
-            table.getLagDetector().handleLateReply(node, message);
-            return;
-        }
+    final void handleReply(NodeId node, long processId, Reply reply) {
         Contact contact = contacts.findContact(node);
         if (contact == null) {
             return;
         }
-        ReplyBody body = message.body().isSuccess() ? acceptBody(message.body()) : message.body();
-        if (body == null) {
-            throw new WireFormatException("the reply of node %s does not fit its request".formatted(node));
-        }
-        if (contact.isAwaitingReply() && isLatencySample() && !router.isLocal(node)) {
-            table.getLatencies().recordRoundTrip(node, table.getTimeNanos() - contact.getSentNanos());
-        }
-        ReplicaReply reply = new ReplicaReply(
-                node, processId, contact.rack, message.encodedState().state(), body);
-        contacts.recordReply(contact, reply);
-        peerTimeMillis = Math.max(peerTimeMillis, message.timeMillis());
-        evaluateReplies(contacts.getReplies());
-        if (finished) {
+        ReplyStatus status = reply.getStatus();
+        if (status == ReplyStatus.DEFERRED) {
+            cancelRequest(contact);
             return;
         }
-        askDeferredNodes();
-        if (!reply.body().isSuccess() || !contacts.isAwaitingReply()) {
+        if (status == ReplyStatus.STATE_CHANGED) {
+            sendRequest(contact, false);
+            return;
+        }
+        ReplySet updated = table.getReplySets().addReply(replies, node, processId, contact.peer.getRack(), reply);
+        if (!acceptReply(reply, updated.getLatestIndex())) {
+            throw new WireFormatException("the reply of node %s does not fit its request".formatted(node));
+        }
+        if (isRoundTripSample(contact)) {
+            table.recordRoundTrip(table.getTimeNanos() - contact.sentNanos);
+        }
+        replies = updated;
+        contact.awaitingReply = false;
+        peerTimeMillis = Math.max(peerTimeMillis, reply.getTimeMillis());
+        if (evaluateReplies(updated)) {
+            return;
+        }
+        askDeferredNodes(reply);
+        if (!status.isSuccess() || !contacts.isAwaitingReply()) {
+            reply.getTargets().forEach(this::askNode);
             askMoreNodes(false);
-        } else if (isSentToAllReplicas()) {
-            askNamedNodes(reply);
         }
     }
 
     final void handleTimer(long nowNanos) {
-        if (finished) {
-            return;
-        }
         if (nowNanos - deadlineNanos >= 0) {
+            table.recordTimeout(nowNanos - startNanos);
             finish();
             handleTimeout();
             return;
         }
-        long hedgeDelayNanos = table.getLatencies().getHedgeDelayNanos();
+        long hedgeDelayNanos = table.getHedges().getDelayNanos();
         long backoffNanos = Math.max(hedgeDelayNanos, Math.min(nowNanos - startNanos, MAX_RETRY_DELAY_NANOS));
         retryNanos = nowNanos + Math.min(backoffNanos, deadlineNanos - nowNanos);
-        long resendDelayNanos = Math.max(MIN_RESEND_DELAY_NANOS, 2 * hedgeDelayNanos);
-        boolean resendToAll =
-                nowNanos - lastResendNanos >= resendDelayNanos + RESEND_DELAY_NANOS_PER_BYTE * getValueBytes();
-        if (resendToAll) {
-            lastResendNanos = nowNanos;
+        long silenceNanos = Math.max(MIN_SILENCE_NANOS, 2 * hedgeDelayNanos);
+        long silenceStartNanos = nowNanos - silenceNanos - SILENCE_NANOS_PER_BYTE * request.estimateTransferBytes();
+        boolean progressing = false;
+        for (int index = 0; index < contacts.size(); index++) {
+            Contact contact = contacts.getContact(index);
+            progressing |= isProgressing(contact, silenceStartNanos);
+            if (!wasRetried() && isRoundTripSample(contact)) {
+                contact.peer.recordTimeout(nowNanos);
+            }
         }
-        // A reply of the local replica can add contacts during this loop, and those have just been asked.
-        int contactCount = contacts.size();
-        for (int index = 0; index < contactCount; index++) {
-            retryContact(contacts.getContact(index), resendToAll, nowNanos);
+        boolean polling = !progressing && lastPollNanos - silenceStartNanos <= 0;
+        if (polling) {
+            lastPollNanos = nowNanos;
         }
+        repeatRequests(polling, silenceStartNanos);
         retryCount++;
-        askDeferredNodes();
-        // A short silence is usually a stall of all replicas, which requests to further nodes would prolong.
-        askMoreNodes(resendToAll || (nowNanos - startNanos >= resendDelayNanos && !contacts.hasOwnerReply()));
+        askDeferredNodes(null);
+        boolean stalled = !progressing && nowNanos - startNanos >= silenceNanos;
+        if (widened || stalled || table.tryHedge(request.getKind())) {
+            // A short silence is usually a stall of all replicas, which requests to further nodes would prolong.
+            askMoreNodes(polling || (stalled && !replies.hasOwnerReply()));
+        }
     }
 
-    private void retryContact(Contact contact, boolean resendToAll, long nowNanos) {
-        // One slow read from the local disk is no reason to avoid the local replica, which answers most from memory.
-        if (contact.isAwaitingReply() && !wasRetried() && isLatencySample() && !router.isLocal(contact.node)) {
-            table.getLatencies().recordTimeout(contact.node, nowNanos);
+    /** Returns whether {@code contact} has yet to answer, and has acknowledged other requests since this one was queued. */
+    private boolean isProgressing(Contact contact, long silenceStartNanos) {
+        if (!contact.awaitingReply || contact.position == Contact.UNTRACKED) {
+            return false;
         }
-        if (resendToAll || contacts.hasUnusableReply(contact)) {
-            sendRequest(contact, nowNanos);
+        RequestQueue queue = getQueue(contact);
+        return !queue.isAcknowledged(contact.position)
+                && queue.getLastProgressNanos() - contact.sentNanos > 0
+                && queue.getLastProgressNanos() - silenceStartNanos > 0;
+    }
+
+    private void repeatRequests(boolean polling, long silenceStartNanos) {
+        for (int index = 0; index < contacts.size(); index++) {
+            Contact contact = contacts.getContact(index);
+            if (contact.awaitingReply
+                    ? isLost(contact, silenceStartNanos)
+                    : polling || replies.hasUnusableReply(contact.peer.getNode())) {
+                table.countResend();
+                sendRequest(contact, false);
+            } else {
+                endDelay(contact);
+            }
         }
+    }
+
+    private boolean isLost(Contact contact, long silenceStartNanos) {
+        return contact.position == Contact.UNTRACKED
+                ? !contact.peer.isLocal() && contact.sentNanos - silenceStartNanos <= 0
+                : getQueue(contact).isAcknowledged(contact.position);
+    }
+
+    /** One slow read from the local disk is no reason to avoid the local replica, which answers most from memory. */
+    private boolean isRoundTripSample(Contact contact) {
+        return contact.awaitingReply && request.getKind() == RequestKind.QUERY && !contact.peer.isLocal();
     }
 
     /** An owner's descriptor names the other owners, so without {@code forceWalk} one such reply ends the walk. */
     private void askMoreNodes(boolean forceWalk) {
-        router.guessOwners(token).forEach(this::askNode);
-        List.copyOf(contacts.getReplies()).forEach(this::askNamedNodes);
-        if (!forceWalk && contacts.hasOwnerReply()) {
+        widened = true;
+        for (int index = 0; index < contacts.size(); index++) {
+            endDelay(contacts.getContact(index));
+        }
+        askNodes(router.guessRoute(request.getToken()).owners());
+        for (ReplicaReply reply : replies.getReplies()) {
+            askNodes(router.getRoute(reply.getDescriptor()).nodes());
+        }
+        if (!forceWalk && replies.hasOwnerReply()) {
             return;
         }
         for (int rack = 0; rack < Member.RACK_COUNT; rack++) {
-            if (forceWalk ? !contacts.hasUsableVote(rack) : !contacts.isAwaitingReply(rack)) {
+            if (forceWalk ? !replies.hasUsableVote(rack) : !contacts.isAwaitingReply(rack)) {
                 askNextClockwiseNode(rack);
             }
         }
     }
 
-    private void askDeferredNodes() {
-        List<NodeId> nodes = deferredNodes;
-        deferredNodes = List.of();
-        nodes.forEach(this::askNode);
-    }
-
-    private void askNamedNodes(ReplicaReply reply) {
-        for (Entry entry : reply.getDescriptor().entries()) {
-            askNode(entry.owner());
-            if (entry.pending() != null) {
-                askNode(entry.pending().node());
-            }
-        }
-        reply.getDescriptor().claims().forEach(claim -> askNode(claim.node()));
-        if (reply.body() instanceof ReplyBody.NotOwner(List<NodeId> targets)) {
-            targets.forEach(this::askNode);
-        }
-    }
-
     private void askNextClockwiseNode(int rack) {
-        router.getClockwiseNodes(token, rack, CLOCKWISE_NODES_PER_ATTEMPT * (retryCount + 1)).stream()
+        router.getClockwiseNodes(request.getToken(), rack, CLOCKWISE_NODES_PER_ATTEMPT * (retryCount + 1)).stream()
                 .filter(node -> contacts.findContact(node) == null)
                 .findFirst()
                 .ifPresent(this::askNode);
     }
 
     private void askNode(NodeId node) {
-        Contact contact = addContact(node);
-        if (contact != null) {
-            sendRequest(contact, table.getTimeNanos());
+        Peer peer = router.findActivePeer(node);
+        if (peer != null) {
+            askPeer(peer, false);
         }
     }
 
-    /** Returns null if {@code node} is a contact already, is not an active member or is in a deferred rack. */
-    private @Nullable Contact addContact(NodeId node) {
-        Member member = contacts.findContact(node) == null ? router.findActiveMember(node) : null;
-        return member == null || isRackDeferred(member.rack()) ? null : contacts.addContact(member);
+    final void askNodes(Peer[] peers) {
+        for (Peer peer : peers) {
+            askPeer(peer, false);
+        }
     }
 
-    private void sendRequest(Contact contact, long nowNanos) {
-        Member member = router.findActiveMember(contact.node);
-        if (!finished && member != null) {
-            contact.recordRequest(nowNanos);
-            router.sendRequest(
-                    member, createRequest(id), reply -> handleReply(contact.node, router.getLocalProcessId(), reply));
+    /** Asks {@code peer} unless it is a contact already or is in a deferred rack. Its reply arrives in a later task. */
+    final void askPeer(Peer peer, boolean delayed) {
+        if (running && contacts.findContact(peer.getNode()) == null && !isRackDeferred(peer.getRack())) {
+            sendRequest(contacts.addContact(peer), delayed);
         }
+    }
+
+    private void sendRequest(Contact contact, boolean delayed) {
+        cancelRequest(contact);
+        contact.sentNanos = table.getTimeNanos();
+        contact.awaitingReply = true;
+        if (table.isBatched(contact.peer, request.getKind())) {
+            contact.delayed = delayed;
+            contact.position = getQueue(contact).add(request, deadlineNanos, delayed);
+        } else {
+            table.sendUnbatched(contact.peer, request);
+        }
+    }
+
+    private void cancelRequest(Contact contact) {
+        if (contact.position != Contact.UNTRACKED) {
+            getQueue(contact).cancel(contact.position, false);
+            contact.position = Contact.UNTRACKED;
+        }
+        contact.delayed = false;
+    }
+
+    private void endDelay(Contact contact) {
+        if (contact.delayed) {
+            contact.delayed = false;
+            getQueue(contact).endDelay();
+        }
+    }
+
+    private RequestQueue getQueue(Contact contact) {
+        return contact.peer.getQueue(request.getKind());
     }
 }

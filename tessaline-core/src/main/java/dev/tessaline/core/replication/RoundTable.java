@@ -1,16 +1,30 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.MessageDispatcher;
 import dev.tessaline.core.messaging.Sender;
-import dev.tessaline.core.replication.protocol.ReplyMessage;
+import dev.tessaline.core.messaging.Transport;
+import dev.tessaline.core.ownership.descriptor.Role;
+import dev.tessaline.core.replication.protocol.ReplicaRequest;
+import dev.tessaline.core.replication.protocol.Reply;
+import dev.tessaline.core.replication.protocol.ReplyBatch;
+import dev.tessaline.core.replication.protocol.ReplyReceiver;
+import dev.tessaline.core.replication.protocol.ReplyStatus;
+import dev.tessaline.core.replication.protocol.RequestKind;
 import dev.tessaline.core.replication.protocol.StateCache;
-import dev.tessaline.core.runtime.Clock;
+import dev.tessaline.core.replication.quorum.ReplySetCache;
+import dev.tessaline.core.replication.routing.HedgePolicy;
+import dev.tessaline.core.replication.routing.Outbox;
+import dev.tessaline.core.replication.routing.Peer;
+import dev.tessaline.core.replication.routing.Router;
+import dev.tessaline.core.ring.ClusterView;
+import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.runtime.EventLoop;
-import dev.tessaline.core.runtime.Metrics;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The unfinished rounds of one coordinator. It routes replies to them and drives their hedges, retries and deadlines
@@ -22,71 +36,153 @@ final class RoundTable {
     private static final long MIN_TIMER_DELAY_NANOS = Duration.ofMillis(1).toNanos();
 
     private final EventLoop loop;
-    private final Clock clock;
+    private final ReplicationContext context;
+    private final Replica localReplica;
+    private final Outbox outbox;
     private final Router router;
-    private final PeerLatencies latencies;
-    private final LagDetector lagDetector;
-    private final Metrics.Counter retries;
+    private final HedgePolicy hedges;
+    private final RoundStatistics statistics;
+    private final ReplySetCache replySets = new ReplySetCache();
     private final SequenceTable<Round> rounds;
+    private final Reply decodedReply = new Reply();
     private boolean timerScheduled;
 
+    /** Identifies the group of replies that is being handled, or is null. */
+    private @Nullable Object replyGroup;
+
+    private long roundTripSumNanos;
+    private int roundTripCount;
+
     RoundTable(
+            ReplicationContext context,
             Environment environment,
+            Transport transport,
             MessageDispatcher dispatcher,
-            Router router,
-            PeerLatencies latencies,
-            StateCache states) {
+            Replica localReplica) {
         this.loop = environment.loop();
-        this.clock = environment.clock();
-        this.router = router;
-        this.latencies = latencies;
-        this.lagDetector = new LagDetector(loop, latencies);
-        this.rounds = new SequenceTable<>(environment.random().nextLong());
-        this.retries = environment
-                .metrics()
-                .registerCounter(
-                        "coordinator_hedges", "Times that a round had no quorum in time and asked further replicas.");
-        dispatcher.register(ReplyMessage.TYPE, reader -> ReplyMessage.decode(reader, states), this::handleReply);
+        this.context = context;
+        this.localReplica = localReplica;
+        StateCache states = localReplica.getStateCache();
+        statistics = new RoundStatistics(environment.metrics(), context.health());
+        outbox = new Outbox(environment, transport, batch -> localReplica.serveBatch(batch, createLocalReceiver()));
+        router = new Router(outbox, context.localProcess(), context.cluster(), context.ranges(), states);
+        hedges = new HedgePolicy(
+                context.settings().minHedgeDelay(), context.settings().requestTimeout());
+        rounds = new SequenceTable<>(environment.random().nextLong());
+        dispatcher.register(ReplyBatch.TYPE, (sender, payload) -> {
+            try {
+                ReplyBatch.decode(payload, states, decodedReply, createReceiver(sender));
+            } finally {
+                replyGroup = null;
+            }
+        });
+        dispatcher.register(Reply.TYPE, (sender, payload) -> {
+            decodedReply.decode(payload, states);
+            Receiver receiver = createReceiver(sender);
+            try {
+                receiver.addReply(decodedReply);
+            } finally {
+                receiver.finishReplies(RequestKind.QUERY, ReplyReceiver.NO_POSITION);
+            }
+        });
     }
 
     EventLoop getLoop() {
         return loop;
     }
 
+    ClusterView getCluster() {
+        return context.cluster();
+    }
+
     Router getRouter() {
         return router;
     }
 
-    PeerLatencies getLatencies() {
-        return latencies;
+    HedgePolicy getHedges() {
+        return hedges;
     }
 
-    LagDetector getLagDetector() {
-        return lagDetector;
+    ReplySetCache getReplySets() {
+        return replySets;
     }
 
+    /** Returns the time of this loop turn. */
     long getTimeNanos() {
-        return clock.getTimeNanos();
+        return outbox.getTimeNanos();
+    }
+
+    /** Returns an object that is the same for replies that arrived together, or null if no reply is being handled. */
+    @Nullable
+    Object getReplyGroup() {
+        return replyGroup;
     }
 
     /** Adds {@code round} and returns its id. */
-    long addRound(Round round) {
-
-        scheduleTimer(latencies.getHedgeDelayNanos());
-        return rounds.add(round);
+    long addRound(Round round, long deadlineNanos) {
+        long roundId = rounds.add(round);
+        long remainingNanos = deadlineNanos - getTimeNanos();
+        if (remainingNanos < hedges.getDelayNanos()) {
+            // The shared timer first visits a round after the hedge delay, which is too late for this one.
+            loop.schedule(Duration.ofNanos(Math.max(0, remainingNanos)), () -> runTimer(roundId, outbox.updateTime()));
+        }
+        scheduleTimer(hedges.getDelayNanos());
+        return roundId;
     }
 
     void removeRound(long roundId) {
         rounds.remove(roundId);
     }
 
-    private void handleReply(Sender sender, ReplyMessage message) {
-        Round round = rounds.get(message.roundId());
-        if (round != null) {
-            round.handleReply(sender.getNodeId(), sender.getStamp().processId(), message);
+    /** Below feature level 3, peers may run a release that reads no batches. */
+    boolean isBatched(Peer peer, RequestKind kind) {
+        return kind != RequestKind.SCAN
+                && (peer.isLocal() || context.localProcess().isActive(FeatureLevel.LEVEL_3));
+    }
+
+    void sendUnbatched(Peer peer, ReplicaRequest request) {
+        if (peer.isLocal()) {
+            ReplicaRequest scan = request.copy();
+            loop.execute(() -> localReplica.serveScan(scan, createLocalReceiver()));
         } else {
-            lagDetector.handleLateReply(sender.getNodeId(), message);
+            outbox.sendRequest(peer, request);
         }
+    }
+
+    /** Returns whether a slow round may ask further replicas. A store has asked all that it knows. */
+    boolean tryHedge(RequestKind kind) {
+        if (kind == RequestKind.STORE || !hedges.tryHedge()) {
+            return false;
+        }
+        statistics.countHedge();
+        return true;
+    }
+
+    void countResend() {
+        statistics.countResend();
+    }
+
+    void recordQuorum(long durationNanos) {
+        statistics.recordQuorum(durationNanos);
+    }
+
+    void recordTimeout(long durationNanos) {
+        context.health().addEvents(RequestHealth.Stage.FAILED_ROUND, 1, durationNanos);
+    }
+
+    /** Records the round trip of a query that the replies being handled answer. */
+    void recordRoundTrip(long roundTripNanos) {
+        roundTripSumNanos += roundTripNanos;
+        roundTripCount++;
+    }
+
+    private Receiver createReceiver(Sender sender) {
+        return new Receiver(sender.getNodeId(), sender.getStamp().processId());
+    }
+
+    private Receiver createLocalReceiver() {
+        return new Receiver(
+                context.localProcess().getNodeId(), context.localProcess().getProcessId());
     }
 
     private void scheduleTimer(long delayNanos) {
@@ -97,14 +193,14 @@ final class RoundTable {
     }
 
     private void runDueRounds() {
-        long nowNanos = clock.getTimeNanos();
-        long nextDelayNanos = latencies.getHedgeDelayNanos();
-        List<Round> dueRounds = new ArrayList<>();
+        long nowNanos = outbox.updateTime();
+        long nextDelayNanos = hedges.getDelayNanos();
+        List<Long> dueRoundIds = new ArrayList<>();
         // Rounds are in start order, so none after the first that awaits its first hedge is due.
         for (Round round : rounds) {
             long delayNanos = round.getDueNanos() - nowNanos;
             if (delayNanos <= 0) {
-                dueRounds.add(round);
+                dueRoundIds.add(round.request.getRoundId());
                 continue;
             }
             nextDelayNanos = Math.min(nextDelayNanos, delayNanos);
@@ -112,14 +208,76 @@ final class RoundTable {
                 break;
             }
         }
-        retries.add(dueRounds.size());
-        for (Round round : dueRounds) {
-            round.handleTimer(nowNanos);
-            nextDelayNanos = Math.min(nextDelayNanos, round.getDueNanos() - nowNanos);
+        for (long roundId : dueRoundIds) {
+            nextDelayNanos = Math.min(nextDelayNanos, runTimer(roundId, nowNanos));
         }
         timerScheduled = false;
         if (!rounds.isEmpty()) {
             scheduleTimer(nextDelayNanos);
+        }
+    }
+
+    /** Returns the time until the round is due again, which is the maximum if it has ended. */
+    private long runTimer(long roundId, long nowNanos) {
+        Round round = rounds.get(roundId);
+        if (round == null) {
+            return Long.MAX_VALUE;
+        }
+        round.handleTimer(nowNanos);
+        return rounds.get(roundId) == null ? Long.MAX_VALUE : round.getDueNanos() - nowNanos;
+    }
+
+    /** Passes the replies of one process to their rounds. */
+    private final class Receiver implements ReplyReceiver {
+        private final NodeId node;
+        private final long processId;
+        private boolean refused;
+
+        Receiver(NodeId node, long processId) {
+            this.node = node;
+            this.processId = processId;
+        }
+
+        @Override
+        public void addReply(Reply reply) {
+            if (replyGroup == null) {
+                replyGroup = new Object();
+                var _ = outbox.updateTime();
+            }
+            refused |= reply.getStatus() == ReplyStatus.STORAGE_FAILED
+                    || (reply.getStatus() == ReplyStatus.NOT_OWNER
+                            && reply.getState().state().role() == Role.OWNER);
+            Round round = rounds.get(reply.getRoundId());
+            if (round != null) {
+                round.handleReply(node, processId, reply);
+            }
+        }
+
+        @Override
+        public void finishReplies(RequestKind kind, long acknowledgedPosition) {
+            replyGroup = null;
+            statistics.publish();
+            Peer peer = router.findKnownPeer(node);
+            if (peer != null) {
+                peer.getQueue(kind).acknowledge(acknowledgedPosition);
+                if (refused && kind == RequestKind.STORE) {
+                    peer.recordLag(getTimeNanos());
+                }
+                if (roundTripCount > 0) {
+                    recordRoundTrips(peer);
+                }
+            }
+            roundTripSumNanos = 0;
+            roundTripCount = 0;
+        }
+
+        private void recordRoundTrips(Peer peer) {
+            long meanNanos = roundTripSumNanos / roundTripCount;
+            if (meanNanos < hedges.getDelayNanos()) {
+                peer.recordPromptReply(getTimeNanos());
+            }
+            hedges.recordRoundTrip(meanNanos, roundTripCount);
+            context.health().addEvents(RequestHealth.Stage.PEER_QUERY, roundTripCount, roundTripSumNanos);
         }
     }
 }

@@ -1,19 +1,27 @@
 package dev.tessaline.core.replication;
 
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
-import dev.tessaline.core.replication.protocol.ReplyBody;
+import dev.tessaline.core.replication.protocol.Reply;
+import dev.tessaline.core.replication.protocol.ReplyStatus;
+import dev.tessaline.core.replication.protocol.RequestKind;
+import dev.tessaline.core.replication.quorum.ReplySet;
+import dev.tessaline.core.replication.routing.Peer;
+import dev.tessaline.core.replication.routing.Route;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.time.TimeBounds;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +66,7 @@ final class ScanOperation {
     }
 
     void start(int recordCount) {
-        remainingRecordCount = Math.clamp(recordCount, 1, ReplicaRequest.Scan.MAX_RECORD_COUNT);
+        remainingRecordCount = Math.clamp(recordCount, 1, ReplicaRequest.MAX_SCAN_RECORD_COUNT);
         // One timer bounds the page, because its rounds and reads start at different times.
         deadlineTimer = rounds.getLoop()
                 .schedule(Duration.ofNanos(Math.max(0, call.getDeadlineNanos() - startNanos)), this::reportTimeout);
@@ -66,10 +74,10 @@ final class ScanOperation {
     }
 
     private void scanRange(long firstToken) {
-        new ScanRound(firstToken).start(rounds.getRouter().chooseQueryNodes(firstToken));
+        new ScanRound().start(firstToken);
     }
 
-    private void mergeReplies(ReplyBody.Scanned first, ReplyBody.Scanned second, TimeBounds now) {
+    private void mergeReplies(Reply.ScannedRange first, Reply.ScannedRange second, TimeBounds now) {
         long lastToken = Math.min(range.last(), Math.min(first.lastToken(), second.lastToken()));
         Map<Key, List<RecordHeader>> copiesByKey = Stream.concat(first.headers().stream(), second.headers().stream())
                 .filter(header -> header.key().getToken() <= lastToken)
@@ -127,38 +135,49 @@ final class ScanOperation {
     }
 
     private final class ScanRound extends Round {
-        private final long firstToken;
+        private final Map<Integer, Reply.ScannedRange> rangesByReplyIndex = new HashMap<>();
 
-        ScanRound(long firstToken) {
-            super(rounds, firstToken, call.getDeadlineNanos());
-            this.firstToken = firstToken;
+        ScanRound() {
+            super(rounds, new ReplicaRequest(RequestKind.SCAN, new RecordBuffer()));
+        }
+
+        void start(long firstToken) {
+            request.prepareScan(firstToken, remainingRecordCount);
+            begin(call.getDeadlineNanos());
+            Route route = router.guessRoute(firstToken);
+            Peer spare = router.chooseSpareOwner(route, firstToken);
+            Stream.of(route.owners()).filter(owner -> !owner.equals(spare)).forEach(owner -> askPeer(owner, false));
         }
 
         @Override
-        ReplicaRequest createRequest(long roundId) {
-            return new ReplicaRequest.Scan(roundId, firstToken, remainingRecordCount);
+        boolean acceptReply(Reply reply, int index) {
+            if (reply.getStatus() != ReplyStatus.SCANNED || reply.getScanned().lastToken() < request.getToken()) {
+                return !reply.getStatus().isSuccess();
+            }
+            rangesByReplyIndex.put(index, reply.getScanned());
+            return true;
         }
 
         @Override
-        void evaluateReplies(List<ReplicaReply> replies) {
-            QuorumRule.OwnerPair pair = QuorumRule.findQueryQuorum(replies);
-            if (pair != null) {
+        boolean evaluateReplies(ReplySet replySet) {
+            ReplySet.QueryQuorum quorum = replySet.getQueryQuorum();
+            if (quorum != null) {
                 finish();
                 mergeReplies(
-                        (ReplyBody.Scanned) pair.first().body(),
-                        (ReplyBody.Scanned) pair.second().body(),
+                        Objects.requireNonNull(rangesByReplyIndex.get(quorum.firstIndex())),
+                        Objects.requireNonNull(rangesByReplyIndex.get(quorum.secondIndex())),
                         clusterClock.getTimeAfter(getPeerTimeMillis()));
-            } else if (QuorumRule.isAwaitingRestore(replies)) {
+            } else if (replySet.isAwaitingRestore()) {
                 finish();
                 reportFailure(RequestException.createNotRestoredError());
+            } else {
+                return false;
             }
+            return true;
         }
 
         @Override
-        @Nullable
-        ReplyBody acceptBody(ReplyBody body) {
-            return body instanceof ReplyBody.Scanned scanned && scanned.lastToken() >= firstToken ? body : null;
-        }
+        void askDeferredNodes(@Nullable Reply reply) {}
 
         @Override
         void handleTimeout() {

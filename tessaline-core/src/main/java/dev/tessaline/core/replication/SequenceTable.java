@@ -43,7 +43,10 @@ final class SequenceTable<V> implements Iterable<V> {
 
     @Nullable
     V get(long id) {
-        return isRecent(id) ? recentValues.get(getIndex(id)) : olderValues.get(id);
+        if (isRecent(id)) {
+            return recentValues.get(getIndex(id));
+        }
+        return olderValues.isEmpty() ? null : olderValues.get(id);
     }
 
     void remove(long id) {

@@ -1,8 +1,9 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.runtime.Metrics;
+import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.Version;
-import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.time.ClusterClock;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -19,61 +20,61 @@ import org.jspecify.annotations.Nullable;
  * follows if replicas refuse a relative expiry as outdated.
  */
 final class SetNewerOperation extends Operation {
-
     private final Metrics.Counter ignoredReports;
-    private @Nullable VersionedValue newest;
-    private Expiry expiry = Expiry.NONE;
+    private @Nullable KeyRequest newest;
     private int ignoredCount;
 
-    SetNewerOperation(
-            RoundTable rounds, TimeAdmission timeAdmission, Metrics.Counter ignoredReports, KeyQueue.Batch batch) {
-        super(rounds, timeAdmission, batch);
-        this.ignoredReports = ignoredReports;
+    SetNewerOperation(Context context, KeyQueue.Batch batch) {
+        super(context, batch);
+        this.ignoredReports = context.ignoredReports();
     }
 
     /** A tombstone pending erasure still rejects an earlier report here, because an ordinary copy of it may remain. */
-    static VersionedValue selectLater(VersionedValue report, @Nullable VersionedValue found) {
-        if (found == null) {
+    static RecordBuffer selectLater(RecordBuffer report, RecordBuffer found) {
+        if (found.isAbsent()) {
             return report;
         }
         return report.supersedes(found)
-                        && report.version().compareTo(found.version().withoutPendingErasure()) >= 0
+                        && report.getVersion().compareTo(found.getVersion().withoutPendingErasure()) >= 0
                 ? report
                 : found;
     }
 
     @Override
-    void start() {
+    void run() {
+        newest = null;
+        ignoredCount = 0;
         updateTime();
         if (!now.isKnown()) {
             timeAdmission.deferBatch(batch);
         } else if (timeAdmission.hasRefusal(batch, null, now)) {
-            QueryRound.start(this, false);
+            startQuery(false);
         } else {
             storeReport(selectNewest());
         }
     }
 
-    private VersionedValue selectNewest() {
-        for (ClientRequest request : batch.getRequests()) {
-            EventTimeWrite report = ((ClientRequest.SetNewer) request).write();
-            VersionedValue value = report.toRecord(now.getEarliestMillis());
-            if (value.supersedes(newest)) {
-                newest = value;
-                expiry = report.expiry();
+    private KeyRequest selectNewest() {
+        KeyRequest selected = batch.getFirst();
+        Versions.setReportVersion(selected, now);
+        for (KeyRequest request = selected.next; request != null; request = request.next) {
+            Versions.setReportVersion(request, now);
+            if (request.getRecord().supersedes(selected.getRecord())) {
+                selected = request;
             }
             ignoredCount +=
-                    value.version().equals(Objects.requireNonNull(newest).version()) ? 0 : 1;
+                    request.getRecord().getVersion().equals(selected.getRecord().getVersion()) ? 0 : 1;
         }
-        return Objects.requireNonNull(newest);
+        newest = selected;
+        return selected;
     }
 
-    private void storeReport(VersionedValue report) {
-        StoreRound round = new StoreRound(this, StoreRound.Kind.NEW_REPORT, report, 0);
-        if (expiry.relative()) {
-            round.requireRecentTime(now);
-        }
-        round.start(rounds.getRouter().guessOwners(batch.getKey().getToken()));
+    /** Replicas refuse a relative expiry once {@link #now}, from which it follows, is outdated by their time. */
+    private void storeReport(KeyRequest report) {
+        long deadlineMillis = report.isExpiryRelative()
+                ? now.getLatestMillis() + 2 * ClusterClock.TOLERANCE.toMillis()
+                : ReplicaRequest.NO_DEADLINE;
+        getStoreRound().startWithoutQuery(StoreRound.Kind.NEW_REPORT, report.getRecord(), 0, deadlineMillis);
     }
 
     @Override
@@ -82,27 +83,22 @@ final class SetNewerOperation extends Operation {
             if (admitBatch(null)) {
                 storeReport(selectNewest());
             }
-        } else if (expiry.relative()) {
+            return;
+        }
+        RecordBuffer report = newest.getRecord();
+        if (newest.isExpiryRelative()) {
             updateTime();
-            if (now.isExact()) {
-                newest = new VersionedValue(
-                        newest.version(), newest.value(), expiry.toUnixTime(now.getEarliestMillis()));
-                storeQueriedReport(newest, result);
-            } else {
+            if (!now.isExact()) {
                 rounds.getLoop().schedule(ClusterClock.UNKNOWN_TIME_RETRY_DELAY, this::repeatQuery);
+                return;
             }
-        } else {
-            storeQueriedReport(newest, result);
+            report.setVersion(report.getTimestampMicros(), report.getWriteId(), newest.computeExpiresAtMillis(now));
         }
-    }
-
-    private void storeQueriedReport(VersionedValue report, QueryResult result) {
-        VersionedValue value = selectLater(report, result.latest());
-        if (!value.version().equals(report.version())) {
-            ignoredCount = batch.getRequests().size();
+        RecordBuffer later = selectLater(report, result.getLatest());
+        if (!later.getVersion().equals(report.getVersion())) {
+            ignoredCount = batch.countRequests();
         }
-        new StoreRound(this, StoreRound.Kind.QUERIED_REPORT, value, result.sourceReplicatedRound())
-                .start(result.descriptor());
+        getStoreRound().startAfterQuery(StoreRound.Kind.QUERIED_REPORT, later, result);
     }
 
     /** A replica with a lower purge fence may have accepted the first store. */
@@ -116,24 +112,29 @@ final class SetNewerOperation extends Operation {
      * report. Once such a key has been restored, its reports take the restored timestamp, within which event times decide.
      */
     @Override
-    void handleSuperseded(VersionedValue value, Version version) {
+    void handleSuperseded(RecordBuffer record, Version version) {
         if (Versions.isRestored(version)
-                && !Versions.isRestored(value.version())
+                && !Versions.isRestored(record.getVersion())
                 && version.timestampMicros() / 1000
                         > timeAdmission.getMaxEventTimeMillis(now) + ClusterClock.TOLERANCE.toMillis()) {
-            Version restoredVersion = Versions.createRestoredVersion(value.version(), version.timestampMicros());
-            newest = new VersionedValue(restoredVersion, value.value(), value.expiresAtMillis());
-            storeReport(newest);
+            Version restored = Versions.createRestoredVersion(record.getVersion(), version.timestampMicros());
+            record.setVersion(restored.timestampMicros(), restored.writeId(), record.getExpiresAtMillis());
+            storeReport(Objects.requireNonNull(newest));
         } else {
-            ignoredCount = batch.getRequests().size();
-            handleStored(value);
+            ignoredCount = batch.countRequests();
+            handleStored(record);
         }
     }
 
     @Override
-    void handleStored(VersionedValue value) {
-        ignoredReports.add(ignoredCount);
-        WriteResult result = new WriteResult(value.version(), false);
-        batch.complete(request -> ((ClientRequest.SetNewer) request).call().onSuccess(result));
+    void handleStored(RecordBuffer stored) {
+        if (ignoredCount > 0) {
+            ignoredReports.add(ignoredCount);
+        }
+        for (KeyRequest request = batch.getFirst(); request != null; request = request.next) {
+            request.getRecord()
+                    .setVersion(stored.getTimestampMicros(), stored.getWriteId(), stored.getExpiresAtMillis());
+        }
+        batch.complete();
     }
 }

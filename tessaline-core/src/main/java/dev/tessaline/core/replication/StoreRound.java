@@ -1,17 +1,14 @@
 package dev.tessaline.core.replication;
 
-import dev.tessaline.core.ownership.descriptor.Entry;
-import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
-import dev.tessaline.core.replication.protocol.ReplyBody;
-import dev.tessaline.core.ring.Member;
-import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.replication.protocol.Reply;
+import dev.tessaline.core.replication.protocol.ReplyStatus;
+import dev.tessaline.core.replication.protocol.RequestKind;
+import dev.tessaline.core.replication.quorum.ReplySet;
+import dev.tessaline.core.replication.routing.Peer;
+import dev.tessaline.core.replication.routing.Route;
+import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.Version;
-import dev.tessaline.core.store.VersionedValue;
-import dev.tessaline.core.time.ClusterClock;
-import dev.tessaline.core.time.TimeBounds;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one record to all replicas of its key, and waits until a quorum has it on disk. */
@@ -34,114 +31,111 @@ final class StoreRound extends Round {
     }
 
     private final Operation operation;
-    private final Kind kind;
-    private final VersionedValue value;
-    private final long sourceReplicatedRound;
-    private long deadlineMillis = ReplicaRequest.Store.NO_DEADLINE;
+    private Kind kind = Kind.WRITE;
     private boolean awaitingOtherRack;
     private @Nullable Version supersedingVersion;
 
-    StoreRound(Operation operation, Kind kind, VersionedValue value, long sourceReplicatedRound) {
-        super(operation.rounds, operation.batch.getKey().getToken(), operation.batch.getDeadlineNanos());
+    StoreRound(Operation operation) {
+        super(operation.rounds, new ReplicaRequest(RequestKind.STORE, operation.batch.getKey()));
         this.operation = operation;
-        this.kind = kind;
-        this.value = value;
-        this.sourceReplicatedRound = sourceReplicatedRound;
+    }
+
+    /** Stores {@code record} on the replicas that {@code query} found. The record must not change until the round ends. */
+    void startAfterQuery(Kind newKind, RecordBuffer record, QueryResult query) {
+        long sourceReplicatedRound = newKind == Kind.WRITE ? 0 : query.getSourceReplicatedRound();
+        start(
+                newKind,
+                record,
+                sourceReplicatedRound,
+                ReplicaRequest.NO_DEADLINE,
+                router.getRoute(query.getDescriptor()));
     }
 
     /**
-     * Makes replicas refuse the store once {@code now}, from which its expiry follows, is outdated by their time. The local rack
-     * may have been paused together with this node, so it is asked only after another rack has accepted.
+     * Stores {@code record} on the probable replicas.
+     *
+     * @param deadlineMillis the time after which replicas refuse the store, or {@link ReplicaRequest#NO_DEADLINE}. The local rack
+     *     may have been paused together with this node, so with a deadline it is asked only after another rack has accepted.
      */
-    void requireRecentTime(TimeBounds now) {
-        deadlineMillis = now.getLatestMillis() + 2 * ClusterClock.TOLERANCE.toMillis();
-        awaitingOtherRack = true;
-    }
-
-    /** Starts with the owners and pending nodes of {@code descriptor}. */
-    void start(RangeDescriptor descriptor) {
-        List<NodeId> replicas = new ArrayList<>(Member.RACK_COUNT);
-        for (Entry entry : descriptor.entries()) {
-            replicas.add(entry.owner());
-            if (entry.pending() != null) {
-                replicas.add(entry.pending().node());
-            }
-        }
-        start(replicas);
-    }
-
-    @Override
-    ReplicaRequest createRequest(long roundId) {
-        return new ReplicaRequest.Store(
-                roundId,
-                operation.batch.getKey(),
-                value,
+    void startWithoutQuery(Kind newKind, RecordBuffer record, long sourceReplicatedRound, long deadlineMillis) {
+        start(
+                newKind,
+                record,
                 sourceReplicatedRound,
-                kind == Kind.NEW_REPORT,
                 deadlineMillis,
-                operation.rounds.getRouter().getMessageFormat());
+                router.guessRoute(operation.batch.getKey().getToken()));
     }
 
-    @Override
-    void evaluateReplies(List<ReplicaReply> replies) {
-        if (QuorumRule.hasStoreQuorum(replies)
-                && (kind == Kind.WRITE_BACK
-                        || QuorumRule.hasNodeMajority(replies, operation.rounds.getRouter()::isDeparted))) {
-            finishWithQuorum();
-            sampleLag();
-            if (supersedingVersion == null) {
-                operation.handleStored(value);
-            } else {
-                operation.handleSuperseded(value, supersedingVersion);
-            }
-        } else if (kind.isRepeatable() && needsQuery(replies)) {
-            finish();
-            operation.repeatQuery();
+    private void start(
+            Kind newKind, RecordBuffer record, long sourceReplicatedRound, long deadlineMillis, Route route) {
+        kind = newKind;
+        awaitingOtherRack = deadlineMillis != ReplicaRequest.NO_DEADLINE;
+        supersedingVersion = null;
+        if (kind == Kind.WRITE_BACK || kind == Kind.QUERIED_REPORT) {
+            record.copyKey(operation.batch.getKey());
+        }
+        request.prepareStore(record, sourceReplicatedRound, kind == Kind.NEW_REPORT, deadlineMillis);
+        begin(operation.batch.getFirst().getDeadlineNanos());
+        Peer delayedOwner = router.chooseDelayedOwner(route, request.getToken());
+        for (Peer node : route.nodes()) {
+            askPeer(node, node.equals(delayedOwner));
         }
     }
 
-    /** A single refusal ends the round only after the other replicas have had the hedge delay to form a quorum. */
-    private boolean needsQuery(List<ReplicaReply> replies) {
-        int refusalCount = 0;
-        for (ReplicaReply reply : replies) {
-            refusalCount += reply.body() == ReplyBody.Status.BELOW_PURGED_ROUND
-                            || reply.body() == ReplyBody.Status.DEADLINE_PASSED
-                    ? 1
-                    : 0;
-        }
-        return refusalCount > (wasRetried() ? 0 : 1);
-    }
-
     @Override
-    @Nullable
-    ReplyBody acceptBody(ReplyBody body) {
-        awaitingOtherRack = false;
-        if (body instanceof ReplyBody.Superseded(Version version)) {
+    boolean acceptReply(Reply reply, int index) {
+        if (reply.getStatus() == ReplyStatus.SUPERSEDED) {
+            Version version = reply.getRecord().getVersion();
             if (supersedingVersion == null || version.compareTo(supersedingVersion) > 0) {
                 supersedingVersion = version;
             }
-            return ReplyBody.Status.STORED;
+        } else if (reply.getStatus() != ReplyStatus.STORED) {
+            return !reply.getStatus().isSuccess();
         }
-        return body == ReplyBody.Status.STORED ? body : null;
+        awaitingOtherRack = false;
+        return true;
+    }
+
+    @Override
+    boolean evaluateReplies(ReplySet replySet) {
+        if (replySet.hasStoreQuorum() && (kind == Kind.WRITE_BACK || replySet.hasNodeMajority(table.getCluster()))) {
+            finishWithQuorum();
+            if (supersedingVersion == null) {
+                operation.handleStored(request.getRecord());
+            } else {
+                operation.handleSuperseded(request.getRecord(), supersedingVersion);
+            }
+            return true;
+        }
+        if (kind.isRepeatable() && needsQuery(replySet)) {
+            finish();
+            operation.repeatQuery();
+            return true;
+        }
+        return false;
+    }
+
+    /** A single refusal ends the round only after the other replicas have had the hedge delay to form a quorum. */
+    private boolean needsQuery(ReplySet replySet) {
+        return replySet.countRefusals(ReplyStatus.BELOW_PURGED_ROUND)
+                        + replySet.countRefusals(ReplyStatus.DEADLINE_PASSED)
+                > (wasRetried() ? 0 : 1);
+    }
+
+    @Override
+    void askDeferredNodes(@Nullable Reply reply) {
+        if (reply != null) {
+            askNodes(router.getRoute(reply.getState().state().descriptor()).nodes());
+        }
     }
 
     @Override
     boolean isRackDeferred(int rack) {
-        return awaitingOtherRack && operation.rounds.getRouter().isLocalRack(rack);
+        return awaitingOtherRack && router.isLocalRack(rack);
     }
 
     @Override
     void handleTimeout() {
         operation.batch.failAfterStore();
-    }
-
-    @Override
-    int getValueBytes() {
-        return value.getValueLength();
-    }
-
-    @Override
-    boolean isSentToAllReplicas() {
-        return true;
     }
 }

@@ -3,7 +3,7 @@ package dev.tessaline.core.replication;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.runtime.Metrics;
-import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.time.TimeBounds;
 import java.time.Duration;
@@ -26,6 +26,9 @@ final class TimeAdmission {
     private final long maxLeadMillis;
 
     private final Metrics.Counter refusedReports;
+    private @Nullable Object lastReplyGroup;
+    private long lastPeerTimeMillis;
+    private TimeBounds lastTime = TimeBounds.UNKNOWN;
 
     TimeAdmission(ClusterClock clock, Environment environment, ReplicationSettings settings) {
         this.clock = clock;
@@ -35,8 +38,14 @@ final class TimeAdmission {
                 environment.metrics().registerCounter("reports_refused", "Reports with an event time out of range.");
     }
 
-    TimeBounds getTimeAfter(long peerTimeMillis) {
-        return clock.getTimeAfter(peerTimeMillis);
+    /** The operations that one {@code replyGroup} continues were all called before it arrived, so they share a reading. */
+    TimeBounds getTimeAfter(long peerTimeMillis, @Nullable Object replyGroup) {
+        if (replyGroup == null || !replyGroup.equals(lastReplyGroup) || peerTimeMillis != lastPeerTimeMillis) {
+            lastReplyGroup = replyGroup;
+            lastPeerTimeMillis = peerTimeMillis;
+            lastTime = clock.getTimeAfter(peerTimeMillis);
+        }
+        return lastTime;
     }
 
     Duration getMaxEventTimeLead() {
@@ -53,8 +62,8 @@ final class TimeAdmission {
     }
 
     /** Returns whether {@link #admitBatch} would refuse a request of {@code batch}. {@code now} must be known. */
-    boolean hasRefusal(KeyQueue.Batch batch, @Nullable VersionedValue found, TimeBounds now) {
-        for (ClientRequest request : batch.getRequests()) {
+    boolean hasRefusal(KeyQueue.Batch batch, @Nullable RecordBuffer found, TimeBounds now) {
+        for (KeyRequest request = batch.getFirst(); request != null; request = request.next) {
             if (findRefusal(request, found, now) != null) {
                 return true;
             }
@@ -68,7 +77,7 @@ final class TimeAdmission {
      *
      * @param found the record that the operation's query found, if any
      */
-    boolean admitBatch(KeyQueue.Batch batch, @Nullable VersionedValue found, TimeBounds now) {
+    boolean admitBatch(KeyQueue.Batch batch, @Nullable RecordBuffer found, TimeBounds now) {
         if (!now.isKnown()) {
             deferBatch(batch);
             return false;
@@ -80,11 +89,9 @@ final class TimeAdmission {
         return true;
     }
 
-    private @Nullable RequestException findRefusal(
-            ClientRequest request, @Nullable VersionedValue found, TimeBounds now) {
-
-        if (request instanceof ClientRequest.WithEventTime event) {
-            long eventTimeMillis = event.write().eventTimeMillis();
+    private @Nullable RequestException findRefusal(KeyRequest request, @Nullable RecordBuffer found, TimeBounds now) {
+        if (request.isReport()) {
+            long eventTimeMillis = request.getEventTimeMillis();
             long maxMillis = getMaxEventTimeMillis(now);
             if (eventTimeMillis < 0 || eventTimeMillis > maxMillis) {
 
@@ -104,19 +111,19 @@ final class TimeAdmission {
         return refusal;
     }
 
-    private boolean needsExactTime(ClientRequest request, @Nullable VersionedValue found, TimeBounds now) {
-        if (found != null && isUndecided(Expiry.ofUnixTime(found.expiresAtMillis()), now)) {
+    private boolean needsExactTime(KeyRequest request, @Nullable RecordBuffer found, TimeBounds now) {
+        if (found != null && isUndecided(Expiry.ofUnixTime(found.getExpiresAtMillis()), now)) {
             return true;
         }
-        return switch (request) {
-            case ClientRequest.Get _, ClientRequest.ReadRecord _, ClientRequest.StoreRecord _ -> false;
-            case ClientRequest.Write write ->
-                isUndecided(write.expiry(), now)
-                        || (found != null && found.version().hasReportHistory())
+        return switch (request.getKind()) {
+            case GET -> false;
+            case SET, DELETE ->
+                isUndecided(request.getExpiry(), now)
+                        || (found != null && found.getVersion().hasReportHistory())
                         || now.getLatestMillis() - now.getEarliestMillis() > MAX_PLAIN_WRITE_ERROR_MILLIS;
-            case ClientRequest.WithEventTime event ->
-                isUndecided(event.write().expiry(), now)
-                        || event.write().eventTimeMillis() > now.getEarliestMillis() + maxLeadMillis;
+            case SET_NEWER ->
+                isUndecided(request.getExpiry(), now)
+                        || request.getEventTimeMillis() > now.getEarliestMillis() + maxLeadMillis;
         };
     }
 

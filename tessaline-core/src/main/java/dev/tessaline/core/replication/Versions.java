@@ -1,10 +1,13 @@
 package dev.tessaline.core.replication;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tessaline.core.runtime.Environment;
+import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.store.WriteKind;
+import dev.tessaline.core.time.TimeBounds;
 import java.util.Arrays;
 import java.util.OptionalLong;
 
@@ -26,6 +29,7 @@ public final class Versions {
 
     private static final int RESTORED_HASH_BITS = Long.SIZE - 1 - EVENT_TIME_BITS;
     private static final long MICROS_PER_MILLI = 1000;
+    private static final Hasher64 HASHER = Hashing.xxh3_64();
 
     private long nextWriteId;
 
@@ -35,12 +39,18 @@ public final class Versions {
     }
 
     /** Returns a version that depends only on the client's arguments, so that a repeated report has the same one. */
-    static Version createReportVersion(EventTimeWrite report) {
-        long statedExpiry = report.expiry().relative()
-                ? -report.expiry().millis()
-                : report.expiry().millis();
-        long hash = hashContents(report.value(), statedExpiry);
-        return new Version(report.eventTimeMillis() * MICROS_PER_MILLI, WriteKind.REPORT.createWriteId(hash));
+    static Version createReportVersion(long eventTimeMillis, byte[] value, int valueLength, Expiry expiry) {
+        long statedExpiry = expiry.relative() ? -expiry.millis() : expiry.millis();
+        long hash = hashContents(value, valueLength, statedExpiry);
+        return new Version(eventTimeMillis * MICROS_PER_MILLI, WriteKind.REPORT.createWriteId(hash));
+    }
+
+    /** Gives the record of {@code report} its version, and its expiry as of {@code now}. */
+    static void setReportVersion(KeyRequest report, TimeBounds now) {
+        RecordBuffer record = report.getRecord();
+        Version version = createReportVersion(
+                report.getEventTimeMillis(), record.getValueBytes(), record.getValueLength(), report.getExpiry());
+        record.setVersion(version.timestampMicros(), version.writeId(), report.computeExpiresAtMillis(now));
     }
 
     /** Returns a version that keeps the event time of {@code report}, but is ordered at {@code minTimestampMicros}. */
@@ -54,7 +64,11 @@ public final class Versions {
 
     /** Returns the unique bits of a write id that every repetition of a write shares. */
     public static long hashContents(byte[] value, long expiryMillis) {
-        return Hashing.xxh3_64().hashLongLongToLong(Hashing.xxh3_64().hashBytesToLong(value), expiryMillis);
+        return hashContents(value, value.length, expiryMillis);
+    }
+
+    private static long hashContents(byte[] value, int valueLength, long expiryMillis) {
+        return HASHER.hashLongLongToLong(HASHER.hashBytesToLong(value, 0, valueLength), expiryMillis);
     }
 
     /** Returns whether two records have the same value, expiry and event time. */
@@ -78,13 +92,13 @@ public final class Versions {
                 : OptionalLong.empty();
     }
 
-    /** Returns a unique version for a SET or DEL that replaces everything that {@code query} found. */
-    Version createVersionAfter(QueryResult query, long nowMicros) {
-        VersionedValue latest = query.latest();
+    /** Gives the record of a SET or DEL a unique version that replaces everything that {@code query} found, and its expiry. */
+    void setVersionAfter(KeyRequest write, QueryResult query, TimeBounds now) {
+        RecordBuffer latest = query.getLatest();
         WriteKind kind =
-                latest != null && latest.version().hasReportHistory() ? WriteKind.AFTER_REPORT : WriteKind.PLAIN;
-        return new Version(
-                Math.max(nowMicros, query.highestTimestampMicros() + WRITE_STEP_MICROS),
-                kind.createWriteId(nextWriteId++ << 1));
+                !latest.isAbsent() && latest.getVersion().hasReportHistory() ? WriteKind.AFTER_REPORT : WriteKind.PLAIN;
+        long timestampMicros = Math.max(now.earliestMicros(), query.getHighestTimestampMicros() + WRITE_STEP_MICROS);
+        write.getRecord()
+                .setVersion(timestampMicros, kind.createWriteId(nextWriteId++ << 1), write.computeExpiresAtMillis(now));
     }
 }

@@ -204,6 +204,22 @@ public final class RecordBuffer {
         return new VersionedValue(getVersion(), value, expiresAtMillis);
     }
 
+    /** Returns whether this record, which is not absent, replaces that of {@code other} under the {@link MergeRule}. */
+    public boolean supersedes(RecordBuffer other) {
+        long endMillis = MergeRule.getEndMillis(isTombstone(), expiresAtMillis);
+        long otherEndMillis = MergeRule.getEndMillis(other.isTombstone(), other.expiresAtMillis);
+        // Replicas mostly hold the same record, which needs no version objects.
+        boolean same =
+                timestampMicros == other.timestampMicros && writeId == other.writeId && endMillis == otherEndMillis;
+        return other.isAbsent()
+                || (!same && MergeRule.supersedes(getVersion(), endMillis, other.getVersion(), otherEndMillis));
+    }
+
+    /** Returns whether merging this record changes {@code present}: it replaces it, or gives it a report history. */
+    public boolean changes(RecordBuffer present) {
+        return supersedes(present) || present.getVersion().inheritsReportHistory(getVersion());
+    }
+
     private void dropSharedValue() {
         // The test avoids the collector's store barrier.
         if (sharedValue != null) {

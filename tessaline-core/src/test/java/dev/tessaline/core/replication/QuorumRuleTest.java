@@ -10,9 +10,13 @@ import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.ownership.descriptor.Term;
-import dev.tessaline.core.replication.protocol.ReplyBody;
+import dev.tessaline.core.replication.protocol.ReplyStatus;
+import dev.tessaline.core.replication.quorum.QuorumRule;
+import dev.tessaline.core.replication.quorum.ReplicaReply;
+import dev.tessaline.core.replication.quorum.ReplySet;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import java.util.List;
@@ -42,8 +46,8 @@ class QuorumRuleTest {
 
     @Test
     void refusalsAndPendingNodesAreNotVotes() {
-        ReplicaReply failed =
-                new ReplicaReply(B, 1, 1, new ReplicaState(Role.OWNER, true, GENESIS), ReplyBody.Status.STORAGE_FAILED);
+        ReplicaReply failed = new ReplicaReply(
+                B, 1, 1, new ReplicaState(Role.OWNER, true, GENESIS), ReplyStatus.STORAGE_FAILED, 0, 0);
         assertThat(hasQueryQuorum(createVote(A, GENESIS), failed)).isFalse();
         assertThat(hasQueryQuorum(createVote(A, GENESIS), createRefusal(B))).isFalse();
         assertThat(hasQueryQuorum(createPendingReply(J, HANDOFF), createVote(B, HANDOFF)))
@@ -113,9 +117,9 @@ class QuorumRuleTest {
 
     @Test
     void refusalOfAnotherProcessCountsOnlyUnderThePendingEntry() {
-        ReplyBody refusal = new ReplyBody.NotOwner(List.of());
-        ReplicaReply clone = new ReplicaReply(J, 2, 0, ReplicaState.NONE, refusal);
-        ReplicaReply successor = new ReplicaReply(J, 2, 0, new ReplicaState(Role.NONE, false, HANDOFF), refusal);
+        ReplicaReply clone = new ReplicaReply(J, 2, 0, ReplicaState.NONE, ReplyStatus.NOT_OWNER, 0, 0);
+        ReplicaReply successor =
+                new ReplicaReply(J, 2, 0, new ReplicaState(Role.NONE, false, HANDOFF), ReplyStatus.NOT_OWNER, 0, 0);
         assertThat(hasMajority(createVote(B, HANDOFF), createVote(C, HANDOFF), clone))
                 .isFalse();
         assertThat(hasMajority(createVote(B, HANDOFF), createVote(C, HANDOFF), successor))
@@ -139,40 +143,49 @@ class QuorumRuleTest {
     void readSkipsWriteBackOnlyForEqualVersionsWithoutPendingNode() {
         VersionedValue value = new VersionedValue(new Version(5, 1), new byte[1], 0);
         VersionedValue tombstone = VersionedValue.createTombstone(value.version());
-        assertThat(combine(GENESIS, new ReplyBody.Found(0, 0, value), new ReplyBody.Found(0, 0, value))
-                        .storedByQuorum())
+        assertThat(combine(GENESIS, new Found(0, value), new Found(0, value)).isStoredByQuorum())
                 .isTrue();
-        assertThat(combine(HANDOFF, new ReplyBody.Found(0, 0, value), new ReplyBody.Found(0, 0, value))
-                        .storedByQuorum())
+        assertThat(combine(HANDOFF, new Found(0, value), new Found(0, value)).isStoredByQuorum())
                 .isFalse();
-        QueryResult expiring = combine(GENESIS, new ReplyBody.Found(0, 0, value), new ReplyBody.Found(0, 0, tombstone));
-        assertThat(expiring.storedByQuorum()).isFalse();
-        assertThat(expiring.latest()).isEqualTo(tombstone);
+        QueryResult expiring = combine(GENESIS, new Found(0, value), new Found(0, tombstone));
+        assertThat(expiring.isStoredByQuorum()).isFalse();
+        assertThat(expiring.getLatest().toRecord()).isEqualTo(tombstone);
     }
 
     @Test
     void writeBackCarriesTheReplicatedRoundOfTheReplyThatHeldTheValue() {
         VersionedValue value = new VersionedValue(new Version(5, 1), new byte[1], 0);
-        QueryResult result = combine(GENESIS, new ReplyBody.Found(90, 0, null), new ReplyBody.Found(2, 0, value));
-        assertThat(result.sourceReplicatedRound()).isEqualTo(2);
-        assertThat(result.highestTimestampMicros()).isEqualTo(90);
+        QueryResult result = combine(GENESIS, new Found(90, null), new Found(2, value));
+        assertThat(result.getSourceReplicatedRound()).isEqualTo(2);
+        assertThat(result.getHighestTimestampMicros()).isEqualTo(90);
     }
 
     @Test
     void replyFromBeforeAPurgeDoesNotPairWithOneFromAfterIt() {
         ReplicaState state = new ReplicaState(Role.OWNER, true, GENESIS);
-        VersionedValue deletedValue = new VersionedValue(new Version(5, 1), new byte[1], 0);
-        ReplicaReply early = new ReplicaReply(A, 1, 0, state, new ReplyBody.Found(2, 2, deletedValue));
-        assertThat(hasQueryQuorum(early, new ReplicaReply(B, 1, 1, state, new ReplyBody.Found(90, 90, null))))
+        ReplicaReply early = new ReplicaReply(A, 1, 0, state, ReplyStatus.FOUND, 2, 2);
+        assertThat(hasQueryQuorum(early, new ReplicaReply(B, 1, 1, state, ReplyStatus.FOUND, 90, 90)))
                 .isFalse();
-        assertThat(hasQueryQuorum(early, new ReplicaReply(B, 1, 1, state, new ReplyBody.Found(90, 2, null))))
+        assertThat(hasQueryQuorum(early, new ReplicaReply(B, 1, 1, state, ReplyStatus.FOUND, 90, 2)))
                 .isTrue();
     }
 
-    private static QueryResult combine(RangeDescriptor descriptor, ReplyBody.Found first, ReplyBody.Found second) {
+    private record Found(long replicatedRound, VersionedValue value) {
+        RecordBuffer toBuffer() {
+            var buffer = new RecordBuffer();
+            buffer.setRecord(value);
+            return buffer;
+        }
+    }
+
+    private static QueryResult combine(RangeDescriptor descriptor, Found first, Found second) {
         ReplicaState state = new ReplicaState(Role.OWNER, true, descriptor);
-        return QueryResult.of(new QuorumRule.OwnerPair(
-                new ReplicaReply(A, 1, 0, state, first), new ReplicaReply(B, 1, 1, state, second)));
+        List<ReplicaReply> replies = List.of(
+                new ReplicaReply(A, 1, 0, state, ReplyStatus.FOUND, first.replicatedRound, 0),
+                new ReplicaReply(B, 1, 1, state, ReplyStatus.FOUND, second.replicatedRound, 0));
+        var result = new QueryResult();
+        result.combine(new ReplySet(replies, 1).getQueryQuorum(), first.toBuffer(), second.toBuffer());
+        return result;
     }
 
     private static boolean hasQueryQuorum(ReplicaReply... replies) {
@@ -200,15 +213,15 @@ class QuorumRuleTest {
 
     private static ReplicaReply createVote(NodeId node, RangeDescriptor descriptor) {
         return new ReplicaReply(
-                node, 1, getRack(node), new ReplicaState(Role.OWNER, true, descriptor), ReplyBody.Status.STORED);
+                node, 1, getRack(node), new ReplicaState(Role.OWNER, true, descriptor), ReplyStatus.STORED, 0, 0);
     }
 
     private static ReplicaReply createPendingReply(NodeId node, RangeDescriptor descriptor) {
         return new ReplicaReply(
-                node, 1, getRack(node), new ReplicaState(Role.PENDING, false, descriptor), ReplyBody.Status.STORED);
+                node, 1, getRack(node), new ReplicaState(Role.PENDING, false, descriptor), ReplyStatus.STORED, 0, 0);
     }
 
     private static ReplicaReply createRefusal(NodeId node) {
-        return new ReplicaReply(node, 1, getRack(node), ReplicaState.NONE, new ReplyBody.NotOwner(List.of()));
+        return new ReplicaReply(node, 1, getRack(node), ReplicaState.NONE, ReplyStatus.NOT_OWNER, 0, 0);
     }
 }

@@ -88,7 +88,7 @@ final class ScanCommand extends OperationGroup<ScanPage> {
         switch (index + 1 < request.getArgumentCount() ? request.getKeyword(index) : "") {
             case "match" -> pattern = parsePattern(request.getBytes(index + 1));
             case "count" ->
-                recordCount = Math.clamp(request.getLong(index + 1), 0, ReplicaRequest.Scan.MAX_RECORD_COUNT);
+                recordCount = Math.clamp(request.getLong(index + 1), 0, ReplicaRequest.MAX_SCAN_RECORD_COUNT);
             case "type" -> matchesStrings = request.getKeyword(index + 1).equals("string");
             default -> throw CommandException.createSyntaxError();
         }

@@ -2,15 +2,16 @@ package dev.tessaline.server.resp;
 
 import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.EventTimeWrite;
-import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.ImportedRecord;
+import dev.tessaline.core.replication.KeyRequest;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.ScanPage;
-import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import java.time.Duration;
@@ -54,34 +55,55 @@ final class MemoryService implements KeyValueService {
     }
 
     @Override
-    public void get(Key key, ClientCall<VersionedValue> call) {
-        runRequest(key, call, () -> values.get(key));
-    }
-
-    @Override
-    public void set(Key key, byte[] value, Expiry expiry, ClientCall<WriteResult> call) {
-        storeValue(key, new VersionedValue(new Version(1, 1), value, expiry.toUnixTime(TestServer.NOW_MILLIS)), call);
-    }
-
-    @Override
-    public void delete(Key key, ClientCall<WriteResult> call) {
-        runRequest(key, call, () -> new WriteResult(new Version(1, 1), values.remove(key) != null));
-    }
-
-    @Override
-    public void setNewer(Key key, EventTimeWrite report, ClientCall<WriteResult> call) {
-        storeValue(key, report.toRecord(TestServer.NOW_MILLIS), call);
+    public void submit(KeyRequest request) {
+        RecordBuffer record = request.getRecord();
+        Key key = record.toKey();
+        Callback<VersionedValue> callback = Callback.of(
+                previous -> {
+                    if (request.getKind() == KeyRequest.Kind.GET) {
+                        record.setRecord(previous);
+                    }
+                    request.onSuccess(previous != null);
+                },
+                cause -> request.onFailure((RequestException) cause));
+        runRequest(key, request.getDeadlineNanos(), callback, () -> switch (request.getKind()) {
+            case GET -> values.get(key);
+            case SET ->
+                values.put(
+                        key,
+                        new VersionedValue(
+                                new Version(1, 1),
+                                record.toRecord().value(),
+                                request.getExpiry().toUnixTime(TestServer.NOW_MILLIS)));
+            case DELETE -> values.remove(key);
+            case SET_NEWER ->
+                values.put(
+                        key,
+                        new EventTimeWrite(
+                                        request.getEventTimeMillis(),
+                                        record.toRecord().value(),
+                                        request.getExpiry())
+                                .toRecord(TestServer.NOW_MILLIS));
+        });
     }
 
     @Override
     public void restoreReport(Key key, EventTimeWrite report, ClientCall<Boolean> call) {
-        runRequest(key, call, () -> values.putIfAbsent(key, report.toRecord(TestServer.NOW_MILLIS)) == null);
+        runRequest(
+                key,
+                call.getDeadlineNanos(),
+                call,
+                () -> values.putIfAbsent(key, report.toRecord(TestServer.NOW_MILLIS)) == null);
     }
 
     @Override
     public void importRecord(Key key, ImportedRecord record, ClientCall<ImportedRecord.Outcome> call) {
         var value = new VersionedValue(new Version(1, 1), record.value(), record.expiresAtMillis());
-        runRequest(key, call, () -> new ImportedRecord.Finished(values.putIfAbsent(key, value) == null));
+        runRequest(
+                key,
+                call.getDeadlineNanos(),
+                call,
+                () -> new ImportedRecord.Finished(values.putIfAbsent(key, value) == null));
     }
 
     @Override
@@ -94,13 +116,9 @@ final class MemoryService implements KeyValueService {
                 keys, keys.size() < recordCount ? range.last() : keys.getLast().getToken()));
     }
 
-    private void storeValue(Key key, VersionedValue value, ClientCall<WriteResult> call) {
-        runRequest(key, call, () -> new WriteResult(value.version(), values.put(key, value) != null));
-    }
-
-    private <T> void runRequest(Key key, ClientCall<T> call, Supplier<T> operation) {
+    private <T> void runRequest(Key key, long deadlineNanos, Callback<T> call, Supplier<T> operation) {
         requestCount.incrementAndGet();
-        deadlinesByKey.put(key.toString(), call.getDeadlineNanos());
+        deadlinesByKey.put(key.toString(), deadlineNanos);
         for (RequestException.Kind kind : RequestException.Kind.values()) {
             if (key.toString().equals(kind.name())) {
                 call.onFailure(new RequestException(kind));

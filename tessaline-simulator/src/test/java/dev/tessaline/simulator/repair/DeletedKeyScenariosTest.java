@@ -10,7 +10,7 @@ import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.repair.protocol.PurgeProtocol;
 import dev.tessaline.core.repair.settings.RepairSettings;
 import dev.tessaline.core.replication.ReplicationSettings;
-import dev.tessaline.core.replication.protocol.ReplicaRequest;
+import dev.tessaline.core.replication.protocol.RequestBatch;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.simulator.client.Call;
@@ -29,8 +29,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The ways in which a deleted key has come back in other systems, each run on whole nodes. */
 class DeletedKeyScenariosTest {
-    private static final int QUERY_TYPE = 80;
-    private static final int STORE_TYPE = ReplicaRequest.Store.TYPE;
+    private static final int QUERY_TYPE = RequestBatch.QUERY_TYPE;
+    private static final int STORE_TYPE = RequestBatch.STORE_TYPE;
     private static final int READ_CHUNK_TYPE = 113;
     private static final int PURGE_STEP_TYPE = 118;
     private static final int LAST_PURGE_STEP = 3;

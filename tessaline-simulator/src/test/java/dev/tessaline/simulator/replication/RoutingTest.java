@@ -8,7 +8,6 @@ import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.environment.Packet;
 import dev.tessaline.simulator.environment.SimulatedHost;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -86,12 +85,7 @@ class RoutingTest extends CoordinatorFixture {
 
     @Test
     void queriesAvoidAReplicaForAsLongAsItsStoresLag() {
-        List<Packet> queries = new ArrayList<>();
-        network.addSendListener(packet -> {
-            if (packet.type() == QUERY_TYPE) {
-                queries.add(packet);
-            }
-        });
+        List<Packet> queries = recordPackets(packet -> packet.type() == QUERY_TYPE);
         network.drop(
                 packet -> packet.type() == STORE_TYPE && packet.destination().equals(second.host));
         cluster.awaitResult(first.set(KEY, "value"));

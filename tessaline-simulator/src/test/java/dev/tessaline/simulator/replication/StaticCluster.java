@@ -14,8 +14,10 @@ import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.LoadFence;
 import dev.tessaline.core.replication.PurgeFence;
 import dev.tessaline.core.replication.Replica;
+import dev.tessaline.core.replication.ReplicationContext;
 import dev.tessaline.core.replication.ReplicationSettings;
 import dev.tessaline.core.replication.RequestException;
+import dev.tessaline.core.replication.RequestHealth;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.ring.IntervalMap;
 import dev.tessaline.core.ring.Member;
@@ -96,6 +98,7 @@ final class StaticCluster {
         final SimulatedHost host;
         final Member member;
         final Coordinator coordinator;
+        final LoadFence loadFence = new LoadFence();
         /** Decides each reservation of room for a value above 1 KiB. */
         Consumer<Completion> reservationHandler = completion -> completion.onComplete(null);
 
@@ -112,26 +115,17 @@ final class StaticCluster {
             process.getLocalProcess().setIdentity(1, member.id(), 1);
             SimulatedLoop loop = process.getDataLoops().getFirst();
             environment = loop.environment();
-            Replica replica = new Replica(
-                    loop.environment(),
-                    loop.dispatcher(),
-                    loop.store(),
+            var context = new ReplicationContext(
+                    ReplicationSettings.DEFAULT,
                     process.getLocalProcess(),
                     view,
                     host::getUnsynchronizedTime,
                     ranges,
                     this,
-                    new LoadFence());
-            coordinator = new Coordinator(
-                    ReplicationSettings.DEFAULT,
-                    loop.environment(),
-                    loop.transport(),
-                    loop.dispatcher(),
-                    process.getLocalProcess(),
-                    view,
-                    host::getUnsynchronizedTime,
-                    ranges,
-                    replica);
+                    loadFence,
+                    new RequestHealth());
+            var replica = new Replica(context, environment, loop.dispatcher(), loop.store());
+            coordinator = new Coordinator(context, environment, loop.transport(), loop.dispatcher(), replica);
         }
 
         <T> CompletableFuture<T> startRequest(Consumer<ClientCall<T>> request) {

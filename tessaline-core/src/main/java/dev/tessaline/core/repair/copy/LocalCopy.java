@@ -178,7 +178,9 @@ public final class LocalCopy {
             onStored.onComplete(new RepairException("a purge round overtook the reply"));
         } else if (records.isEmpty()) {
             onStored.onComplete(null);
-        } else if (records.stream().anyMatch(record -> loadFence.refusesWrite(record.key(), record.value()))) {
+        } else if (records.stream()
+                .anyMatch(record -> loadFence.refusesWrite(
+                        record.key().getToken(), record.value().version().timestampMicros()))) {
             onStored.onComplete(new RepairException("a restore is committing records to the range"));
         } else {
             mergeCount++;

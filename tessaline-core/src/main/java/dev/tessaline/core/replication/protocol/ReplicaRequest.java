@@ -1,152 +1,239 @@
 package dev.tessaline.core.replication.protocol;
 
-import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.Message;
-import dev.tessaline.core.store.Key;
-import dev.tessaline.core.store.RecordHeader;
-import dev.tessaline.core.store.Version;
+import dev.tessaline.core.store.PackedRecords;
+import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
-/** What a coordinator asks of a replica. Each encoding starts with {@code roundId:8}, which the reply repeats. */
-public sealed interface ReplicaRequest extends Message {
-    long roundId();
+/**
+ * A reusable request to a replica. It is a message by itself at feature level 2, and an item of a {@link RequestBatch} since
+ * level 3. Confined to one data loop.
+ *
+ * <pre>
+ * query  roundId:8 key maxValueBytes:varint knownVersion?
+ * store  roundId:8 key record sourceReplicatedRound:varint newReport:1 deadlineMillis:varint
+ * scan   roundId:8 firstToken:8 recordCount:varint
+ * </pre>
+ */
+public final class ReplicaRequest implements Message {
+    public static final long NO_DEADLINE = 0;
 
-    /**
-     * Reads one record. Layout: {@code roundId:8 key maxValueBytes:varint knownVersion?}.
-     *
-     * @param maxValueBytes the largest value that the coordinator has room for, or 0 if it needs only the version
-     * @param knownVersion the version of a value that the coordinator already has
-     */
-    record Query(
-            long roundId,
-            Key key,
-            int maxValueBytes,
-            @Nullable Version knownVersion) implements ReplicaRequest {
-        public static final int TYPE = 80;
+    /** This many keys of the largest size fit in the reply to a scan. */
+    public static final int MAX_SCAN_RECORD_COUNT = 2000;
 
-        public static Query decode(WireReader reader) {
-            return new Query(
-                    reader.readLong(), Key.decode(reader), reader.readVarInt(), reader.readNullable(Version::decode));
-        }
+    private static final int OVERHEAD_BYTES = 48;
+    private static final byte[] NO_BYTES = {};
 
-        public boolean isValueRequested() {
-            return maxValueBytes > 0;
-        }
+    private final RequestKind kind;
+    private RecordBuffer record;
+    private long roundId;
+    private int maxValueBytes;
+    private boolean versionKnown;
+    private long knownTimestampMicros;
+    private long knownWriteId;
+    private long sourceReplicatedRound;
+    private boolean newReport;
+    private long deadlineMillis;
+    private int recordCount;
 
-        @Override
-        public int getType() {
-            return TYPE;
-        }
+    /** The received message that holds the value of a decoded store, which is copied only once, to storage. */
+    private byte @Nullable [] valueSource;
 
-        @Override
-        public void encode(WireWriter writer) {
-            writer.writeLong(roundId);
-            key.encode(writer);
-            writer.writeVarInt(maxValueBytes);
-            writer.writeNullable(knownVersion);
-        }
+    private int valueOffset;
+
+    public ReplicaRequest(RequestKind kind, RecordBuffer record) {
+        this.kind = kind;
+        this.record = record;
+    }
+
+    /** {@code newMaxValueBytes} is the largest value that the coordinator has room for, or 0 if it needs only the version. */
+    public void prepareQuery(RecordBuffer key, int newMaxValueBytes) {
+        record = key;
+        maxValueBytes = newMaxValueBytes;
+        versionKnown = false;
+    }
+
+    /** Tells replicas that the coordinator already has the value of {@code known}. */
+    public void setKnownVersion(RecordBuffer known) {
+        versionKnown = true;
+        knownTimestampMicros = known.getTimestampMicros();
+        knownWriteId = combineWriteIdWithExpiry(known);
     }
 
     /**
-     * Merges one record durably.
+     * Prepares a store of {@code newRecord}.
      *
-     * <pre>
-     * level 2  roundId:8 key value sourceReplicatedRound:varint newReport:1 deadlineMillis:varint
-     * level 1  roundId:8 key value sourceReplicatedRound:varint, which is -1 for a new report
-     * </pre>
-     *
-     * @param sourceReplicatedRound the {@code PurgeFence} round under which {@code value} was read, or 0 if it was not read
-     * @param newReport whether {@code value} is a report that follows no query
-     * @param deadlineMillis the cluster time after which the expiry of {@code value} is too old to store, or {@link #NO_DEADLINE}
-     * @param format selects the layout, and the replies that the sender understands
+     * @param replicatedRound the {@code PurgeFence} round under which the record was read, or 0 if it was not read
+     * @param isNewReport whether the record is a report that follows no query
+     * @param newDeadlineMillis the cluster time after which the record's expiry is too old to store, or {@link #NO_DEADLINE}
      */
-    record Store(
-            long roundId,
-            Key key,
-            VersionedValue value,
-            long sourceReplicatedRound,
-            boolean newReport,
-            long deadlineMillis,
-            FeatureLevel format)
-            implements ReplicaRequest {
-        public static final int TYPE = 84;
-        public static final int LEVEL_1_TYPE = 81;
-        public static final long NO_DEADLINE = 0;
+    public void prepareStore(
+            RecordBuffer newRecord, long replicatedRound, boolean isNewReport, long newDeadlineMillis) {
+        record = newRecord;
+        sourceReplicatedRound = replicatedRound;
+        newReport = isNewReport;
+        deadlineMillis = newDeadlineMillis;
+    }
 
-        public static Store decode(WireReader reader) {
-            return new Store(
-                    reader.readLong(),
-                    Key.decode(reader),
-                    VersionedValue.decode(reader),
-                    reader.readVarLong(),
-                    reader.readBoolean(),
-                    reader.readVarLong(),
-                    FeatureLevel.LEVEL_2);
+    public void prepareScan(long firstToken, int newRecordCount) {
+        record.setKey(firstToken, NO_BYTES, 0, 0);
+        recordCount = newRecordCount;
+    }
+
+    public RequestKind getKind() {
+        return kind;
+    }
+
+    public long getRoundId() {
+        return roundId;
+    }
+
+    public void setRoundId(long newRoundId) {
+        roundId = newRoundId;
+    }
+
+    /** Returns the key, and the record of a store. The value of a decoded store is not loaded. */
+    public RecordBuffer getRecord() {
+        return record;
+    }
+
+    public long getToken() {
+        return record.getToken();
+    }
+
+    public int getMaxValueBytes() {
+        return maxValueBytes;
+    }
+
+    public boolean isVersionKnown() {
+        return versionKnown;
+    }
+
+    /** Returns whether the coordinator already has the value of {@code found}. */
+    public boolean matchesKnownVersion(RecordBuffer found) {
+        return versionKnown
+                && found.getTimestampMicros() == knownTimestampMicros
+                && combineWriteIdWithExpiry(found) == knownWriteId;
+    }
+
+    public long getSourceReplicatedRound() {
+        return sourceReplicatedRound;
+    }
+
+    public boolean isNewReport() {
+        return newReport;
+    }
+
+    public long getDeadlineMillis() {
+        return deadlineMillis;
+    }
+
+    public int getRecordCount() {
+        return recordCount;
+    }
+
+    /** Returns the bytes that this request and its reply are expected to take. */
+    public int estimateTransferBytes() {
+        int valueBytes = kind == RequestKind.STORE ? record.getValueLength() : versionKnown ? 0 : maxValueBytes;
+        return OVERHEAD_BYTES + record.getKeyLength() + valueBytes;
+    }
+
+    /** Appends the record of this store to {@code records}. A decoded store needs its message for that. */
+    public void addRecordTo(PackedRecords records) {
+        if (valueSource == null) {
+            records.add(record);
+        } else {
+            records.add(record, valueSource, valueOffset);
         }
+    }
 
-        public static Store decodeLevel1(WireReader reader) {
-            long roundId = reader.readLong();
-            Key key = Key.decode(reader);
-            VersionedValue value = VersionedValue.decode(reader);
-            long round = reader.readVarLong();
-            return new Store(roundId, key, value, Math.max(0, round), round < 0, NO_DEADLINE, FeatureLevel.LEVEL_1);
+    /** Drops the reference to the decoded message. */
+    void releaseMessage() {
+        valueSource = null;
+    }
+
+    /** Returns a copy that shares nothing mutable with this request. */
+    public ReplicaRequest copy() {
+        var copy = new ReplicaRequest(kind, new RecordBuffer());
+        copy.record.copyKey(record);
+        if (kind == RequestKind.STORE) {
+            copy.record.copyRecord(record);
         }
+        copy.prepareStore(copy.record, sourceReplicatedRound, newReport, deadlineMillis);
+        copy.roundId = roundId;
+        copy.maxValueBytes = maxValueBytes;
+        copy.versionKnown = versionKnown;
+        copy.knownTimestampMicros = knownTimestampMicros;
+        copy.knownWriteId = knownWriteId;
+        copy.recordCount = recordCount;
+        return copy;
+    }
 
-        /** Returns whether the acknowledgement says if a later record supersedes {@code value}. */
-        public boolean isOutcomeRequested() {
-            return newReport && format != FeatureLevel.LEVEL_1;
-        }
+    @Override
+    public int getType() {
+        return kind.getMessageType();
+    }
 
-        /** Returns the reply of a replica that durably holds {@code present} after the merge. */
-        public ReplyBody createAcknowledgement(@Nullable RecordHeader present) {
-            return isOutcomeRequested() && present != null && present.version().compareTo(value.version()) > 0
-                    ? new ReplyBody.Superseded(present.version())
-                    : ReplyBody.Status.STORED;
-        }
-
-        @Override
-        public int getType() {
-            return format == FeatureLevel.LEVEL_1 ? LEVEL_1_TYPE : TYPE;
-        }
-
-        @Override
-        public void encode(WireWriter writer) {
-            writer.writeLong(roundId);
-            key.encode(writer);
-            value.encode(writer);
-            if (format == FeatureLevel.LEVEL_1) {
-                writer.writeVarLong(newReport ? -1 : sourceReplicatedRound);
-            } else {
+    @Override
+    public void encode(WireWriter writer) {
+        writer.writeLong(roundId);
+        switch (kind) {
+            case QUERY -> {
+                RecordCodec.writeKey(writer, record);
+                writer.writeVarInt(maxValueBytes);
+                writer.writeBoolean(versionKnown);
+                if (versionKnown) {
+                    writer.writeLong(knownTimestampMicros);
+                    writer.writeLong(knownWriteId);
+                }
+            }
+            case STORE -> {
+                RecordCodec.writeKey(writer, record);
+                RecordCodec.writeRecord(writer, record);
                 writer.writeVarLong(sourceReplicatedRound);
                 writer.writeBoolean(newReport);
                 writer.writeVarLong(deadlineMillis);
             }
+            case SCAN -> {
+                writer.writeLong(getToken());
+                writer.writeVarInt(recordCount);
+            }
         }
     }
 
-    /** Lists record headers within one range. Layout: {@code roundId:8 firstToken:8 recordCount:varint}. */
-    record Scan(long roundId, long firstToken, int recordCount) implements ReplicaRequest {
-        public static final int TYPE = 82;
-        /** This many keys of the largest size fit in one message. */
-        public static final int MAX_RECORD_COUNT = 2000;
-
-        public static Scan decode(WireReader reader) {
-            return new Scan(reader.readLong(), reader.readLong(), reader.readVarInt(MAX_RECORD_COUNT));
+    /** Replaces this request, and the contents of its record, by the next one of {@code reader}. */
+    public void decode(WireReader reader) {
+        roundId = reader.readLong();
+        switch (kind) {
+            case QUERY -> {
+                RecordCodec.readKey(reader, record);
+                maxValueBytes = reader.readVarInt();
+                versionKnown = reader.readBoolean();
+                if (versionKnown) {
+                    knownTimestampMicros = reader.readLong();
+                    knownWriteId = reader.readLong();
+                }
+            }
+            case STORE -> {
+                RecordCodec.readKey(reader, record);
+                valueOffset = RecordCodec.readHeader(reader, record);
+                valueSource = reader.getBuffer();
+                sourceReplicatedRound = reader.readVarLong();
+                newReport = reader.readBoolean();
+                deadlineMillis = reader.readVarLong();
+            }
+            case SCAN -> prepareScan(reader.readLong(), reader.readVarInt(MAX_SCAN_RECORD_COUNT));
         }
+    }
 
-        @Override
-        public int getType() {
-            return TYPE;
-        }
-
-        @Override
-        public void encode(WireWriter writer) {
-            writer.writeLong(roundId);
-            writer.writeLong(firstToken);
-            writer.writeVarInt(recordCount);
-        }
+    private static long combineWriteIdWithExpiry(RecordBuffer record) {
+        return record.getExpiresAtMillis() == VersionedValue.NO_EXPIRY
+                ? record.getWriteId()
+                : record.getVersion()
+                        .combineWithExpiry(record.getExpiresAtMillis())
+                        .writeId();
     }
 }

@@ -1,4 +1,4 @@
-/** The messages between a coordinator and a replica: a {@code ReplicaRequest} is answered by a {@code ReplyMessage}. */
+/** The messages between a coordinator and a replica: each {@code ReplicaRequest} is answered by a {@code Reply}. */
 @NullMarked
 package dev.tessaline.core.replication.protocol;
 

@@ -3,7 +3,6 @@ package dev.tessaline.core.replication.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.Message;
 import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
@@ -12,20 +11,27 @@ import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.PackedRecords;
+import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
-import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.wire.WireFormatException;
 import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.core.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
+/** The samples are written field by field from the documented layouts, which release 0.4.0 uses too. */
 class ReplicationCodecTest {
-    private static final Key KEY = Key.of("vehicle:1");
-    private static final VersionedValue VALUE = new VersionedValue(new Version(7, -9), new byte[] {1, 2, 3}, 99);
+    private static final String ROUND_ID = "00000000000000ff";
+    private static final String KEY = "0000000000000005" + "02" + "6b31";
+    private static final String VERSION = "0000000000000007" + "fffffffffffffff7";
+    private static final String RECORD = VERSION + "04" + "010203" + "63";
     private static final ReplicaState STATE = new ReplicaState(
             Role.OWNER,
             true,
@@ -35,59 +41,124 @@ class ReplicationCodecTest {
                             .toList(),
                     List.of()));
 
-    private record Sample(Message message, Function<WireReader, Message> decoder) {}
+    private final StateCache states = new StateCache();
 
-    private static List<Sample> createSamples() {
-        StateCache states = new StateCache();
+    private record Sample(String hex, Function<WireReader, Message> decoder) {
+        byte[] getBytes() {
+            return HexFormat.of().parseHex(hex);
+        }
+    }
+
+    private List<Sample> createSamples() {
         Stream<Sample> requests = Stream.of(
-                new Sample(new ReplicaRequest.Query(-1, KEY, 100, VALUE.version()), ReplicaRequest.Query::decode),
+                new Sample(ROUND_ID + KEY + "64" + "01" + VERSION, reader -> decodeRequest(RequestKind.QUERY, reader)),
                 new Sample(
-                        new ReplicaRequest.Store(2, KEY, VALUE, 0, true, 9, FeatureLevel.LEVEL_2),
-                        ReplicaRequest.Store::decode),
-                new Sample(
-                        new ReplicaRequest.Store(2, KEY, VALUE, 5, false, 0, FeatureLevel.LEVEL_1),
-                        ReplicaRequest.Store::decodeLevel1),
-                new Sample(
-                        new ReplicaRequest.Store(2, KEY, VALUE, 0, true, 0, FeatureLevel.LEVEL_1),
-                        ReplicaRequest.Store::decodeLevel1),
-                new Sample(new ReplicaRequest.Scan(3, Long.MIN_VALUE, 10), ReplicaRequest.Scan::decode));
+                        ROUND_ID + KEY + VERSION + "00" + "05" + "00" + "00",
+                        reader -> decodeRequest(RequestKind.STORE, reader)),
+                new Sample(ROUND_ID + "8000000000000000" + "0a", reader -> decodeRequest(RequestKind.SCAN, reader)),
+                new Sample("09" + "64" + "02" + (ROUND_ID + KEY + "00" + "00").repeat(2), reader -> {
+                    var batch = new RequestBatch(RequestKind.QUERY);
+                    batch.decode(reader);
+                    return batch;
+                }));
         Stream<Sample> replies = Stream.of(
-                        new ReplyBody.Found(4, 0, VALUE),
-                        new ReplyBody.Found(0, 0, null),
-                        new ReplyBody.Matched(9, 8),
-                        new ReplyBody.TooLarge(1000),
-                        ReplyBody.Status.BELOW_PURGED_ROUND,
-                        new ReplyBody.NotOwner(List.of(new NodeId(8))),
-                        new ReplyBody.Scanned(6, List.of(new KeyedValue(KEY, VALUE).getHeader())))
-                .map(body -> new Sample(
-                        new ReplyMessage(1, states.encodeState(STATE), body, ClusterClock.NO_PEER_TIME),
-                        reader -> ReplyMessage.decode(reader, states)));
+                        "00" + "0400" + "01" + RECORD,
+                        "00" + "0000" + "00",
+                        "04" + "0908",
+                        "05" + "e807",
+                        "06" + VERSION,
+                        "01" + "01",
+                        "03" + "01" + "0000000000000008",
+                        "02" + "0000000000000006" + "01" + KEY + VERSION + "00" + "63")
+                .map(body -> new Sample(ROUND_ID + encodeState() + body, this::decodeReply));
         return Stream.concat(requests, replies).toList();
     }
 
     @Test
-    void decodesWhatItEncodes() {
+    void encodesWhatItDecodes() {
         for (Sample sample : createSamples()) {
-            assertThat(new WireReader(sample.message.toBytes()).read(sample.decoder))
-                    .isEqualTo(sample.message);
+            assertThat(sample.decoder.apply(new WireReader(sample.getBytes())).toBytes())
+                    .isEqualTo(sample.getBytes());
         }
     }
 
     @Test
-    void aReplyCarriesTheTimeOfItsReplica() {
-        StateCache states = new StateCache();
-        ReplyMessage reply = new ReplyMessage(1, states.encodeState(STATE), new ReplyBody.Matched(9, 8), 1L << 40);
+    void aStoreCarriesItsRecordToStorage() {
+        String hex = ROUND_ID + KEY + RECORD + "05" + "01" + "09";
+        var expected = new KeyedValue(
+                new Key(5, new byte[] {'k', '1'}), new VersionedValue(new Version(7, -9), new byte[] {1, 2, 3}, 99));
+        var record = new RecordBuffer();
+        record.setKey(expected.key());
+        record.setRecord(expected.value());
+        var sent = new ReplicaRequest(RequestKind.STORE, record);
+        sent.setRoundId(255);
+        sent.prepareStore(record, 5, true, 9);
+        assertThat(HexFormat.of().formatHex(sent.copy().toBytes())).isEqualTo(hex);
 
-        assertThat(ReplyMessage.decode(new WireReader(reply.toBytes()), states)).isEqualTo(reply);
+        var records = new PackedRecords();
+        decodeRequest(RequestKind.STORE, createReader(hex)).addRecordTo(records);
+        assertThat(records.toList()).containsExactly(expected);
+    }
+
+    @Test
+    void statusesKeepTheirCodes() {
+        assertThat(Stream.of("00", "01", "02", "03", "04")
+                        .map(code -> decodeReply(createReader(ROUND_ID + encodeState() + "01" + code))
+                                .getStatus()))
+                .containsExactly(
+                        ReplyStatus.STORED,
+                        ReplyStatus.BELOW_PURGED_ROUND,
+                        ReplyStatus.STORAGE_FAILED,
+                        ReplyStatus.DEADLINE_PASSED,
+                        ReplyStatus.NOT_RESTORED);
+    }
+
+    @Test
+    void aReplyCarriesTheTimeOfItsReplica() {
+        Reply reply = decodeReply(createReader(ROUND_ID + encodeState() + "04" + "0908" + "e807"));
+        assertThat(List.of(reply.getReplicatedRound(), reply.getPurgedRound(), reply.getTimeMillis()))
+                .containsExactly(9L, 8L, 1000L);
+    }
+
+    @Test
+    void aBatchOfRepliesHasEachStateOnce() {
+        String noState = HexFormat.of().toHexDigits((byte) ReplicaState.NONE.toBytes().length)
+                + HexFormat.of().formatHex(ReplicaState.NONE.toBytes());
+        String hex = "01" + "09" + "00" + "03"
+                + ROUND_ID + "00" + encodeState() + "0100"
+                + ROUND_ID + "01" + noState + "0300"
+                + ROUND_ID + "00" + "0102";
+        List<Object> events = new ArrayList<>();
+        ReplyBatch.decode(createReader(hex), states, new Reply(), new ReplyReceiver() {
+            @Override
+            public void addReply(Reply reply) {
+                events.addAll(List.of(reply.getState().state(), reply.getStatus()));
+            }
+
+            @Override
+            public void finishReplies(RequestKind kind, long acknowledgedPosition) {
+                events.addAll(List.of(kind, acknowledgedPosition));
+            }
+        });
+        assertThat(events)
+                .containsExactly(
+                        STATE,
+                        ReplyStatus.STORED,
+                        ReplicaState.NONE,
+                        ReplyStatus.NOT_OWNER,
+                        STATE,
+                        ReplyStatus.STORAGE_FAILED,
+                        RequestKind.STORE,
+                        9L);
     }
 
     @Test
     void rejectsEveryTruncation() {
         for (Sample sample : createSamples()) {
-            byte[] bytes = sample.message.toBytes();
+            byte[] bytes = sample.getBytes();
             for (int length = 0; length < bytes.length; length++) {
                 WireReader reader = new WireReader(bytes, 0, length);
-                assertThatThrownBy(() -> reader.read(sample.decoder)).isInstanceOf(WireFormatException.class);
+                assertThatThrownBy(() -> sample.decoder.apply(reader)).isInstanceOf(WireFormatException.class);
             }
         }
     }
@@ -98,17 +169,39 @@ class ReplicationCodecTest {
         int rejectedCount = 0;
         for (Sample sample : createSamples()) {
             for (int trial = 0; trial < 3000; trial++) {
-                byte[] bytes = sample.message.toBytes();
+                byte[] bytes = sample.getBytes();
                 random.ints(3, 0, bytes.length).forEach(index -> bytes[index] = (byte) random.nextInt());
                 try {
-                    Message decoded = new WireReader(bytes).read(sample.decoder);
-                    assertThat(new WireReader(decoded.toBytes()).read(sample.decoder))
-                            .isEqualTo(decoded);
+                    byte[] encoded = sample.decoder.apply(new WireReader(bytes)).toBytes();
+                    assertThat(sample.decoder.apply(new WireReader(encoded)).toBytes())
+                            .isEqualTo(encoded);
                 } catch (WireFormatException _) {
                     rejectedCount++;
                 }
             }
         }
         assertThat(rejectedCount).isPositive();
+    }
+
+    private static String encodeState() {
+        var writer = new WireWriter();
+        writer.writeBytes(STATE.toBytes());
+        return HexFormat.of().formatHex(writer.toByteArray());
+    }
+
+    private static WireReader createReader(String hex) {
+        return new WireReader(HexFormat.of().parseHex(hex));
+    }
+
+    private static ReplicaRequest decodeRequest(RequestKind kind, WireReader reader) {
+        var request = new ReplicaRequest(kind, new RecordBuffer());
+        request.decode(reader);
+        return request;
+    }
+
+    private Reply decodeReply(WireReader reader) {
+        var reply = new Reply();
+        reply.decode(reader, states);
+        return reply;
     }
 }

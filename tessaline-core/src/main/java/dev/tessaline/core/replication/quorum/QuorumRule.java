@@ -1,9 +1,9 @@
-package dev.tessaline.core.replication;
+package dev.tessaline.core.replication.quorum;
 
 import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.core.ownership.descriptor.ProcessRef;
 import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
-import dev.tessaline.core.replication.protocol.ReplyBody;
+import dev.tessaline.core.replication.protocol.ReplyStatus;
 import dev.tessaline.core.ring.NodeId;
 import java.util.List;
 import java.util.function.Predicate;
@@ -16,11 +16,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Any two quorums share a rack. Each change of a rack's owner is first recorded by the owners of the other racks, so
  * a reply from a replaced owner, or one that predates a handoff, is contradicted by the other reply of its pair.
  */
-final class QuorumRule {
+public final class QuorumRule {
     private QuorumRule() {}
 
     /** Consistent replies from the voting owners of two racks. */
-    record OwnerPair(ReplicaReply first, ReplicaReply second) {
+    public record OwnerPair(ReplicaReply first, ReplicaReply second) {
         /** Returns whether a handoff is under way, in which case an owner's copy alone does not make its rack store it. */
         boolean hasPendingNode() {
             return first.getEntry().pending() != null || second.getEntry().pending() != null;
@@ -28,12 +28,12 @@ final class QuorumRule {
     }
 
     /** Returns a quorum for a query, or null if there is none. */
-    static @Nullable OwnerPair findQueryQuorum(List<ReplicaReply> replies) {
+    public static @Nullable OwnerPair findQueryQuorum(List<ReplicaReply> replies) {
         return findOwnerPair(replies, false);
     }
 
     /** Returns whether two racks with consistent owners store the version. This suffices for a read's write-back. */
-    static boolean hasStoreQuorum(List<ReplicaReply> replies) {
+    public static boolean hasStoreQuorum(List<ReplicaReply> replies) {
         return findOwnerPair(replies, true) != null;
     }
 
@@ -42,7 +42,7 @@ final class QuorumRule {
      * client's write needs besides {@link #hasStoreQuorum}. A pending node that {@linkplain ReplicaReply#refusesHandoff is not receiving}, or
      * for which {@code isDeparted} holds, is not counted as a replica.
      */
-    static boolean hasNodeMajority(List<ReplicaReply> replies, Predicate<NodeId> isDeparted) {
+    public static boolean hasNodeMajority(List<ReplicaReply> replies, Predicate<NodeId> isDeparted) {
         int replicaCount = 0;
         int holderCount = 0;
         for (Entry entry : mergeDescriptors(replies).entries()) {
@@ -97,11 +97,11 @@ final class QuorumRule {
             return true;
         }
         ReplicaReply reply = findReply(replies, pending.node());
-        return reply != null && reply.body().isSuccess() && reply.getEntry().equals(owner.getEntry());
+        return reply != null && reply.status().isSuccess() && reply.getEntry().equals(owner.getEntry());
     }
 
     private static boolean isSuccess(@Nullable ReplicaReply reply) {
-        return reply != null && reply.body().isSuccess();
+        return reply != null && reply.status().isSuccess();
     }
 
     private static @Nullable ReplicaReply findReply(List<ReplicaReply> replies, NodeId node) {
@@ -117,7 +117,7 @@ final class QuorumRule {
     static boolean isAwaitingRestore(List<ReplicaReply> replies) {
         int rackMask = 0;
         for (ReplicaReply reply : replies) {
-            if (reply.body() == ReplyBody.Status.NOT_RESTORED) {
+            if (reply.status() == ReplyStatus.NOT_RESTORED) {
                 rackMask |= 1 << reply.rack();
             }
         }

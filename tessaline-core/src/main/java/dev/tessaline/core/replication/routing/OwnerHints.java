@@ -1,4 +1,4 @@
-package dev.tessaline.core.replication;
+package dev.tessaline.core.replication.routing;
 
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.TokenMap;

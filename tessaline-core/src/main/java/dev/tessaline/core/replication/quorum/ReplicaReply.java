@@ -1,15 +1,22 @@
-package dev.tessaline.core.replication;
+package dev.tessaline.core.replication.quorum;
 
 import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.core.ownership.descriptor.ProcessRef;
 import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
-import dev.tessaline.core.replication.protocol.ReplyBody;
+import dev.tessaline.core.replication.protocol.ReplyStatus;
 import dev.tessaline.core.ring.NodeId;
 
-/** A reply, attributed to the process that sent it. */
-record ReplicaReply(NodeId node, long processId, int rack, ReplicaState state, ReplyBody body) {
-    RangeDescriptor getDescriptor() {
+/** What the quorum rule needs of a reply, attributed to the process that sent it. Only the result of a query has purge bounds. */
+public record ReplicaReply(
+        NodeId node,
+        long processId,
+        int rack,
+        ReplicaState state,
+        ReplyStatus status,
+        long replicatedRound,
+        long purgedRound) {
+    public RangeDescriptor getDescriptor() {
         return state.descriptor();
     }
 
@@ -21,7 +28,7 @@ record ReplicaReply(NodeId node, long processId, int rack, ReplicaState state, R
     /** Returns whether the voting owner of {@code rack} executed the request, and knew of no claim against its entry. */
     boolean isVote() {
         return state.voting()
-                && body.isSuccess()
+                && status.isSuccess()
                 && getEntry().owner().equals(node)
                 && !getDescriptor().isFenced(rack);
     }
@@ -32,7 +39,7 @@ record ReplicaReply(NodeId node, long processId, int rack, ReplicaState state, R
      */
     boolean refusesHandoff(Entry entry) {
         ProcessRef pending = entry.pending();
-        return body instanceof ReplyBody.NotOwner
+        return status == ReplyStatus.NOT_OWNER
                 && pending != null
                 && (pending.processId() == processId || getEntry().equals(entry));
     }
@@ -43,8 +50,6 @@ record ReplicaReply(NodeId node, long processId, int rack, ReplicaState state, R
 
     /** Returns whether this reply may hold a value whose tombstone the sender of {@code other} has since erased. */
     private boolean predatesPurgeOf(ReplicaReply other) {
-        return body instanceof ReplyBody.Found found
-                && other.body instanceof ReplyBody.Found otherFound
-                && found.replicatedRound() < otherFound.purgedRound();
+        return status.isQueryResult() && replicatedRound < other.purgedRound;
     }
 }

@@ -1,0 +1,70 @@
+package dev.tessaline.core.replication;
+
+import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.VersionedValue;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A request that reports to a {@link ClientCall}, for callers that can afford an allocation. */
+final class CallRequest<T extends @Nullable Object> extends KeyRequest {
+    private final ClientCall<T> call;
+    private Function<KeyRequest, T> result;
+
+    /** Creates a request whose operation calls {@link #setResult}. */
+    CallRequest(Key key, ClientCall<T> call) {
+        this(key, call, _ -> {
+            throw new IllegalStateException("the operation has set no result");
+        });
+    }
+
+    private CallRequest(Key key, ClientCall<T> call, Function<KeyRequest, T> result) {
+        this.call = call;
+        this.result = result;
+        getRecord().setKey(key);
+        setDeadlineNanos(call.getDeadlineNanos());
+    }
+
+    static KeyRequest createGet(Key key, ClientCall<@Nullable VersionedValue> call) {
+        return new CallRequest<@Nullable VersionedValue>(
+                key, call, request -> request.getRecord().toRecord());
+    }
+
+    static CallRequest<WriteResult> createWrite(Key key, ClientCall<WriteResult> call) {
+        return new CallRequest<>(
+                key, call, request -> new WriteResult(request.getRecord().getVersion(), request.keyExisted));
+    }
+
+    void prepareReport(EventTimeWrite report) {
+        prepareSetNewer(
+                report.eventTimeMillis(),
+                report.expiry().millis(),
+                report.expiry().relative());
+        getRecord().shareValue(report.value());
+    }
+
+    void setResult(T value) {
+        result = _ -> value;
+    }
+
+    @Override
+    public int getMaxReadBytes() {
+        return call.getMaxReadBytes();
+    }
+
+    @Override
+    public void reserveReadBytes(int valueBytes, Completion completion) {
+        call.reserveReadBytes(valueBytes, completion);
+    }
+
+    @Override
+    public void onSuccess(boolean existed) {
+        keyExisted = existed;
+        call.onSuccess(result.apply(this));
+    }
+
+    @Override
+    public void onFailure(RequestException cause) {
+        call.onFailure(cause);
+    }
+}

@@ -1,0 +1,136 @@
+package dev.tessaline.core.replication;
+
+import dev.tessaline.core.ownership.descriptor.PublishedRanges;
+import dev.tessaline.core.replication.protocol.ReplicaRequest;
+import dev.tessaline.core.replication.protocol.ReplyReceiver;
+import dev.tessaline.core.replication.protocol.ReplyStatus;
+import dev.tessaline.core.replication.protocol.RequestBatch;
+import dev.tessaline.core.replication.protocol.RequestKind;
+import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.store.RecordBuffer;
+import dev.tessaline.core.store.RecordStore;
+import org.jspecify.annotations.Nullable;
+
+/** The replica's side of queries. It reads only a record's header unless the coordinator needs the value. Confined to one data loop. */
+final class QueryServer {
+    private final PublishedRanges ranges;
+    private final PurgeFence purgeFence;
+    private final LoadFence loadFence;
+    private final RecordStore store;
+    private final ReplyBuilder replies;
+    private final ReplyBuilder.Attempt reusedAttempt = new ReplyBuilder.Attempt();
+    private final long[] tokens = new long[RequestBatch.MAX_REQUEST_COUNT];
+
+    QueryServer(ReplicationContext context, RecordStore store, ReplyBuilder replies) {
+        this.ranges = context.ranges();
+        this.purgeFence = context.purgeFence();
+        this.loadFence = context.loadFence();
+        this.store = store;
+        this.replies = replies;
+    }
+
+    void serveBatch(RequestBatch batch, long deadlineNanos, ReplyReceiver receiver) {
+        int count = batch.getCount();
+        for (int index = 0; index < count; index++) {
+            tokens[index] = batch.getRequest(index).getToken();
+        }
+        store.prefetch(tokens, count);
+        for (int index = 0; index < count; index++) {
+            ReplicaRequest query = batch.getRequest(index);
+            reusedAttempt.begin(query, ranges);
+            ReplyStatus status = findRefusal(reusedAttempt);
+            if (status == null) {
+                status = readFromMemory(query);
+            }
+            if (status == ReplyStatus.DEFERRED) {
+                status = readFromDisk(query.copy(), deadlineNanos, receiver);
+            }
+            replies.addReply(reusedAttempt, status, receiver);
+        }
+        receiver.finishReplies(RequestKind.QUERY, batch.getEndPosition());
+    }
+
+    private @Nullable ReplyStatus findRefusal(ReplyBuilder.Attempt attempt) {
+        if (!attempt.state.acceptsQueries()) {
+            return ReplyStatus.NOT_OWNER;
+        }
+        // A write needs the loaded record too, or its version could be the lower one.
+        return loadFence.refusesRead(attempt.token) ? ReplyStatus.NOT_RESTORED : null;
+    }
+
+    private ReplyStatus readFromMemory(ReplicaRequest query) {
+        long replicatedRound = purgeFence.getReplicatedRound(query.getToken());
+        RecordBuffer found = replies.getReply().getRecord();
+        found.copyKey(query.getRecord());
+        boolean complete = store.tryRead(found, getFirstReadBytes(query))
+                && (!needsSecondRead(query, found) || store.tryRead(found, query.getMaxValueBytes()));
+        return complete ? selectStatus(query, found, replicatedRound) : ReplyStatus.DEFERRED;
+    }
+
+    /** Starts the query again as an attempt of its own, and returns the status for the batch's reply. */
+    private ReplyStatus readFromDisk(ReplicaRequest query, long deadlineNanos, ReplyReceiver receiver) {
+        var read = new DiskRead(query, deadlineNanos, receiver);
+        if (findRefusal(read) != null) {
+            return ReplyStatus.STATE_CHANGED;
+        }
+        store.read(query.getRecord(), getFirstReadBytes(query), deadlineNanos, read);
+        return ReplyStatus.DEFERRED;
+    }
+
+    private static int getFirstReadBytes(ReplicaRequest query) {
+        return query.isVersionKnown() ? 0 : query.getMaxValueBytes();
+    }
+
+    private static boolean needsSecondRead(ReplicaRequest query, RecordBuffer header) {
+        return query.isVersionKnown() && header.hasValue() && !query.matchesKnownVersion(header);
+    }
+
+    /** Like the range state, the replicated round in a reply is the one that held while the record was read. */
+    private ReplyStatus selectStatus(ReplicaRequest query, RecordBuffer found, long replicatedRound) {
+        replies.getReply().setPurgeBounds(replicatedRound, purgeFence.getPurgedRound(query.getToken()));
+        if (replicatedRound != purgeFence.getReplicatedRound(query.getToken())) {
+            return ReplyStatus.STATE_CHANGED;
+        }
+        if (query.getMaxValueBytes() == 0 || !found.hasValue()) {
+            return ReplyStatus.FOUND;
+        }
+        if (query.matchesKnownVersion(found)) {
+            return ReplyStatus.MATCHED;
+        }
+        return found.getValueLength() > query.getMaxValueBytes() ? ReplyStatus.TOO_LARGE : ReplyStatus.FOUND;
+    }
+
+    private final class DiskRead extends ReplyBuilder.Attempt implements Completion {
+        private final ReplicaRequest query;
+        private final long deadlineNanos;
+        private final ReplyReceiver receiver;
+        private final long replicatedRound;
+        private boolean valueRequested;
+
+        DiskRead(ReplicaRequest query, long deadlineNanos, ReplyReceiver receiver) {
+            this.query = query;
+            this.deadlineNanos = deadlineNanos;
+            this.receiver = receiver;
+            begin(query, ranges);
+            replicatedRound = purgeFence.getReplicatedRound(token);
+        }
+
+        @Override
+        public void onComplete(@Nullable Exception failure) {
+            RecordBuffer found = query.getRecord();
+            if (failure == null && !valueRequested && needsSecondRead(query, found)) {
+                valueRequested = true;
+                store.read(found, query.getMaxValueBytes(), deadlineNanos, this);
+                return;
+            }
+            if (failure == null) {
+                replies.getReply().getRecord().copyRecord(found);
+            }
+            replies.addReply(
+                    this,
+                    failure == null ? selectStatus(query, found, replicatedRound) : replies.countStorageFailure(),
+                    receiver);
+            receiver.finishReplies(RequestKind.QUERY, ReplyReceiver.NO_POSITION);
+        }
+    }
+}

@@ -1,0 +1,17 @@
+package dev.tessaline.core.replication;
+
+import dev.tessaline.core.messaging.LocalProcess;
+import dev.tessaline.core.ownership.descriptor.PublishedRanges;
+import dev.tessaline.core.ring.ClusterView;
+import dev.tessaline.core.time.ClusterClock;
+
+/** The thread-safe parts of a node that the coordinators and replicas of all its data loops share. */
+public record ReplicationContext(
+        ReplicationSettings settings,
+        LocalProcess localProcess,
+        ClusterView cluster,
+        ClusterClock clusterClock,
+        PublishedRanges ranges,
+        PurgeFence purgeFence,
+        LoadFence loadFence,
+        RequestHealth health) {}

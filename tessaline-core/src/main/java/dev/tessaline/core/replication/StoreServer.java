@@ -1,0 +1,211 @@
+package dev.tessaline.core.replication;
+
+import dev.tessaline.core.ownership.descriptor.ReplicaState;
+import dev.tessaline.core.replication.protocol.ReplicaRequest;
+import dev.tessaline.core.replication.protocol.ReplyReceiver;
+import dev.tessaline.core.replication.protocol.ReplyStatus;
+import dev.tessaline.core.replication.protocol.RequestBatch;
+import dev.tessaline.core.replication.protocol.RequestKind;
+import dev.tessaline.core.runtime.Clock;
+import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.store.PackedRecords;
+import dev.tessaline.core.store.RecordBuffer;
+import dev.tessaline.core.store.RecordStore;
+import dev.tessaline.core.time.ClusterClock;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replica's side of stores. A batch is one request to storage, which is made in the task that checks the range states and
+ * fences, so {@link dev.tessaline.core.store.DataPlaneBarrier} waits for every store that passed them. Confined to one data loop.
+ */
+final class StoreServer {
+    private static final int MAX_SPARE_BYTES = 4 << 20;
+
+    private final ReplicationContext context;
+    private final Clock clock;
+    private final RecordStore store;
+    private final ReplyBuilder replies;
+    private final ArrayDeque<Commit> spareCommits = new ArrayDeque<>();
+    private final long[] tokens = new long[RequestBatch.MAX_REQUEST_COUNT];
+    private int spareBytes;
+
+    /** One store of a batch. */
+    private static final class StoreAttempt extends ReplyBuilder.Attempt {
+        /** The key and header, if the reply depends on the replica's record. */
+        private final RecordBuffer received = new RecordBuffer();
+
+        /** STORED if the record is written; otherwise the refusal. */
+        private ReplyStatus status = ReplyStatus.STORED;
+
+        private boolean newReport;
+
+        /** The reply to a new report names a later record. A store below the purged round needs no write if the replica has it. */
+        boolean needsPresentRecord() {
+            return status == ReplyStatus.BELOW_PURGED_ROUND || (newReport && status == ReplyStatus.STORED);
+        }
+
+        ReplyStatus selectStatus(RecordBuffer present) {
+            // A record that a client may get must keep its report history, whereas a superseded new report is just
+            // ignored.
+            if (status == ReplyStatus.BELOW_PURGED_ROUND
+                    && (newReport ? received.supersedes(present) : received.changes(present))) {
+                return status;
+            }
+            return newReport && !present.isAbsent() && present.getVersion().compareTo(received.getVersion()) > 0
+                    ? ReplyStatus.SUPERSEDED
+                    : ReplyStatus.STORED;
+        }
+    }
+
+    StoreServer(ReplicationContext context, Clock clock, RecordStore store, ReplyBuilder replies) {
+        this.context = context;
+        this.clock = clock;
+        this.store = store;
+        this.replies = replies;
+    }
+
+    void serveBatch(RequestBatch batch, long nowNanos, ReplyReceiver receiver) {
+        Commit commit = spareCommits.poll();
+        if (commit == null) {
+            commit = new Commit();
+        } else {
+            spareBytes -= commit.records.getCapacityBytes();
+        }
+        commit.start(batch, nowNanos, receiver);
+    }
+
+    /** One batch on its way through storage. Reusable. */
+    private final class Commit implements Completion {
+        private final PackedRecords records = new PackedRecords();
+        private final List<StoreAttempt> attempts = new ArrayList<>();
+        private @Nullable ReplyReceiver receiver;
+        private int count;
+        private long endPosition;
+        private long startNanos;
+        private long deadlineNanos;
+        private long advertisedTimeMillis;
+
+        void start(RequestBatch batch, long nowNanos, ReplyReceiver newReceiver) {
+            receiver = newReceiver;
+            count = batch.getCount();
+            endPosition = batch.getEndPosition();
+            startNanos = nowNanos;
+            deadlineNanos = nowNanos + batch.getTimeoutNanos();
+            advertisedTimeMillis = ClusterClock.NO_PEER_TIME;
+            for (int index = 0; index < count; index++) {
+                if (index == attempts.size()) {
+                    attempts.add(new StoreAttempt());
+                }
+                addStore(batch.getRequest(index), attempts.get(index));
+            }
+            // Also without records, so that batches are acknowledged in order.
+            store.write(records, deadlineNanos, this);
+        }
+
+        private void addStore(ReplicaRequest request, StoreAttempt attempt) {
+            RecordBuffer record = request.getRecord();
+            attempt.begin(request, context.ranges());
+            attempt.newReport = request.isNewReport();
+            attempt.status = admitStore(request, attempt.state);
+            if (attempt.status == ReplyStatus.STORED) {
+                request.addRecordTo(records);
+            }
+            if (attempt.needsPresentRecord()) {
+                attempt.received.copyKey(record);
+                attempt.received.setHeader(
+                        record.getTimestampMicros(),
+                        record.getWriteId(),
+                        record.getExpiresAtMillis(),
+                        record.getValueLength());
+            }
+        }
+
+        private ReplyStatus admitStore(ReplicaRequest request, ReplicaState state) {
+            long timestampMicros = request.getRecord().getTimestampMicros();
+            if (!state.acceptsStores()) {
+                return ReplyStatus.NOT_OWNER;
+            }
+            if (context.loadFence().refusesWrite(request.getToken(), timestampMicros)) {
+                return ReplyStatus.STORAGE_FAILED;
+            }
+            if (request.getDeadlineMillis() != ReplicaRequest.NO_DEADLINE
+                    && request.getDeadlineMillis() < getAdvertisedTimeMillis()) {
+                return ReplyStatus.DEADLINE_PASSED;
+            }
+            long purgedRound = context.purgeFence().getPurgedRound(request.getToken());
+            return timestampMicros > purgedRound || request.getSourceReplicatedRound() >= purgedRound
+                    ? ReplyStatus.STORED
+                    : ReplyStatus.BELOW_PURGED_ROUND;
+        }
+
+        private long getAdvertisedTimeMillis() {
+            if (advertisedTimeMillis == ClusterClock.NO_PEER_TIME) {
+                advertisedTimeMillis = context.clusterClock().getAdvertisedTimeMillis();
+            }
+            return advertisedTimeMillis;
+        }
+
+        @Override
+        public void onComplete(@Nullable Exception failure) {
+            ReplyReceiver destination = Objects.requireNonNull(receiver);
+            context.health()
+                    .addEvents(
+                            RequestHealth.Stage.LOCAL_STORE,
+                            records.getCount(),
+                            records.getCount() * (clock.getTimeNanos() - startNanos));
+            prefetchPresentRecords();
+            for (int index = 0; index < count; index++) {
+                StoreAttempt attempt = attempts.get(index);
+                ReplyStatus status = attempt.status;
+                if (failure != null && status == ReplyStatus.STORED) {
+                    status = replies.countStorageFailure();
+                } else if (attempt.needsPresentRecord()) {
+                    status = compareWithPresentRecord(index, destination);
+                }
+                replies.addReply(attempt, status, destination);
+            }
+            destination.finishReplies(RequestKind.STORE, endPosition);
+            receiver = null;
+            records.clear();
+            if (spareBytes + records.getCapacityBytes() <= MAX_SPARE_BYTES) {
+                spareBytes += records.getCapacityBytes();
+                spareCommits.push(this);
+            }
+        }
+
+        private void prefetchPresentRecords() {
+            int tokenCount = 0;
+            for (int index = 0; index < count; index++) {
+                if (attempts.get(index).needsPresentRecord()) {
+                    tokens[tokenCount++] = attempts.get(index).token;
+                }
+            }
+            store.prefetch(tokens, tokenCount);
+        }
+
+        private ReplyStatus compareWithPresentRecord(int index, ReplyReceiver destination) {
+            StoreAttempt attempt = attempts.get(index);
+            RecordBuffer present = replies.getReply().getRecord();
+            present.copyKey(attempt.received);
+            if (store.tryRead(present, 0)) {
+                return attempt.selectStatus(present);
+            }
+            attempts.set(index, new StoreAttempt());
+            var header = new RecordBuffer();
+            header.copyKey(attempt.received);
+            store.read(header, 0, deadlineNanos, failure -> {
+                present.copyRecord(header);
+                replies.addReply(
+                        attempt,
+                        failure == null ? attempt.selectStatus(present) : replies.countStorageFailure(),
+                        destination);
+                destination.finishReplies(RequestKind.STORE, ReplyReceiver.NO_POSITION);
+            });
+            return ReplyStatus.DEFERRED;
+        }
+    }
+}

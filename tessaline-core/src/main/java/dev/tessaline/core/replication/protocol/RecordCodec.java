@@ -1,0 +1,67 @@
+package dev.tessaline.core.replication.protocol;
+
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.RecordBuffer;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.core.wire.WireWriter;
+
+/**
+ * Encodes a {@link RecordBuffer} without allocating.
+ *
+ * <pre>
+ * key     token:8 length:varint bytes
+ * record  timestampMicros:8 writeId:8 valueLength+1:varint (value expiresAtMillis:varint)?, where 0 is a tombstone
+ * </pre>
+ */
+final class RecordCodec {
+    private RecordCodec() {}
+
+    static void writeKey(WireWriter writer, RecordBuffer record) {
+        writer.writeLong(record.getToken());
+        writer.writeVarInt(record.getKeyLength());
+        writer.writeRaw(record.getKeyBytes(), 0, record.getKeyLength());
+    }
+
+    static void readKey(WireReader reader, RecordBuffer record) {
+        long token = reader.readLong();
+        int length = reader.readVarInt(Key.MAX_BYTES);
+        record.setKey(token, reader.getBuffer(), reader.skip(length), length);
+    }
+
+    /** A value that is not loaded is written as empty. */
+    static void writeRecord(WireWriter writer, RecordBuffer record) {
+        writer.writeLong(record.getTimestampMicros());
+        writer.writeLong(record.getWriteId());
+        if (record.hasValue()) {
+            int length = record.isValueLoaded() ? record.getValueLength() : 0;
+            writer.writeVarInt(length + 1);
+            writer.writeRaw(record.getValueBytes(), 0, length);
+            writer.writeVarLong(record.getExpiresAtMillis());
+        } else {
+            writer.writeVarInt(0);
+        }
+    }
+
+    /** Reads a record without loading its value, and returns the offset of that in the reader's buffer. */
+    static int readHeader(WireReader reader, RecordBuffer record) {
+        long timestampMicros = reader.readLong();
+        long writeId = reader.readLong();
+        int length = reader.readVarInt(VersionedValue.MAX_VALUE_BYTES + 1) - 1;
+        if (length < 0) {
+            record.setHeader(timestampMicros, writeId, VersionedValue.NO_EXPIRY, RecordBuffer.TOMBSTONE);
+            return 0;
+        }
+        int offset = reader.skip(length);
+        record.setHeader(timestampMicros, writeId, reader.readVarLong(), length);
+        return offset;
+    }
+
+    static void readRecord(WireReader reader, RecordBuffer record) {
+        int offset = readHeader(reader, record);
+        if (record.hasValue()) {
+            int length = record.getValueLength();
+            System.arraycopy(reader.getBuffer(), offset, record.prepareValue(length), 0, length);
+        }
+    }
+}

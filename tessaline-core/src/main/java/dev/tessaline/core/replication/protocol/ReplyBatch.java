@@ -1,0 +1,96 @@
+package dev.tessaline.core.replication.protocol;
+
+import dev.tessaline.core.messaging.Message;
+import dev.tessaline.core.messaging.Sender;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.core.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Reusable, encoded replies to one coordinator. A state is written at its first use and referred to by its index afterwards.
+ * Since feature level 3. Confined to one data loop.
+ *
+ * <pre>
+ * isStore:1 acknowledgedPosition:varint timeMillis:varint count:varint
+ * (roundId:8 stateIndex:varint (stateLength:varint state)? body)*
+ * </pre>
+ */
+public final class ReplyBatch implements Message {
+    public static final int TYPE = 87;
+
+    private static final int MAX_RETAINED_BYTES = 2 << 20;
+
+    private final List<StateCache.EncodedState> states = new ArrayList<>();
+    private WireWriter replies = new WireWriter();
+    private int count;
+    private boolean store;
+    private long acknowledgedPosition;
+    private long timeMillis;
+
+    @SuppressWarnings("ReferenceEquality") // Equal states are mostly one instance, and a repetition costs only bytes.
+    public void addReply(Reply reply) {
+        int stateIndex = 0;
+        while (stateIndex < states.size() && states.get(stateIndex) != reply.getState()) {
+            stateIndex++;
+        }
+        replies.writeLong(reply.getRoundId());
+        replies.writeVarInt(stateIndex);
+        if (stateIndex == states.size()) {
+            states.add(reply.getState());
+            replies.writeBytes(reply.getState().bytes());
+        }
+        reply.encodeBody(replies);
+        count++;
+    }
+
+    public int getSizeBytes() {
+        return replies.size();
+    }
+
+    /** Sends the replies that were added, and removes them. See {@link ReplyReceiver#finishReplies} for the parameters. */
+    public void sendTo(Sender coordinator, RequestKind kind, long position, long advertisedTimeMillis) {
+        store = kind == RequestKind.STORE;
+        acknowledgedPosition = position;
+        timeMillis = advertisedTimeMillis;
+        coordinator.reply(this);
+        states.clear();
+        count = 0;
+        replies.truncate(0);
+        if (replies.getBuffer().length > MAX_RETAINED_BYTES) {
+            replies = new WireWriter();
+        }
+    }
+
+    @Override
+    public int getType() {
+        return TYPE;
+    }
+
+    @Override
+    public void encode(WireWriter writer) {
+        writer.writeBoolean(store);
+        writer.writeVarLong(acknowledgedPosition);
+        writer.writeVarLong(timeMillis);
+        writer.writeVarInt(count);
+        writer.writeRaw(replies.getBuffer(), 0, replies.size());
+    }
+
+    /** Decodes each reply of the message in {@code reader} into {@code reply}, and passes it to {@code receiver}. */
+    public static void decode(WireReader reader, StateCache cache, Reply reply, ReplyReceiver receiver) {
+        RequestKind kind = reader.readBoolean() ? RequestKind.STORE : RequestKind.QUERY;
+        long position = reader.readVarLong();
+        reply.setTimeMillis(reader.readVarLong());
+        List<StateCache.EncodedState> states = new ArrayList<>();
+        for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
+            long roundId = reader.readLong();
+            int stateIndex = reader.readVarInt(states.size());
+            if (stateIndex == states.size()) {
+                states.add(cache.decodeState(reader));
+            }
+            reply.decodeBody(roundId, states.get(stateIndex), reader);
+            receiver.addReply(reply);
+        }
+        receiver.finishReplies(kind, position);
+    }
+}

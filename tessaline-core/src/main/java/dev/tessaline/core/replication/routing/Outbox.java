@@ -1,0 +1,149 @@
+package dev.tessaline.core.replication.routing;
+
+import dev.tessaline.core.messaging.Lane;
+import dev.tessaline.core.messaging.Transport;
+import dev.tessaline.core.replication.protocol.ReplicaRequest;
+import dev.tessaline.core.replication.protocol.RequestBatch;
+import dev.tessaline.core.replication.protocol.RequestKind;
+import dev.tessaline.core.runtime.Clock;
+import dev.tessaline.core.runtime.Environment;
+import dev.tessaline.core.runtime.EventLoop;
+import dev.tessaline.core.runtime.Metrics;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+
+/**
+ * Sends the requests of one data loop at the end of each turn, as one batch per {@link RequestQueue}, and reads the clock once per
+ * turn for all of them. Its timer runs only while a queue is busy. Confined to the loop.
+ */
+public final class Outbox {
+    private static final Duration TIMER_INTERVAL = Duration.ofNanos(RequestQueue.PROBE_INTERVAL_NANOS / 4);
+    private static final long MAX_BACKLOG_BYTES = 16 << 20;
+
+    private final EventLoop loop;
+    private final Clock clock;
+    private final Transport transport;
+    private final Consumer<RequestBatch> localReplica;
+    private final Runnable turnEnd = this::finishTurn;
+    private final Metrics.Counter sentBatches;
+    private final Metrics.Counter sentRequests;
+    private final Metrics.Counter droppedStores;
+    private final RequestBatch queryBatch = new RequestBatch(RequestKind.QUERY);
+    private final RequestBatch storeBatch = new RequestBatch(RequestKind.STORE);
+    private final ArrayDeque<RequestQueue> unflushedQueues = new ArrayDeque<>();
+    private final ArrayDeque<RequestQueue> monitoredQueues = new ArrayDeque<>();
+    private long nowNanos;
+    private long backlogBytes;
+    private boolean turnOpen;
+    private boolean timerScheduled;
+
+    /** {@code localReplica} serves the batches for this node. */
+    public Outbox(Environment environment, Transport transport, Consumer<RequestBatch> localReplica) {
+        this.loop = environment.loop();
+        this.clock = environment.clock();
+        this.transport = transport;
+        this.localReplica = localReplica;
+        Metrics metrics = environment.metrics();
+        sentBatches = metrics.registerCounter("coordinator_batches", "Batches of queries or stores sent to peers.");
+        sentRequests = metrics.registerCounter("coordinator_batched_requests", "Queries and stores in those batches.");
+        droppedStores = metrics.registerCounter(
+                "coordinator_dropped_stores", "Acknowledged stores that a slow or dead replica was left to repair.");
+    }
+
+    /** Returns the monotonic time at its first use in this turn, or at the last {@link #updateTime}. */
+    public long getTimeNanos() {
+        return turnOpen ? nowNanos : updateTime();
+    }
+
+    public long updateTime() {
+        if (!turnOpen) {
+            turnOpen = true;
+            loop.execute(turnEnd);
+        }
+        nowNanos = clock.getTimeNanos();
+        return nowNanos;
+    }
+
+    /** Sends {@code request} as a message by itself, outside any window. */
+    public void sendRequest(Peer remotePeer, ReplicaRequest request) {
+        transport.send(Lane.DATA, remotePeer.getMember().address(), request);
+    }
+
+    void scheduleFlush(RequestQueue queue) {
+        if (!queue.flushScheduled) {
+            queue.flushScheduled = true;
+            var _ = getTimeNanos();
+            // The replies of the local replica add queries for the others, which should join their batches.
+            if (queue.isLocal()) {
+                unflushedQueues.addFirst(queue);
+            } else {
+                unflushedQueues.addLast(queue);
+            }
+        }
+    }
+
+    RequestBatch getEmptyBatch(RequestKind kind) {
+        return kind == RequestKind.STORE ? storeBatch : queryBatch;
+    }
+
+    void sendBatch(Peer peer, RequestBatch batch) {
+        if (peer.isLocal()) {
+            localReplica.accept(batch);
+        } else {
+            transport.send(Lane.DATA, peer.getMember().address(), batch);
+            sentBatches.increment();
+            sentRequests.add(batch.getCount());
+        }
+        batch.clear();
+    }
+
+    /** A queue with {@code queueBytes} of backlog may hold as much as is still free, so no replica takes all of it. */
+    boolean tryReserveBacklog(long queueBytes, int sizeBytes) {
+        if (queueBytes >= MAX_BACKLOG_BYTES - backlogBytes) {
+            countDroppedStore();
+            return false;
+        }
+        backlogBytes += sizeBytes;
+        return true;
+    }
+
+    void countDroppedStore() {
+        droppedStores.increment();
+    }
+
+    void releaseBacklog(int sizeBytes) {
+        backlogBytes -= sizeBytes;
+    }
+
+    void monitorQueue(RequestQueue queue) {
+        if (!queue.monitored) {
+            queue.monitored = true;
+            monitoredQueues.add(queue);
+        }
+        if (!timerScheduled) {
+            timerScheduled = true;
+            loop.schedule(TIMER_INTERVAL, this::checkQueues);
+        }
+    }
+
+    private void checkQueues() {
+        timerScheduled = false;
+        long timeNanos = updateTime();
+        for (int remainingCount = monitoredQueues.size(); remainingCount > 0; remainingCount--) {
+            RequestQueue queue = monitoredQueues.remove();
+            queue.monitored = false;
+            if (queue.handleTimer(timeNanos)) {
+                monitorQueue(queue);
+            }
+        }
+    }
+
+    private void finishTurn() {
+        for (RequestQueue queue = unflushedQueues.poll(); queue != null; queue = unflushedQueues.poll()) {
+            queue.flushScheduled = false;
+            queue.flush();
+        }
+        turnOpen = false;
+    }
+}

@@ -1,0 +1,228 @@
+package dev.tessaline.core.replication.routing;
+
+import dev.tessaline.core.replication.protocol.ReplicaRequest;
+import dev.tessaline.core.replication.protocol.RequestBatch;
+import dev.tessaline.core.replication.protocol.RequestKind;
+import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The queries or the stores that one data loop has for one replica. Confined to that loop.
+ *
+ * <p>At most {@link #WINDOW_BATCH_COUNT} batches are unacknowledged. Meanwhile requests accumulate, so a slow link or host gets
+ * fewer and larger batches. An entry only refers to the request of its round, and is cancelled when that ends, so nothing is sent
+ * that nobody awaits. The exception is a store that has reached its quorum: a bounded backlog keeps a copy, and leaves the
+ * rest to repair.
+ *
+ * <p>Each entry has a position. A replica answers batches in order, so a request without a reply below an acknowledged position
+ * was lost. A silent replica gets empty batches as probes, and no request is sent twice only because it is slow.
+ */
+public final class RequestQueue {
+    static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+
+    private static final int WINDOW_BATCH_COUNT = 4;
+    private static final int MAX_BATCH_BYTES = 192 << 10;
+    private static final long MAX_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+
+    /** Bounds the time for which a store that needs this replica waits behind those that do not. */
+    private static final long MAX_BACKLOG_NANOS = Duration.ofMillis(250).toNanos();
+
+    private static final int MAX_DELAYED_COUNT = 128;
+    private static final int INITIAL_CAPACITY = 16;
+
+    private final Outbox outbox;
+    private final Peer peer;
+    private final RequestKind kind;
+
+    /** The end positions of the last batches, indexed by their count. */
+    private final long[] batchEndPositions = new long[WINDOW_BATCH_COUNT];
+
+    /** A circular array of the entries from {@code headPosition} to {@code tailPosition}; cancelled ones are null. */
+    private @Nullable ReplicaRequest[] entries = new ReplicaRequest[INITIAL_CAPACITY];
+
+    /** For each entry of the backlog, when it is dropped; otherwise 0. */
+    private long[] dropTimesNanos = new long[INITIAL_CAPACITY];
+
+    private long headPosition;
+    private long tailPosition;
+
+    /** The entries from this position on may wait for a larger batch. */
+    private long duePosition;
+
+    private long sentPosition;
+    private long acknowledgedPosition;
+    private int oldestBatchIndex;
+    private long backlogBytes;
+    private long deadlineNanos;
+    private long lastSendNanos;
+    private long lastProgressNanos;
+
+    /** Whether the outbox has this queue in its list to flush, and in its list to check on its timer. */
+    boolean flushScheduled;
+
+    boolean monitored;
+
+    RequestQueue(Outbox outbox, Peer peer, RequestKind kind) {
+        this.outbox = outbox;
+        this.peer = peer;
+        this.kind = kind;
+    }
+
+    /**
+     * Adds {@code request}, and returns its position. The caller must {@link #cancel} it before it changes the request's round.
+     *
+     * @param delayed whether the request may wait for a larger batch
+     */
+    public long add(ReplicaRequest request, long requestDeadlineNanos, boolean delayed) {
+        if (tailPosition - headPosition == entries.length) {
+            growEntries();
+        }
+        if (isIdle()) {
+            lastProgressNanos = outbox.getTimeNanos();
+            lastSendNanos = lastProgressNanos;
+            deadlineNanos = requestDeadlineNanos;
+            outbox.monitorQueue(this);
+        } else if (requestDeadlineNanos - deadlineNanos > 0) {
+            deadlineNanos = requestDeadlineNanos;
+        }
+        entries[getIndex(tailPosition++)] = request;
+        if (!delayed || tailPosition - duePosition >= MAX_DELAYED_COUNT || backlogBytes >= MAX_BATCH_BYTES) {
+            endDelay();
+        }
+        return tailPosition - 1;
+    }
+
+    /** Makes the delayed requests due. */
+    public void endDelay() {
+        duePosition = tailPosition;
+        outbox.scheduleFlush(this);
+    }
+
+    /** Removes the entry at {@code position} unless it has been sent. With {@code keepCopy}, it joins the backlog if that has room. */
+    public void cancel(long position, boolean keepCopy) {
+        if (position < headPosition) {
+            return;
+        }
+        int index = getIndex(position);
+        ReplicaRequest request = Objects.requireNonNull(entries[index]);
+        if (keepCopy && outbox.tryReserveBacklog(backlogBytes, request.estimateTransferBytes())) {
+            entries[index] = request.copy();
+            dropTimesNanos[index] = (outbox.getTimeNanos() + MAX_BACKLOG_NANOS) | 1;
+            backlogBytes += request.estimateTransferBytes();
+        } else {
+            entries[index] = null;
+            skipCancelledEntries();
+        }
+    }
+
+    /** Returns whether the replica has sent all that it will send at once for the request at {@code position}. */
+    public boolean isAcknowledged(long position) {
+        return position < acknowledgedPosition;
+    }
+
+    /** Returns when the replica last acknowledged a batch, or when the wait for it began. */
+    public long getLastProgressNanos() {
+        return lastProgressNanos;
+    }
+
+    public void acknowledge(long position) {
+        if (position > acknowledgedPosition && position <= sentPosition) {
+            acknowledgedPosition = position;
+            lastProgressNanos = outbox.getTimeNanos();
+            if (headPosition < duePosition) {
+                outbox.scheduleFlush(this);
+            }
+        }
+    }
+
+    /** Sends the due requests, as far as the window allows. */
+    void flush() {
+        while (headPosition < duePosition && batchEndPositions[oldestBatchIndex] <= acknowledgedPosition) {
+            RequestBatch batch = outbox.getEmptyBatch(kind);
+            int sizeBytes = 0;
+            while (headPosition < tailPosition
+                    && sizeBytes < MAX_BATCH_BYTES
+                    && batch.getCount() < RequestBatch.MAX_REQUEST_COUNT) {
+                ReplicaRequest request = removeHead();
+                batch.addRequest(request);
+                sizeBytes += kind == RequestKind.QUERY && peer.isLocal() ? 0 : request.estimateTransferBytes();
+            }
+            sentPosition = headPosition;
+            batchEndPositions[oldestBatchIndex] = sentPosition;
+            oldestBatchIndex = (oldestBatchIndex + 1) % WINDOW_BATCH_COUNT;
+            sendBatch(batch);
+        }
+    }
+
+    /** Ends delays, probes and expires as is due. Returns false once the queue is idle. */
+    boolean handleTimer(long nowNanos) {
+        peer.checkLag(nowNanos);
+        while (dropTimesNanos[getIndex(headPosition)] != 0 && nowNanos - dropTimesNanos[getIndex(headPosition)] >= 0) {
+            removeHead();
+            outbox.countDroppedStore();
+        }
+        if (nowNanos - deadlineNanos >= 0) {
+            while (headPosition < tailPosition) {
+                removeHead();
+            }
+            sentPosition = tailPosition;
+            acknowledgedPosition = tailPosition;
+        } else if (acknowledgedPosition < sentPosition && nowNanos - lastSendNanos >= PROBE_INTERVAL_NANOS) {
+            sendBatch(outbox.getEmptyBatch(kind));
+        } else if (duePosition < tailPosition && nowNanos - lastSendNanos >= MAX_DELAY_NANOS) {
+            endDelay();
+        }
+        return !isIdle();
+    }
+
+    boolean isLocal() {
+        return peer.isLocal();
+    }
+
+    private boolean isIdle() {
+        return headPosition == tailPosition && acknowledgedPosition == sentPosition;
+    }
+
+    private void sendBatch(RequestBatch batch) {
+        lastSendNanos = outbox.getTimeNanos();
+        batch.setHeader(sentPosition, deadlineNanos - lastSendNanos);
+        outbox.sendBatch(peer, batch);
+    }
+
+    private ReplicaRequest removeHead() {
+        int index = getIndex(headPosition);
+        ReplicaRequest request = Objects.requireNonNull(entries[index]);
+        entries[index] = null;
+        if (dropTimesNanos[index] != 0) {
+            dropTimesNanos[index] = 0;
+            backlogBytes -= request.estimateTransferBytes();
+            outbox.releaseBacklog(request.estimateTransferBytes());
+        }
+        skipCancelledEntries();
+        return request;
+    }
+
+    /** Restores the invariant that the head is not cancelled. */
+    private void skipCancelledEntries() {
+        while (headPosition < tailPosition && entries[getIndex(headPosition)] == null) {
+            headPosition++;
+        }
+    }
+
+    private void growEntries() {
+        @Nullable ReplicaRequest[] oldEntries = entries;
+        long[] oldDropTimes = dropTimesNanos;
+        entries = new ReplicaRequest[2 * oldEntries.length];
+        dropTimesNanos = new long[entries.length];
+        for (long position = headPosition; position < tailPosition; position++) {
+            int oldIndex = (int) position & (oldEntries.length - 1);
+            entries[getIndex(position)] = oldEntries[oldIndex];
+            dropTimesNanos[getIndex(position)] = oldDropTimes[oldIndex];
+        }
+    }
+
+    private int getIndex(long position) {
+        return (int) position & (entries.length - 1);
+    }
+}
