@@ -9,6 +9,7 @@ import dev.tessaline.bench.load.Workload;
 import dev.tessaline.bench.load.WorkloadOptions;
 import dev.tessaline.bench.repair.CatchUpCommand;
 import dev.tessaline.bench.repair.StreamingCommand;
+import dev.tessaline.bench.report.MergeCommand;
 import dev.tessaline.bench.report.RunOptions;
 import dev.tessaline.bench.resp.RespDriver;
 import dev.tessaline.bench.resp.RespOptions;
@@ -38,6 +39,7 @@ import picocli.CommandLine.Option;
         scope = CommandLine.ScopeType.INHERIT,
         subcommands = {
             FleetCommand.class,
+            MergeCommand.class,
             CompareCommand.class,
             ColdDataCommand.class,
             CatchUpCommand.class,

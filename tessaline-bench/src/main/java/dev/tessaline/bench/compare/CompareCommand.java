@@ -16,6 +16,9 @@ import dev.tessaline.bench.load.WorkloadOptions;
 import dev.tessaline.bench.report.RunOptions;
 import dev.tessaline.bench.resp.RespDriver;
 import dev.tessaline.bench.resp.RespSettings;
+import dev.tessaline.bench.valkey.ValkeyCluster;
+import dev.tessaline.bench.valkey.ValkeyOptions;
+import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.runtime.Arguments;
 import java.io.IOException;
 import java.util.List;
@@ -29,7 +32,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "compare",
         description =
-                "Measures the fleet workload on Tessaline and on Cassandra 5.0 in turn, on the same pinned cores.")
+                "Measures the fleet workload on Tessaline, Cassandra 5.0 or Valkey in turn, on the same pinned cores.")
 public final class CompareCommand implements Callable<Integer> {
     private static final int GENERATOR_THREAD_COUNT = 8;
 
@@ -58,6 +61,9 @@ public final class CompareCommand implements Callable<Integer> {
     @Mixin
     final CassandraOptions cassandra = new CassandraOptions();
 
+    @Mixin
+    final ValkeyOptions valkey = new ValkeyOptions();
+
     private final ResultTable results = new ResultTable();
     private long violationCount;
 
@@ -66,13 +72,16 @@ public final class CompareCommand implements Callable<Integer> {
         Arguments.checkRange("--rounds", roundCount, 1, 100);
         Arguments.checkRange("--threads", threadCount, 1, 64);
         Arguments.checkRange("--keys-per-read", workload.toWorkload().keysPerRead(), 1, 1);
+        Arguments.checkRange("--mget-fraction", workload.toWorkload().mgetFraction(), 0.0, 0.0);
         trial.validate();
         ClusterSettings settings = cluster.prepareSettings();
         for (int round = 1; round <= roundCount; round++) {
             for (ComparedSystem system : systems) {
                 System.out.printf("%nRound %d of %d: %s%n", round, roundCount, system);
                 CommitLogSync sync = system.getCommitLogSync();
-                if (sync == null) {
+                if (system == ComparedSystem.VALKEY) {
+                    measureValkey(settings);
+                } else if (sync == null) {
                     measureTessaline(settings);
                 } else {
                     measureCassandra(settings, system, sync);
@@ -86,22 +95,32 @@ public final class CompareCommand implements Callable<Integer> {
 
     private void measureTessaline(ClusterSettings settings) throws IOException, InterruptedException {
         try (LocalCluster nodes = LocalCluster.start(settings, cluster.createLoopbackHosts(), cluster.getNodeCount())) {
-            try (RespDriver driver = RespDriver.connect(nodes.getAddresses(), RespSettings.DEFAULT)) {
-                runChecked(driver, nodes::getCpuNanos, generator -> {
-                    generator.preloadKeys();
-                    trial.measureMultiplexed(generator, ComparedSystem.TESSALINE, results);
-                    generator.readBackKeys();
-                });
-            }
-            int connectionsPerThread = Math.ceilDiv(getUnpipelinedConnectionsPerNode(), threadCount);
-            var unpipelined = new RespSettings(
-                    RespSettings.Routing.SLOTS, connectionsPerThread, 1, RespSettings.DEFAULT.timeout(), null);
-            try (RespDriver driver = RespDriver.connect(nodes.getAddresses(), unpipelined)) {
-                runChecked(
-                        driver,
-                        nodes::getCpuNanos,
-                        generator -> trial.measureUnpipelined(generator, ComparedSystem.TESSALINE, results));
-            }
+            measureRespServers(ComparedSystem.TESSALINE, nodes.getAddresses(), nodes::getCpuNanos);
+        }
+    }
+
+    private void measureValkey(ClusterSettings settings) throws IOException, InterruptedException {
+        try (ValkeyCluster nodes =
+                ValkeyCluster.start(settings, cluster.createLoopbackHosts(), cluster.getNodeCount(), valkey)) {
+            measureRespServers(ComparedSystem.VALKEY, nodes.getPrimaries(), nodes::getCpuNanos);
+        }
+    }
+
+    private void measureRespServers(ComparedSystem system, List<NodeAddress> addresses, LongSupplier serverCpuNanos)
+            throws IOException, InterruptedException {
+        try (RespDriver driver = RespDriver.connect(addresses, RespSettings.DEFAULT)) {
+            runChecked(driver, serverCpuNanos, generator -> {
+                generator.preloadKeys();
+                trial.measureMultiplexed(generator, system, results);
+                generator.readBackKeys();
+            });
+        }
+        int connectionsPerThread =
+                Math.ceilDiv(TrialOptions.UNPIPELINED_CONNECTION_COUNT, addresses.size() * threadCount);
+        var unpipelined = new RespSettings(
+                RespSettings.Routing.SLOTS, connectionsPerThread, 1, RespSettings.DEFAULT.timeout(), null);
+        try (RespDriver driver = RespDriver.connect(addresses, unpipelined)) {
+            runChecked(driver, serverCpuNanos, generator -> trial.measureUnpipelined(generator, system, results));
         }
     }
 

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** A system and configuration that the comparison can measure. */
 enum ComparedSystem {
     TESSALINE(null),
+    VALKEY(null),
     CASSANDRA_GROUP(CommitLogSync.GROUP),
     CASSANDRA_BATCH(CommitLogSync.BATCH),
     CASSANDRA_PERIODIC(CommitLogSync.PERIODIC);
@@ -17,7 +18,7 @@ enum ComparedSystem {
         this.commitLogSync = commitLogSync;
     }
 
-    /** Returns Cassandra's commit log mode, or null for Tessaline. */
+    /** Returns Cassandra's commit log mode, or null for another system. */
     @Nullable
     CommitLogSync getCommitLogSync() {
         return commitLogSync;

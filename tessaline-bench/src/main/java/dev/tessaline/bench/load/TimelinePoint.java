@@ -27,18 +27,6 @@ public record TimelinePoint(
                 Base64.getEncoder().encodeToString(Arrays.copyOf(buffer.array(), length)));
     }
 
-    /** Returns the latency of the requests that did not fail. */
-    public LatencySummary summarizeSuccesses() {
-        Histogram micros = decodeHistogram();
-        Histogram failed = LoadStatistics.createHistogram();
-        long failureMicros = LatencySummary.FAILURE_MILLIS * 1000;
-        if (micros.getCountAtValue(failureMicros) > 0) {
-            failed.recordValueWithCount(failureMicros, micros.getCountAtValue(failureMicros));
-            micros.subtract(failed);
-        }
-        return LatencySummary.of(micros);
-    }
-
     public TimelinePoint withSeconds(double newSeconds) {
         return new TimelinePoint(newSeconds, failureCount, failures, latency, histogram);
     }

@@ -34,6 +34,9 @@ final class LatencyPlot {
     private static final int LABEL_ROW_COUNT = 4;
     private static final int LABEL_ROW_PIXELS = 14;
 
+    /** The start of a phase. */
+    record Marker(String name, double startSeconds) {}
+
     private LatencyPlot() {}
 
     static void writePng(LoadReport report, Path path) throws IOException {
@@ -45,6 +48,15 @@ final class LatencyPlot {
                 .takeWhile(point -> point.seconds()
                         < phases.getLast().startSeconds() + phases.getLast().durationSeconds())
                 .toList();
+        writePng(
+                points,
+                phases.stream()
+                        .map(phase -> new Marker(phase.name(), phase.startSeconds()))
+                        .toList(),
+                path);
+    }
+
+    static void writePng(List<TimelinePoint> points, List<Marker> markers, Path path) throws IOException {
         XYSeriesCollection series = new XYSeriesCollection();
         series.addSeries(createSeries("p99.9", points, LatencySummary::p999Millis));
         series.addSeries(createSeries("p99", points, LatencySummary::p99Millis));
@@ -53,8 +65,8 @@ final class LatencyPlot {
         NumberAxis timeAxis = new NumberAxis("time (s)");
         timeAxis.setAutoRangeIncludesZero(false);
         XYPlot plot = new XYPlot(series, timeAxis, createLatencyAxis(), new XYLineAndShapeRenderer(true, false));
-        for (int index = 0; index < phases.size(); index++) {
-            plot.addDomainMarker(createMarker(phases.get(index), index % LABEL_ROW_COUNT));
+        for (int index = 0; index < markers.size(); index++) {
+            plot.addDomainMarker(createMarker(markers.get(index), index % LABEL_ROW_COUNT));
         }
         JFreeChart chart = new JFreeChart(plot);
         chart.setBackgroundPaint(Color.WHITE);
@@ -76,7 +88,7 @@ final class LatencyPlot {
         return series;
     }
 
-    private static ValueMarker createMarker(PhaseResult phase, int labelRow) {
+    private static ValueMarker createMarker(Marker phase, int labelRow) {
         ValueMarker marker = new ValueMarker(phase.startSeconds(), Color.GRAY, new BasicStroke(1));
         marker.setLabel(phase.name());
         marker.setLabelFont(new Font(Font.SANS_SERIF, Font.PLAIN, 11));

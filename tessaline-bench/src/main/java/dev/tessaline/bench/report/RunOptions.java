@@ -21,6 +21,11 @@ import picocli.CommandLine.Option;
 
 /** The command-line options for the generator and its output files, and the life cycle of a run that uses them. */
 public final class RunOptions {
+    static final Gson GSON = new GsonBuilder()
+            .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
+            .setPrettyPrinting()
+            .create();
+
     /** The phases of a run. */
     public interface Script {
         void run(LoadGenerator generator) throws IOException, InterruptedException;
@@ -112,11 +117,7 @@ public final class RunOptions {
     private void publishReport(LoadReport report) throws IOException {
         System.out.println(report.formatSummary());
         if (jsonPath != null) {
-            Gson gson = new GsonBuilder()
-                    .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
-                    .setPrettyPrinting()
-                    .create();
-            Files.writeString(jsonPath, gson.toJson(report) + "\n");
+            Files.writeString(jsonPath, GSON.toJson(report) + "\n");
         }
         if (plotPath != null && !report.getWorkloadPhases().isEmpty()) {
             LatencyPlot.writePng(report, plotPath);

@@ -1,0 +1,18 @@
+package dev.tessaline.bench.valkey;
+
+import picocli.CommandLine.Option;
+
+/** The settings of a {@link ValkeyCluster}. journal/load-generator.md has the trials that chose the defaults. */
+public final class ValkeyOptions {
+    @Option(names = "--valkey-server", paramLabel = "FILE", description = "The valkey-server program.")
+    String program = "valkey-server";
+
+    @Option(
+            names = "--valkey-shards",
+            paramLabel = "COUNT",
+            description = "Primaries of Valkey on the cores of each node; each has two replicas.")
+    int shardsPerNode = 2;
+
+    @Option(names = "--valkey-io-threads", paramLabel = "COUNT", description = "The io-threads of each Valkey primary.")
+    int ioThreadCount = 1;
+}
