@@ -17,6 +17,7 @@ import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.SlotReport;
 import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.runtime.Metrics;
@@ -26,6 +27,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -113,8 +115,23 @@ public final class Gossiper {
         pushEntry(removed.id(), removed);
     }
 
-    /** Publishes {@code report} unless it equals the present one. */
+    /** Publishes {@code report}, with the present slot report, unless that changes nothing. */
     public void publishReport(LivenessReport report) {
+        replaceReport(report.withSlotReport(table.getEntry(localId).report().slotReport()));
+    }
+
+    /** Publishes {@code slotReport} unless it equals the present one. */
+    public void publishSlotReport(SlotReport slotReport) {
+        LivenessReport current = table.getEntry(localId).report();
+        SlotReport previous = current.slotReport();
+        replaceReport(current.withSlotReport(slotReport));
+        if (previous != null && slotReport.share() < previous.share()) {
+            // A node that hears nobody completes no exchange, but its peers may still hear it.
+            pushEntryToPeers(localId, CHANGE_PUSH_COUNT, _ -> true);
+        }
+    }
+
+    private void replaceReport(LivenessReport report) {
         GossipEntry current = table.getEntry(localId);
         if (!report.equals(current.report())) {
             mergeEntry(current.withReport(current.reportVersion() + 1, report));
@@ -296,10 +313,14 @@ public final class Gossiper {
     }
 
     private void pushEntryToPeers(NodeId id, int peerCount) {
+        pushEntryToPeers(id, peerCount, view::isUp);
+    }
+
+    private void pushEntryToPeers(NodeId id, int peerCount, Predicate<NodeId> filter) {
         List<Member> peers = new ArrayList<>(view.getMembers());
         Collections.shuffle(peers, environment.random());
         peers.stream()
-                .filter(peer -> isPeer(peer) && view.isUp(peer.id()))
+                .filter(peer -> isPeer(peer) && filter.test(peer.id()))
                 .limit(peerCount)
                 .forEach(peer -> pushEntry(id, peer));
     }

@@ -14,6 +14,8 @@ import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.NodeTokens;
+import dev.tessaline.core.ring.SlotReport;
+import dev.tessaline.core.ring.SlotReports;
 import dev.tessaline.core.ring.TokenMap;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.Environment;
@@ -39,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * {@link #start} the view is the stored member table with every member UP. Changes that arrive together are published
  * as one snapshot, and heartbeats never touch the token map.
  */
-public final class MembershipService implements ClusterView, MembershipControl {
+public final class MembershipService implements ClusterView, MembershipControl, SlotReports {
 
     private final MembershipSettings settings;
     private final Environment environment;
@@ -205,6 +207,21 @@ public final class MembershipService implements ClusterView, MembershipControl {
     @Override
     public boolean isUp(NodeId id) {
         return view.isUp(id);
+    }
+
+    @Override
+    public boolean isReportedDown(NodeId id) {
+        return !view.isPresent(id) || view.verdicts().downIds().contains(id);
+    }
+
+    @Override
+    public @Nullable SlotReport findSlotReport(NodeId id) {
+        return table.getEntry(id).report().slotReport();
+    }
+
+    /** Publishes {@code report} for the local process. Requires feature level 3. */
+    public void publishSlotReport(SlotReport report) {
+        getProtocols().gossiper().publishSlotReport(report);
     }
 
     @Override

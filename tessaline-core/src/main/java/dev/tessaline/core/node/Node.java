@@ -10,6 +10,7 @@ import dev.tessaline.core.readiness.Readiness;
 import dev.tessaline.core.replication.Coordinator;
 import dev.tessaline.core.replication.RequestHealth;
 import dev.tessaline.core.ring.ClusterView;
+import dev.tessaline.core.ring.SlotReports;
 import dev.tessaline.core.store.DiskInspection;
 import dev.tessaline.core.store.MetadataStore;
 import dev.tessaline.core.time.ClusterClock;
@@ -96,6 +97,12 @@ public final class Node {
 
     public Readiness getReadiness() {
         return services.getReadiness();
+    }
+
+    /** Starts to report which hash slots this node can serve, and returns all members' reports. Call it once, on the control loop of a member. */
+    public SlotReports startSlotReports() {
+        services.getSlotReporter().start();
+        return services.getMembership();
     }
 
     public ClusterView getClusterView() {

@@ -8,7 +8,9 @@ import dev.tessaline.core.liveness.MembershipService;
 import dev.tessaline.core.ownership.OwnershipService;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.ownership.persistence.StartMode;
+import dev.tessaline.core.readiness.LoadSampler;
 import dev.tessaline.core.readiness.Readiness;
+import dev.tessaline.core.readiness.SlotReporter;
 import dev.tessaline.core.repair.RepairService;
 import dev.tessaline.core.replication.Coordinator;
 import dev.tessaline.core.replication.Replica;
@@ -39,6 +41,7 @@ final class NodeServices {
     private final RepairService repair;
     private final OwnershipService ownership;
     private final Readiness readiness;
+    private final SlotReporter slotReporter;
     private final List<Replica> replicas = new ArrayList<>();
     private final List<Coordinator> coordinators;
     private final BackupService backup;
@@ -83,6 +86,18 @@ final class NodeServices {
         readiness.addStartCondition(ownership::isCaughtUp, "catching up or joining; see /status");
         readiness.addStartCondition(
                 () -> !clusterTime.getTime().equals(TimeBounds.UNKNOWN), "waiting for the time of a second rack");
+        LoadSampler loadSampler = new LoadSampler(
+                environment.clock(),
+                requestHealth,
+                dataLoops.stream().map(loop -> loop.environment().loop()).toList());
+        slotReporter = new SlotReporter(
+                environment,
+                context.rpc(),
+                context.localProcess(),
+                membership,
+                publishedRanges,
+                readiness,
+                loadSampler);
         coordinators =
                 dataLoops.stream().map(loop -> createCoordinator(context, loop)).toList();
         List<KeyReplacer> replacers = IntStream.range(0, dataLoops.size())
@@ -159,6 +174,10 @@ final class NodeServices {
 
     Readiness getReadiness() {
         return readiness;
+    }
+
+    SlotReporter getSlotReporter() {
+        return slotReporter;
     }
 
     PublishedRanges getPublishedRanges() {

@@ -26,7 +26,6 @@ final class ReachabilityCheck {
     private final ProcessSet confirmedPeers = new ProcessSet();
     private final ProcessSet connectingPeers = new ProcessSet();
     private final ProcessSet earlierPeers = new ProcessSet();
-    private Consumer<Member> startedPeerListener = _ -> {};
     private boolean started;
     private int newPeerCount;
     private int earlierPeerCount;
@@ -36,10 +35,6 @@ final class ReachabilityCheck {
         caller.rpc().register(ReadinessMessages.PING_BACK, this::handlePingBack);
         caller.rpc().register(ReadinessMessages.DATAGRAM_PING, (_, request, reply) -> reply.accept(request));
         caller.rpc().register(ReadinessMessages.CONNECTION_PING, (_, request, reply) -> reply.accept(request));
-    }
-
-    void setStartedPeerListener(Consumer<Member> listener) {
-        startedPeerListener = listener;
     }
 
     /** Records which processes preceded that of {@code local}. A founder's first process has no such peers. */
@@ -58,7 +53,7 @@ final class ReachabilityCheck {
                 .toList();
     }
 
-    /** Asks some of the unconfirmed peers. They take that as the end of this process's start, and send it clients. */
+    /** Asks some of the unconfirmed peers. */
     void requestConfirmations() {
         List<Member> peers = caller.drawSample(
                 listUnconfirmedPeers(), Math.min(MAX_REQUESTS_PER_ROUND, FIRST_ROUND_REQUEST_COUNT + earlierPeerCount));
@@ -71,11 +66,11 @@ final class ReachabilityCheck {
                     ReadinessMessages.PING_BACK,
                     peer,
                     new Flag(connectingPeers.contains(peer)),
-                    peerStarted -> handleConfirmation(peer, peerStarted.value()));
+                    _ -> handleConfirmation(peer));
         }
     }
 
-    private void handleConfirmation(Member peer, boolean peerStarted) {
+    private void handleConfirmation(Member peer) {
         if (!confirmedPeers.contains(peer)) {
             if (earlierPeers.contains(peer)) {
                 earlierPeerCount++;
@@ -84,9 +79,6 @@ final class ReachabilityCheck {
             }
         }
         confirmedPeers.add(peer);
-        if (peerStarted) {
-            startedPeerListener.accept(peer);
-        }
     }
 
     private void handlePingBack(Sender sender, Flag overConnection, Consumer<Flag> reply) {
@@ -96,10 +88,7 @@ final class ReachabilityCheck {
                 || !caller.view().isUp(peer.id())) {
             return;
         }
-        Runnable confirm = () -> {
-            startedPeerListener.accept(peer);
-            reply.accept(new Flag(started));
-        };
+        Runnable confirm = () -> reply.accept(new Flag(started));
         caller.pingMember(
                 ReadinessMessages.DATAGRAM_PING,
                 peer,

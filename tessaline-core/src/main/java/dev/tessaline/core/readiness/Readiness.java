@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 
 /**
  * One answer for restart scripts and for load balancers. Confined to the control loop.
@@ -32,6 +31,7 @@ public final class Readiness {
     private final VoterTracker voters;
     private final List<Condition> startConditions = new ArrayList<>();
     private final List<Condition> servingConditions = new ArrayList<>();
+    private List<Condition> finalStartConditions = List.of();
     private boolean member;
     private boolean startFinished;
     private boolean roundScheduled;
@@ -65,9 +65,14 @@ public final class Readiness {
         servingConditions.add(new Condition(isMet, problem));
     }
 
-    /** Sets the listener that learns, before a peer becomes ready, that it is fit for clients. Calls may repeat. */
-    public void setStartedPeerListener(Consumer<Member> listener) {
-        reachability.setStartedPeerListener(listener);
+    /** Sets the condition of a step that begins once the process {@link #hasStarted}. Once met, it must stay so. */
+    void setFinalStartCondition(BooleanSupplier isMet, String problem) {
+        finalStartConditions = List.of(new Condition(isMet, problem));
+    }
+
+    /** Returns whether the process has met its other start conditions, and its peers have reached it. */
+    boolean hasStarted() {
+        return startFinished;
     }
 
     /** Begins the checks. Call it once the process has started as member {@code local}. */
@@ -84,12 +89,14 @@ public final class Readiness {
         if (!member) {
             return Optional.of("not a member of a cluster yet; see /status");
         }
-        if (startFinished) {
-            return findUnmetCondition(servingConditions);
+        if (!startFinished) {
+            Optional<String> problem = findLocalProblem().or(this::describeUnconfirmedPeers);
+            if (problem.isPresent()) {
+                return problem;
+            }
+            startFinished = true;
         }
-        Optional<String> problem = findLocalProblem().or(this::describeUnconfirmedPeers);
-        startFinished = problem.isEmpty();
-        return problem;
+        return findUnmetCondition(servingConditions).or(() -> findUnmetCondition(finalStartConditions));
     }
 
     private Optional<String> findLocalProblem() {

@@ -13,6 +13,7 @@ import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.NodeState;
+import dev.tessaline.core.ring.SlotReport;
 import dev.tessaline.core.ring.TestMembers;
 import dev.tessaline.core.ring.TokenChoices;
 import dev.tessaline.core.wire.WireFormatException;
@@ -83,6 +84,20 @@ class ReconcilerTest {
 
     @Test
     void largestEntryFitsOneDatagram() {
+        checkLargestEntry(-1, Integer.MAX_VALUE, null);
+    }
+
+    @Test
+    void largestSlotReportFitsBesideAccusationsOfNodesThatRestartedAMillionTimes() {
+        List<Integer> bounds = IntStream.rangeClosed(1, 2 * SlotReport.MAX_RUN_COUNT)
+                .map(index -> 128 * index)
+                .boxed()
+                .toList();
+
+        checkLargestEntry(1_000_000, 1_000_000, new SlotReport(SlotReport.FULL_SHARE, bounds));
+    }
+
+    private static void checkLargestEntry(long accusedGeneration, int accusedIncarnation, SlotReport slotReport) {
         Member member = new Member(
                 new NodeId(-1),
                 "n".repeat(63),
@@ -94,10 +109,10 @@ class ReconcilerTest {
                 -1,
                 -1);
         List<Accusation> accusations = IntStream.range(0, LivenessReport.MAX_ACCUSATION_COUNT)
-                .mapToObj(index -> new Accusation(new NodeId(index), -1, Integer.MAX_VALUE))
+                .mapToObj(index -> new Accusation(new NodeId(index), accusedGeneration, accusedIncarnation))
                 .toList();
         GossipEntry entry = GossipEntry.of(member)
-                .withReport(Integer.MAX_VALUE, new LivenessReport(Integer.MAX_VALUE, true, accusations));
+                .withReport(Integer.MAX_VALUE, new LivenessReport(Integer.MAX_VALUE, true, accusations, slotReport));
 
         assertThat(Delta.compute(entry, Digest.createUnknown(member.id())).toBytes().length)
                 .isLessThanOrEqualTo(DatagramPacker.CAPACITY_BYTES);

@@ -1,16 +1,19 @@
 package dev.tessaline.core.ring;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 
 /** A cluster view that a test changes directly. Members get the ids 1, 2 and so on, in alternating racks. */
-public final class TestClusterView implements ClusterView {
+public final class TestClusterView implements ClusterView, SlotReports {
     private final List<Member> members = new ArrayList<>();
     private final Set<NodeId> downNodes = new HashSet<>();
     private final List<Runnable> listeners = new ArrayList<>();
+    private final Map<NodeId, SlotReport> slotReports = new HashMap<>();
     private TokenMap tokenMap = TokenMap.EMPTY;
 
     /** Creates a view of {@code nodeCount} NORMAL members. */
@@ -41,11 +44,18 @@ public final class TestClusterView implements ClusterView {
         downNodes.add(members.get(memberIndex).id());
     }
 
-    /** Raises the generation of a member and runs the listeners. */
-    public void restartMember(int memberIndex) {
-        Member member = members.get(memberIndex);
-        members.set(memberIndex, member.withProcess(member.address(), member.generation() + 1, member.processId() + 1));
-        listeners.forEach(Runnable::run);
+    public void setSlotReport(int memberIndex, SlotReport report) {
+        slotReports.put(members.get(memberIndex).id(), report);
+    }
+
+    @Override
+    public SlotReport findSlotReport(NodeId id) {
+        return slotReports.getOrDefault(id, SlotReport.getDefault(getMember(id)));
+    }
+
+    @Override
+    public boolean isReportedDown(NodeId id) {
+        return !isUp(id);
     }
 
     @Override

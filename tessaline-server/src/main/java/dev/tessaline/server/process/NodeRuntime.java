@@ -26,7 +26,6 @@ import dev.tessaline.server.monitoring.PrometheusMetrics;
 import dev.tessaline.server.monitoring.RecentActivity;
 import dev.tessaline.server.resp.NodeStatistics;
 import dev.tessaline.server.resp.RespServer;
-import dev.tessaline.server.resp.slots.SlotHints;
 import dev.tessaline.server.storage.StorageEngine;
 import dev.tessaline.server.storage.directory.DiskProof;
 import dev.tessaline.server.storage.directory.ResourceScope;
@@ -249,14 +248,14 @@ final class NodeRuntime {
         public void onStart() {
             warmUp.startIfBusy(network::hasAcceptedDataConnection);
             startMonitoring();
-            SlotHints slotHints = respServer.startServing(
+            respServer.startServing(
                     node.getClusterView(),
+                    node.startSlotReports(),
                     network,
                     localProcess.getNodeId(),
                     IntStream.range(0, loops.getDataLoops().size())
                             .mapToObj(node::getCoordinator)
                             .toList());
-            node.getReadiness().setStartedPeerListener(slotHints::includePeer);
         }
 
         @Override

@@ -4,6 +4,7 @@ import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.server.resp.slots.HintHistory;
 import dev.tessaline.server.resp.slots.RedirectPolicy;
+import dev.tessaline.server.resp.slots.SlotHints;
 import java.time.Duration;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>The command has not run, and the client learns of the redirect only after all earlier commands have finished.
- *   <li>All later commands of the slot are redirected too, until the slot returns to this node. The last command of the input
- *       is preferred, so there rarely are any.
+ *   <li>Later commands of the slot are redirected too, except reads after a read, until the slot returns to this node. The last
+ *       command of the input is preferred, so there rarely are any.
  *   <li>After the reload, new commands could overtake those that are unanswered here. So a connection that relies on the order of
  *       its pipeline is redirected only if it must leave this node anyway, or has stopped following any map: ioredis sends the
  *       slots of a node that it has lost to random nodes.
@@ -41,6 +42,7 @@ final class Redirector {
     private final ServerState server;
     private final RedirectPolicy policy;
     private final BitSet redirectedSlots = new BitSet(0);
+    private final BitSet slotsWithRedirectedWrite = new BitSet(0);
     private @Nullable PipelineObserver pipeline;
     private int historyVersion;
     private boolean redirecting;
@@ -63,9 +65,10 @@ final class Redirector {
         if (!server.isServing()) {
             return null;
         }
-        HintHistory history = server.getBackend().slotHints().getHistory();
+        SlotHints hints = server.getBackend().slotHints();
+        HintHistory history = hints.findHistory();
         int slot = KeyTokens.getSlot(firstKeyToken);
-        if (!policy.observeSlot(history, slot)) {
+        if (history == null || !policy.observeSlot(history, slot)) {
             return null;
         }
         if (pipeline == null) {
@@ -79,19 +82,25 @@ final class Redirector {
             return null;
         }
         server.getHandover().recordCommand();
-        if (!redirectedSlots.get(slot)) {
+        if (!(effect == Effect.READ ? slotsWithRedirectedWrite : redirectedSlots).get(slot)) {
             boolean urgent = !history.hasLocalSlots() || !history.wasLocal(slot);
             long selectionTimeoutNanos = (urgent || effect == Effect.READ ? 0 : SELECTION_TIMEOUT_NANOS)
                     + (hasLaterInput ? SELECTION_TIMEOUT_NANOS : 0);
-            boolean unlimited = !history.hasLocalSlots() && !pipeline.isPipelining();
-            if (!history.hasMoved(slot)
+            boolean unlimited = !history.hasLocalSlots() && (hints.isUnfit() || !pipeline.isPipelining());
+            if (!hints.hasMoved(slot)
                     || (!urgent && pipeline.reliesOnOrder(nowNanos))
                     || !(unlimited || tryAcquireRedirect(selectionTimeoutNanos, nowNanos))) {
                 return null;
             }
-            redirectedSlots.set(slot);
         }
         NodeAddress target = history.getAddress(slot);
+        if (!hints.isReachable(target)) {
+            return null;
+        }
+        redirectedSlots.set(slot);
+        if (effect != Effect.READ) {
+            slotsWithRedirectedWrite.set(slot);
+        }
         return "MOVED " + slot + " " + target.host() + ":" + target.port();
     }
 
@@ -101,6 +110,7 @@ final class Redirector {
         for (int slot = redirectedSlots.nextSetBit(0); slot >= 0; slot = redirectedSlots.nextSetBit(slot + 1)) {
             redirectedSlots.set(slot, !history.isLocal(slot));
         }
+        slotsWithRedirectedWrite.and(redirectedSlots);
     }
 
     /** Returns whether a redirect has been due for {@code minDelayNanos}, and then schedules the next one. */

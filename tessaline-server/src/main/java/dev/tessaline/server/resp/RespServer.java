@@ -3,6 +3,7 @@ package dev.tessaline.server.resp;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.SlotReports;
 import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Metrics;
@@ -90,19 +91,24 @@ public final class RespServer implements AutoCloseable {
     }
 
     /**
-     * Enables data commands, and returns the keeper of the slot map. Call it on the control loop once the node is a member.
+     * Enables data commands. Call it on the control loop once the node is a member.
      *
      * @param services the coordinator of each data loop, in the order of {@link EventLoops#getDataLoops}
      */
-    public SlotHints startServing(
+    public void startServing(
             ClusterView cluster,
+            SlotReports slotReports,
             PeerReachability reachability,
             NodeId localId,
             List<? extends KeyValueService> services) {
-        SlotHints slotHints = new SlotHints(loops.getControlLoop(), cluster, reachability, localId);
-        slotHints.start();
+        SlotHints slotHints = new SlotHints(
+                loops.getControlLoop(),
+                cluster,
+                slotReports,
+                reachability,
+                localId,
+                () -> state.getConnectionCount().get() > 0);
         state.setBackend(new ServerState.Backend(List.copyOf(services), slotHints));
-        return slotHints;
     }
 
     /** Keeps serving while cluster clients are redirected to other nodes. Call it after the stop is announced; it blocks. */

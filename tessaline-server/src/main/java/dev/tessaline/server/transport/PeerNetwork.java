@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** The peer sockets of a node. They close with the {@link EventLoops}. */
@@ -87,7 +88,7 @@ public final class PeerNetwork implements PeerReachability {
     }
 
     @Override
-    public void probePeers(List<NodeAddress> peers, Runnable onDone) {
+    public void probePeers(List<NodeAddress> peers, Consumer<Set<NodeAddress>> onDone) {
         new PeerProbe(network, controlPool.getLoop(), onDone).start(peers);
     }
 

@@ -9,7 +9,9 @@ import io.netty.channel.ConnectTimeoutException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,11 +22,12 @@ final class PeerProbe {
 
     private final NetworkContext network;
     private final NettyEventLoop loop;
-    private final Runnable onDone;
+    private final Consumer<Set<NodeAddress>> onDone;
+    private final Set<NodeAddress> refusingPeers = new HashSet<>();
     private int remainingCount;
     private boolean done;
 
-    PeerProbe(NetworkContext network, NettyEventLoop loop, Runnable onDone) {
+    PeerProbe(NetworkContext network, NettyEventLoop loop, Consumer<Set<NodeAddress>> onDone) {
         this.network = network;
         this.loop = loop;
         this.onDone = onDone;
@@ -65,6 +68,7 @@ final class PeerProbe {
     private void handleResult(NodeAddress peer, @Nullable Throwable failure) {
         if (failure instanceof ConnectException && !(failure instanceof ConnectTimeoutException)) {
             network.disconnectedPeers().recordFailure(peer, loop);
+            refusingPeers.add(peer);
         }
         if (--remainingCount == 0) {
             finish();
@@ -74,7 +78,7 @@ final class PeerProbe {
     private void finish() {
         if (!done) {
             done = true;
-            loop.execute(onDone);
+            loop.execute(() -> onDone.accept(Set.copyOf(refusingPeers)));
         }
     }
 }

@@ -3,6 +3,7 @@ package dev.tessaline.server.transport;
 import dev.tessaline.core.ring.NodeAddress;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** What this node itself has observed of its peers' ports, seconds before the failure detector's verdict. */
 public interface PeerReachability {
@@ -12,6 +13,6 @@ public interface PeerReachability {
     /** Removes {@code peer}, which has just answered, from the disconnected peers. */
     void recordReachable(NodeAddress peer);
 
-    /** Adds those of {@code peers} that refuse a connection now, and then runs {@code onDone}. Call it on the control loop. */
-    void probePeers(List<NodeAddress> peers, Runnable onDone);
+    /** Adds those of {@code peers} that refuse a connection now, and passes them to {@code onDone}. Call it on the control loop. */
+    void probePeers(List<NodeAddress> peers, Consumer<Set<NodeAddress>> onDone);
 }

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessaline.core.replication.RequestException;
+import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeState;
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.SlotReport;
 import dev.tessaline.core.ring.TestClusterView;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.resp.TestServer.Client;
@@ -282,7 +285,7 @@ class RespServerTest {
     }
 
     @Test
-    void slotHintsNameJoiningNodesButNoneThatIsDownOrLeaving() throws IOException {
+    void slotHintsGiveNoSlotToANodeThatIsDownOrLeavingOrHoldsNothing() throws IOException {
         TestClusterView cluster = new TestClusterView(4);
         cluster.markDown(3);
         cluster.addMember(NodeState.JOINING);
@@ -290,22 +293,40 @@ class RespServerTest {
         server = new TestServer(RespSettings.DEFAULT);
         server.startServing(cluster);
         List<String> lines = server.connect().runInline("CLUSTER NODES").lines().toList();
-        assertThat(lines)
-                .map(line -> line.split(" ", -1)[1])
-                .containsExactly(
-                        "127.0.0.1:7000@8000", "127.0.0.1:7001@8001", "127.0.0.1:7002@8002", "127.0.0.1:7004@8004");
-        assertThat(lines.getFirst()).containsPattern("^[0-9a-f]{40} \\S+ myself,master - 0 0 0 connected \\d");
+        assertThat(lines).noneMatch(line -> line.contains(":7003@"));
+        assertThat(listPortsWithSlots()).containsExactly("7000", "7001", "7002");
+        assertThat(lines.getFirst())
+                .containsPattern("^[0-9a-f]{40} 127.0.0.1:7000@8000 myself,master - 0 0 0 connected \\d");
     }
 
     @Test
-    void slotHintsOmitAPeerThatHasJustRestarted() throws IOException {
+    void slotHintsGiveNoSlotToAPeerWithoutAShare() throws IOException {
         TestClusterView cluster = new TestClusterView(3);
         server = new TestServer(RespSettings.DEFAULT);
         server.startServing(cluster);
-        server.runOnControlLoop(() -> cluster.restartMember(1));
-        assertThat(server.connect().runInline("CLUSTER NODES"))
-                .contains(":7002@")
-                .doesNotContain(":7001@");
+        server.runOnControlLoop(() -> cluster.setSlotReport(1, SlotReport.of(0, RangeSet.EMPTY)));
+        assertThat(listPortsWithSlots()).containsExactly("7000", "7002");
+    }
+
+    @Test
+    void slotHintsOfANodeThatIsCutOffNameAllItsPeers() throws IOException {
+        TestClusterView cluster = new TestClusterView(6);
+        cluster.setSlotReport(0, SlotReport.of(0, RangeSet.EMPTY));
+        server = new TestServer(RespSettings.DEFAULT);
+        server.startServing(cluster);
+
+        server.disconnectedPeers =
+                Set.copyOf(cluster.getMembers().stream().map(Member::address).toList());
+        assertThat(listPortsWithSlots()).containsExactly("7001", "7002", "7003", "7004", "7005");
+    }
+
+    private List<String> listPortsWithSlots() throws IOException {
+        return server.connect()
+                .runInline("CLUSTER NODES")
+                .lines()
+                .filter(line -> !line.endsWith("connected"))
+                .map(line -> line.split("[:@]", -1)[1])
+                .toList();
     }
 
     @Test

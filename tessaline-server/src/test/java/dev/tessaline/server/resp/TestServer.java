@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -60,7 +61,7 @@ public final class TestServer implements AutoCloseable, Clock, PeerReachability 
 
     void startServing(TestClusterView cluster) {
         runOnControlLoop(() -> server.startServing(
-                cluster, this, cluster.getMembers().getFirst().id(), List.of(service)));
+                cluster, cluster, this, cluster.getMembers().getFirst().id(), List.of(service)));
     }
 
     /** Makes the server's clock move only by {@link #advanceClock}. */
@@ -98,11 +99,11 @@ public final class TestServer implements AutoCloseable, Clock, PeerReachability 
     }
 
     @Override
-    public void probePeers(List<NodeAddress> peers, Runnable onDone) {
+    public void probePeers(List<NodeAddress> peers, Consumer<Set<NodeAddress>> onDone) {
         if (peers.stream().anyMatch(refusingPeers::contains)) {
             disconnectedPeers = refusingPeers;
         }
-        onDone.run();
+        onDone.accept(refusingPeers);
     }
 
     @Override

@@ -20,13 +20,13 @@ public final class ClusterTopology {
     private static final String NODE_ID_PADDING = "0".repeat(24);
 
     private final SlotMap slotMap;
-    private final List<Member> coordinators;
+    private final List<Member> availableMembers;
     private final Member local;
     private final Map<String, Reply> encodedReplies = new HashMap<>();
 
-    ClusterTopology(SlotMap slotMap, List<Member> coordinators, Member local) {
+    ClusterTopology(SlotMap slotMap, List<Member> availableMembers, Member local) {
         this.slotMap = slotMap;
-        this.coordinators = coordinators;
+        this.availableMembers = availableMembers;
         this.local = local;
     }
 
@@ -50,15 +50,17 @@ public final class ClusterTopology {
                         .toList()));
     }
 
-    /** Lists the local node even if it has no slots, because clients require a line flagged {@code myself}. */
+    /**
+     * Also lists the nodes without slots, so that Lettuce does not close their connections while commands are unanswered. Clients
+     * require a line flagged {@code myself}, even from a node that is stopping.
+     */
     public Reply getNodes() {
         return encodeOnce("nodes", () -> {
             Map<NodeId, List<SlotMap.Run>> runsByNode = groupRuns();
             StringBuilder text =
-                    new StringBuilder(runsByNode.containsKey(local.id()) ? "" : describeNode(local, List.of()));
-            runsByNode
-                    .values()
-                    .forEach(runs -> text.append(describeNode(runs.getFirst().node(), runs)));
+                    new StringBuilder(availableMembers.contains(local) ? "" : describeNode(local, List.of()));
+            availableMembers.forEach(
+                    member -> text.append(describeNode(member, runsByNode.getOrDefault(member.id(), List.of()))));
             return Reply.ofVerbatim(text.toString());
         });
     }
@@ -72,8 +74,8 @@ public final class ClusterTopology {
                 "cluster_slots_ok:" + KeyTokens.SLOT_COUNT,
                 "cluster_slots_pfail:0",
                 "cluster_slots_fail:0",
-                "cluster_known_nodes:" + coordinators.size(),
-                "cluster_size:" + coordinators.size(),
+                "cluster_known_nodes:" + availableMembers.size(),
+                "cluster_size:" + slotMap.getNodeCount(),
                 "cluster_current_epoch:0",
                 "cluster_my_epoch:0",
                 ""));

@@ -3,84 +3,52 @@ package dev.tessaline.server.resp.slots;
 import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeId;
-import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.BitSet;
 
-/** The slots that recent slot maps assigned to this node. Immutable. Bit 0 of a map mask stands for the newest map. */
+/** The newest slot map, and the slots that recent maps assigned to this node. Immutable. Bit 0 of a map mask is the newest map. */
 public final class HintHistory {
-    static final HintHistory EMPTY = new HintHistory(new char[KeyTokens.SLOT_COUNT], List.of(), 0, null, false, false);
+    private static final int MAP_COUNT = Long.SIZE;
 
-    private static final int MAP_COUNT = Character.SIZE;
+    private final SlotMap slotMap;
+    private final NodeId localId;
+    /** Repeats bit 0 of the masks in 2 KiB, for the request path. */
+    private final BitSet localSlots = new BitSet(KeyTokens.SLOT_COUNT);
 
-    private final char[] mapMaskBySlot;
-    private final List<Double> evidenceBitsByMap;
-    private final int version;
-    private final @Nullable SlotMap newestMap;
-    private final boolean hasLocalSlots;
-    private final boolean settled;
+    private final long[] mapMaskBySlot = new long[KeyTokens.SLOT_COUNT];
+    private final double[] evidenceBitsByMap = new double[MAP_COUNT];
+    private int version = 1;
 
-    private HintHistory(
-            char[] mapMaskBySlot,
-            List<Double> evidenceBitsByMap,
-            int version,
-            @Nullable SlotMap newestMap,
-            boolean hasLocalSlots,
-            boolean settled) {
-        this.mapMaskBySlot = mapMaskBySlot;
-        this.evidenceBitsByMap = evidenceBitsByMap;
-        this.version = version;
-        this.newestMap = newestMap;
-        this.hasLocalSlots = hasLocalSlots;
-        this.settled = settled;
-    }
-
-    /** Adds the newest map and forgets the oldest. */
-    HintHistory withMap(SlotMap slotMap, NodeId localId) {
-        char[] masks = new char[KeyTokens.SLOT_COUNT];
-        int localSlotCount = 0;
-        for (int slot = 0; slot < masks.length; slot++) {
-            int localBit = slotMap.getNode(slot).id().equals(localId) ? 1 : 0;
-            masks[slot] = (char) (mapMaskBySlot[slot] << 1 | localBit);
-            localSlotCount += localBit;
+    HintHistory(SlotMap slotMap, NodeId localId) {
+        this.slotMap = slotMap;
+        this.localId = localId;
+        for (int slot = 0; slot < KeyTokens.SLOT_COUNT; slot++) {
+            if (slotMap.getNode(slot).id().equals(localId)) {
+                localSlots.set(slot);
+                mapMaskBySlot[slot] = 1;
+            }
         }
-        double evidenceBits = Math.log((double) KeyTokens.SLOT_COUNT / Math.max(1, localSlotCount)) / Math.log(2);
-        return new HintHistory(
-                masks,
-                Stream.concat(Stream.of(evidenceBits), evidenceBitsByMap.stream())
-                        .limit(MAP_COUNT)
-                        .toList(),
-                version + 1,
-                slotMap,
-                localSlotCount > 0,
-                false);
+        evidenceBitsByMap[0] =
+                Math.log((double) KeyTokens.SLOT_COUNT / Math.max(1, localSlots.cardinality())) / Math.log(2);
     }
 
-    /** The newest map is settled once every node is likely to have it. */
-    HintHistory withSettled(boolean newValue) {
-        return new HintHistory(mapMaskBySlot, evidenceBitsByMap, version, newestMap, hasLocalSlots, newValue);
+    /** Adds the newest map and forgets the oldest. A map that named only this node is forgotten too: any key would match it. */
+    HintHistory withMap(SlotMap newMap) {
+        HintHistory next = new HintHistory(newMap, localId);
+        long keptMaps = slotMap.getNodeCount() == 1 ? ~1L : ~0L;
+        for (int slot = 0; slot < KeyTokens.SLOT_COUNT; slot++) {
+            next.mapMaskBySlot[slot] |= (mapMaskBySlot[slot] & keptMaps) << 1;
+        }
+        System.arraycopy(evidenceBitsByMap, 0, next.evidenceBitsByMap, 1, MAP_COUNT - 1);
+        next.version = version + 1;
+        return next;
     }
 
     public boolean isLocal(int slot) {
-        return (mapMaskBySlot[slot] & 1) != 0;
+        return localSlots.get(slot);
     }
 
     public boolean hasLocalSlots() {
-        return hasLocalSlots;
-    }
-
-    /** Returns whether all nodes are likely to name another node for {@code slot}. */
-    public boolean hasMoved(int slot) {
-        return settled && !isLocal(slot);
-    }
-
-    public NodeAddress getAddress(int slot) {
-        return getSlotMap().getNode(slot).address();
-    }
-
-    SlotMap getSlotMap() {
-        return Objects.requireNonNull(newestMap);
+        return !localSlots.isEmpty();
     }
 
     /** Returns whether any recent map assigned {@code slot} to this node. */
@@ -88,18 +56,31 @@ public final class HintHistory {
         return getMapMask(slot) != 0;
     }
 
+    /** Returns whether the map of {@code firstVersion} or a later one assigned {@code slot} to this node. */
+    boolean wasLocalSince(int slot, int firstVersion) {
+        return Long.numberOfTrailingZeros(getMapMask(slot)) <= version - firstVersion;
+    }
+
+    public NodeAddress getAddress(int slot) {
+        return slotMap.getNode(slot).address();
+    }
+
     /** Returns the number of maps added so far. */
     public int getVersion() {
         return version;
     }
 
+    SlotMap getSlotMap() {
+        return slotMap;
+    }
+
     /** Returns the maps that assign {@code slot} to this node. */
-    int getMapMask(int slot) {
+    long getMapMask(int slot) {
         return mapMaskBySlot[slot];
     }
 
     /** Returns -log2 of the probability that a random slot is this node's, in the newest map of a non-empty mask. */
-    double getEvidenceBits(int mapMask) {
-        return evidenceBitsByMap.get(Integer.numberOfTrailingZeros(mapMask));
+    double getEvidenceBits(long mapMask) {
+        return evidenceBitsByMap[Long.numberOfTrailingZeros(mapMask)];
     }
 }

@@ -8,15 +8,15 @@ import java.util.BitSet;
  * <p>Cluster clients reload their slot map only on MOVED, and plain clients fail on it. Neither says which kind it is, and
  * cluster clients load the map over a separate connection. But they differ in the keys that they send: those of a
  * cluster client all fall in this node's slots of some recent map. So a connection counts as a cluster client's after an
- * unbroken run of such keys that chance would produce with a probability below 2^-32, or 2^-64 if an earlier run was
+ * unbroken run of such keys that chance would produce with a probability below 2^-34, or 2^-64 if an earlier run was
  * broken. Slots are counted by blocks that are longer than a node's runs of slots, so that neither repeated keys nor keys
  * in SCAN order add evidence.
  */
 public final class RedirectPolicy {
-    private static final int FIRST_RUN_EVIDENCE_BITS = 32;
+    private static final int FIRST_RUN_EVIDENCE_BITS = 34;
     private static final int LATER_RUN_EVIDENCE_BITS = 64;
     static final int SLOTS_PER_BLOCK = 64;
-    private static final int ALL_MAPS = -1;
+    private static final long ALL_MAPS = -1;
 
     private final BitSet visitedBlocks = new BitSet();
     private final NodeSubsetDetector subsetDetector = new NodeSubsetDetector();
@@ -26,7 +26,7 @@ public final class RedirectPolicy {
     private int requiredEvidenceBits = FIRST_RUN_EVIDENCE_BITS;
     private int historyVersion;
     /** The maps that are consistent with every key of the current run. */
-    private int mapMask = ALL_MAPS;
+    private long mapMask = ALL_MAPS;
 
     public void setEnabled(boolean newValue) {
         enabled = newValue;
@@ -57,13 +57,13 @@ public final class RedirectPolicy {
             return;
         }
         if (mapMask != ALL_MAPS) {
-            mapMask <<= Math.min(history.getVersion() - historyVersion, Integer.SIZE - 1);
+            mapMask <<= Math.min(history.getVersion() - historyVersion, Long.SIZE - 1);
         }
         historyVersion = history.getVersion();
         subsetDetector.reset();
     }
 
-    private void gatherEvidence(HintHistory history, int slot, int slotMapMask) {
+    private void gatherEvidence(HintHistory history, int slot, long slotMapMask) {
         mapMask &= slotMapMask;
         if (mapMask == 0) {
             mapMask = ALL_MAPS;

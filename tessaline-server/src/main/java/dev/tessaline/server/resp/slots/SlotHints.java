@@ -4,113 +4,137 @@ import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeId;
-import dev.tessaline.core.ring.NodeState;
-import dev.tessaline.core.runtime.Cancellable;
+import dev.tessaline.core.ring.SlotReport;
+import dev.tessaline.core.ring.SlotReports;
 import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.server.transport.PeerReachability;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the slot map in step with membership and liveness. Confined to the control loop, except for {@link #getHistory}.
+ * Keeps the slot map in step with membership, liveness and the members' {@link SlotReport}s, for as long as this node has
+ * clients. Confined to the control loop, except for the methods that say otherwise.
  *
- * <p>The map is computed when a client asks for it, and once the cluster has been unchanged for a while. Redirects begin
- * only then, so a redirected client gets the new map from whichever node it asks.
- *
- * <p>A client that loses a node reloads its map at once, before that node is DOWN. So the map also omits the peers to
- * which this node has just lost its own connection, or that refuse a new one. It omits a restarted peer until that has
- * caught up and warmed up, or has had time to. It includes joining nodes, which coordinate as well as any other: the former owners would otherwise serve
- * all clients while they stream, and for ever more ranges that they no longer hold.
+ * <p>A client that loses a node reloads its map at once, before that node is DOWN. So the map also omits the peers to which this
+ * node has just lost its own connection, or that refuse a new one. A node that is unfit itself may be the cause of a lost
+ * connection, and believes only refusals.
  */
 public final class SlotHints {
-    private static final Duration SETTLING_TIME = Duration.ofSeconds(5);
-    /** Applies to a peer that starts slowly, or that became ready while it could not reach this node. */
-    private static final Duration MAX_RESTART_DELAY = Duration.ofSeconds(60);
+    private static final Duration UPDATE_INTERVAL = Duration.ofMillis(250);
+    /** By then, a redirected client gets the new map from whichever node it asks. */
+    private static final Duration SETTLING_TIME = Duration.ofMillis(750);
 
+    private static final Duration SETTLING_TIME_PER_MEMBER = Duration.ofMillis(2);
     /** Limits a node to 200 probes per second, however often clients load the map. */
     private static final Duration PROBE_DELAY_PER_PEER = Duration.ofMillis(5);
 
     private final EventLoop controlLoop;
     private final ClusterView cluster;
+    private final SlotReports reports;
     private final PeerReachability reachability;
     private final NodeId localId;
-    private final Map<NodeId, Long> generations = new HashMap<>();
-    private final Set<NodeId> restartingPeers = new HashSet<>();
+    private final BooleanSupplier hasClients;
+    private final Map<NodeId, Long> processIds = new HashMap<>();
     private final List<Runnable> probeWaiters = new ArrayList<>();
+    private Set<NodeAddress> refusingPeers = Set.of();
     private boolean probeAllowed = true;
+    private boolean updateScheduled;
     private boolean stopping;
-    private Set<NodeAddress> excludedAddresses = Set.of();
-    private volatile HintHistory history = HintHistory.EMPTY;
-    private @Nullable Inputs inputs;
-    private @Nullable ClusterTopology topology;
-    private Cancellable settlingTimer = () -> {};
+    private List<Candidate> candidates;
+    private ClusterTopology topology;
+    private volatile HintHistory history;
+    /** The version of the newest map that has settled, or 0 if no client may be redirected. */
+    private volatile int settledVersion;
 
-    public SlotHints(EventLoop controlLoop, ClusterView cluster, PeerReachability reachability, NodeId localId) {
+    private volatile boolean unfit;
+    private volatile boolean updating;
+    private volatile boolean updateRequested;
+
+    public SlotHints(
+            EventLoop controlLoop,
+            ClusterView cluster,
+            SlotReports reports,
+            PeerReachability reachability,
+            NodeId localId,
+            BooleanSupplier hasClients) {
         this.controlLoop = controlLoop;
         this.cluster = cluster;
+        this.reports = reports;
         this.reachability = reachability;
         this.localId = localId;
+        this.hasClients = hasClients;
+        this.candidates = listCandidates();
+        this.history = new HintHistory(SlotAssigner.assignSlots(cluster.getTokenMap(), candidates), localId);
+        this.topology = createTopology();
     }
 
-    /** Everything that the map depends on. */
-    private record Inputs(long tokenMapDigest, Map<NodeId, NodeAddress> coordinatorAddresses) {}
-
-    public void start() {
-        cluster.addListener(this::handleClusterChange);
-        handleClusterChange();
-        // Clients may have loaded the present map from another node.
-        getTopology();
-    }
-
-    /** Any thread may call this method. */
-    public HintHistory getHistory() {
-        return history;
-    }
-
-    /** Gives slots to {@code peer}, which is about to become ready. A rolling restart would otherwise shrink the map. */
-    public void includePeer(Member peer) {
-        reachability.recordReachable(peer.address());
-        if (restartingPeers.remove(peer.id())) {
-            handleClusterChange();
+    /** Returns null while the map is brought up to date after a time without clients. Any thread may call this method. */
+    public @Nullable HintHistory findHistory() {
+        if (updating) {
+            return history;
         }
+        if (!updateRequested) {
+            updateRequested = true;
+            controlLoop.execute(this::startUpdates);
+        }
+        return null;
     }
 
-    /** Makes a last map, without this node, and redirects by it. Call it once the peers know that this node is stopping. */
+    /** Returns whether all nodes are likely to name another node than this one for {@code slot}. Any thread may call this method. */
+    public boolean hasMoved(int slot) {
+        int firstVersion = settledVersion;
+        return firstVersion > 0 && !history.wasLocalSince(slot, firstVersion);
+    }
+
+    /** Returns false for a peer that has failed since the last map. Any thread may call this method. */
+    public boolean isReachable(NodeAddress peer) {
+        return unfit || !reachability.getDisconnectedPeers().contains(peer);
+    }
+
+    /** Returns whether this node reports that it should get no requests. Any thread may call this method. */
+    public boolean isUnfit() {
+        return unfit;
+    }
+
+    /** Removes this node from its map, and redirects at once. Call it once the peers know that this node is stopping. */
     public void excludeLocalNode() {
         stopping = true;
-        settlingTimer.cancel();
-        topology = null;
-        getTopology();
-        history = history.withSettled(true);
+        startUpdates();
+        settledVersion = history.getVersion();
     }
 
     /** Passes the present topology to {@code action}, after a probe of its nodes unless one has just ended. */
     public void loadTopology(Consumer<ClusterTopology> action) {
-        if (!probeAllowed) {
-            action.accept(getTopology());
-            return;
-        }
-        probeWaiters.add(() -> action.accept(getTopology()));
-        if (probeWaiters.size() == 1) {
-            probeCoordinators();
-        }
+        probePeers(() -> {
+            startUpdates();
+            action.accept(topology);
+        });
     }
 
-    private void probeCoordinators() {
-        List<NodeAddress> peers = selectCoordinators().stream()
-                .filter(member -> !member.id().equals(localId))
+    private void probePeers(Runnable onDone) {
+        if (!probeAllowed) {
+            onDone.run();
+            return;
+        }
+        probeWaiters.add(onDone);
+        if (probeWaiters.size() > 1) {
+            return;
+        }
+        List<NodeAddress> peers = cluster.getMembers().stream()
+                .filter(member -> !member.id().equals(localId) && !reports.isReportedDown(member.id()))
                 .map(Member::address)
                 .toList();
-        reachability.probePeers(peers, () -> {
+        reachability.probePeers(peers, refusals -> {
+            refusingPeers = refusals;
             probeAllowed = false;
             controlLoop.schedule(PROBE_DELAY_PER_PEER.multipliedBy(peers.size()), () -> probeAllowed = true);
             probeWaiters.forEach(Runnable::run);
@@ -118,86 +142,91 @@ public final class SlotHints {
         });
     }
 
-    private ClusterTopology getTopology() {
-        if (!reachability.getDisconnectedPeers().equals(excludedAddresses)) {
-            handleClusterChange();
-        }
-        if (topology == null) {
-            List<Member> coordinators = selectCoordinators();
-            SlotMap slotMap = SlotMap.compute(cluster.getTokenMap(), coordinators);
-            history = history.withMap(slotMap, localId);
-            topology = new ClusterTopology(slotMap, coordinators, getLocalMember());
-        }
-        return topology;
-    }
-
-    private void handleClusterChange() {
-        if (stopping) {
-            return;
-        }
-        excludedAddresses = reachability.getDisconnectedPeers();
-        cluster.getMembers().forEach(this::detectRestart);
-        Inputs current = new Inputs(
-                cluster.getTokenMap().getDigest(),
-                selectCoordinators().stream().collect(Collectors.toMap(Member::id, Member::address)));
-        if (!current.equals(inputs) || isExcludingUpMember()) {
-            inputs = current;
-            topology = null;
-            history = history.withSettled(false);
-            scheduleRedirects();
+    private void startUpdates() {
+        updateMap();
+        updating = true;
+        updateRequested = false;
+        if (!updateScheduled) {
+            updateScheduled = true;
+            controlLoop.schedule(UPDATE_INTERVAL, this::continueUpdates);
         }
     }
 
-    private void detectRestart(Member member) {
-        Long previousGeneration = generations.put(member.id(), member.generation());
-        if (previousGeneration != null
-                && previousGeneration < member.generation()
-                && !member.id().equals(localId)
-                && restartingPeers.add(member.id())) {
-            controlLoop.schedule(MAX_RESTART_DELAY, () -> {
-                restartingPeers.remove(member.id());
-                handleClusterChange();
-            });
-        }
-    }
-
-    private boolean isExcluded(Member member) {
-        return (stopping && member.id().equals(localId))
-                || excludedAddresses.contains(member.address())
-                || (restartingPeers.contains(member.id()) && !isClusterRestarting());
-    }
-
-    /** Peers then tell only a few nodes that they are ready, and those few must not get all slots. */
-    private boolean isClusterRestarting() {
-        return 2 * restartingPeers.size() > cluster.getMembers().size();
-    }
-
-    private void scheduleRedirects() {
-        settlingTimer.cancel();
-        settlingTimer = controlLoop.schedule(SETTLING_TIME, this::enableRedirects);
-    }
-
-    private void enableRedirects() {
-        getTopology();
-        if (isExcludingUpMember()) {
-            // Other nodes may not share this map, and would send a redirected client back.
-            scheduleRedirects();
+    private void continueUpdates() {
+        updateScheduled = false;
+        if (!hasClients.getAsBoolean()) {
+            updating = false;
+        } else if (hasNoShare() && !reachability.getDisconnectedPeers().isEmpty()) {
+            probePeers(this::startUpdates);
         } else {
-            history = history.withSettled(true);
+            refusingPeers = Set.of();
+            startUpdates();
         }
     }
 
-    private boolean isExcludingUpMember() {
-        return cluster.getMembers().stream().anyMatch(member -> isExcluded(member) && cluster.isUp(member.id()));
+    private void updateMap() {
+        cluster.getMembers().forEach(this::forgetFailureOfEarlierProcess);
+        List<Candidate> current = listCandidates();
+        boolean changed = !current.equals(candidates);
+        if (changed) {
+            candidates = current;
+            history = history.withMap(SlotAssigner.assignSlots(cluster.getTokenMap(), candidates));
+            topology = createTopology();
+        }
+        unfit = hasNoShare();
+        // Until this node reports, some peers may run a release with other maps, and would send a client back.
+        if ((changed || settledVersion == 0) && reports.findSlotReport(localId) != null) {
+            int version = history.getVersion();
+            controlLoop.schedule(
+                    SETTLING_TIME.plus(SETTLING_TIME_PER_MEMBER.multipliedBy(candidates.size())),
+                    () -> settleMap(version));
+        }
     }
 
-    private List<Member> selectCoordinators() {
-        List<Member> members = cluster.getMembers().stream()
-                .filter(member -> member.state() == NodeState.NORMAL || member.state() == NodeState.JOINING)
-                .filter(member -> cluster.isUp(member.id()))
-                .filter(member -> !isExcluded(member))
+    private void settleMap(int version) {
+        if (version > settledVersion) {
+            settledVersion = version;
+        }
+    }
+
+    private void forgetFailureOfEarlierProcess(Member member) {
+        Long previousProcessId = processIds.put(member.id(), member.processId());
+        if (previousProcessId != null && previousProcessId != member.processId()) {
+            reachability.recordReachable(member.address());
+        }
+    }
+
+    private List<Candidate> listCandidates() {
+        Set<NodeAddress> failedPeers = hasNoShare() ? refusingPeers : reachability.getDisconnectedPeers();
+        List<Candidate> current = listCandidates(member -> member.id().equals(localId)
+                ? !stopping
+                : !reports.isReportedDown(member.id()) && !failedPeers.contains(member.address()));
+        return current.stream().anyMatch(Candidate::available)
+                ? current
+                : listCandidates(member -> member.id().equals(localId));
+    }
+
+    private List<Candidate> listCandidates(Predicate<Member> isAvailable) {
+        return cluster.getMembers().stream()
+                .filter(member -> !member.state().isDeparted() || member.id().equals(localId))
+                .map(member -> new Candidate(member, getReport(member), isAvailable.test(member)))
                 .toList();
-        return members.isEmpty() ? List.of(getLocalMember()) : members;
+    }
+
+    private SlotReport getReport(Member member) {
+        return Objects.requireNonNullElse(reports.findSlotReport(member.id()), SlotReport.getDefault(member));
+    }
+
+    private boolean hasNoShare() {
+        return getReport(getLocalMember()).share() == 0;
+    }
+
+    private ClusterTopology createTopology() {
+        List<Member> available = candidates.stream()
+                .filter(Candidate::available)
+                .map(Candidate::member)
+                .toList();
+        return new ClusterTopology(history.getSlotMap(), available, getLocalMember());
     }
 
     private Member getLocalMember() {

@@ -10,16 +10,16 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RedirectPolicyTest {
     private static final TestClusterView CLUSTER = new TestClusterView(3);
     private static final NodeId LOCAL = CLUSTER.getMembers().getFirst().id();
     private static final SlotMap OLD_MAP = SlotMapTest.computeSlotMap(CLUSTER);
     private static final SlotMap NEW_MAP = SlotMapTest.computeSlotMap(new TestClusterView(4));
-    private static final HintHistory BEFORE_JOIN =
-            HintHistory.EMPTY.withMap(OLD_MAP, LOCAL).withSettled(true);
-    private static final HintHistory UNSETTLED = BEFORE_JOIN.withMap(NEW_MAP, LOCAL);
-    private static final HintHistory AFTER_JOIN = UNSETTLED.withSettled(true);
+    private static final HintHistory BEFORE_JOIN = new HintHistory(OLD_MAP, LOCAL);
+    private static final HintHistory AFTER_JOIN = BEFORE_JOIN.withMap(NEW_MAP);
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final RedirectPolicy policy = new RedirectPolicy();
@@ -27,8 +27,6 @@ class RedirectPolicyTest {
     @Test
     void redirectsAClientThatFollowsAnOutdatedMap() {
         assertThat(findRedirectedSlots(policy, BEFORE_JOIN, chooseLocalSlots(OLD_MAP, 100)))
-                .isEmpty();
-        assertThat(findRedirectedSlots(policy, UNSETTLED, chooseLocalSlots(OLD_MAP, 100)))
                 .isEmpty();
         List<Integer> slots = findRedirectedSlots(policy, AFTER_JOIN, chooseLocalSlots(OLD_MAP, 1000));
         assertThat(slots)
@@ -38,6 +36,14 @@ class RedirectPolicyTest {
                         .isNotEqualTo(CLUSTER.getMember(LOCAL).address()));
         assertThat(findRedirectedSlots(policy, AFTER_JOIN, chooseLocalSlots(NEW_MAP, 1000)))
                 .isEmpty();
+    }
+
+    @Test
+    void slotCountsAsLocalUntilTheMapThatMovedItHasSettled() {
+        assertThat(chooseLocalSlots(OLD_MAP, 100).filter(slot -> !AFTER_JOIN.isLocal(slot)))
+                .isNotEmpty()
+                .allMatch(slot -> AFTER_JOIN.wasLocalSince(slot, BEFORE_JOIN.getVersion()))
+                .noneMatch(slot -> AFTER_JOIN.wasLocalSince(slot, AFTER_JOIN.getVersion()));
     }
 
     @Test
@@ -87,12 +93,14 @@ class RedirectPolicyTest {
     }
 
     /** CRC16 is linear, so numbered keys are the likeliest input to break the assumption of independent slots. */
-    @Test
-    void neverRedirectsNumberedKeys() {
+    @ParameterizedTest
+    @ValueSource(ints = {4, 6, 12})
+    void neverRedirectsNumberedKeys(int nodeCount) {
+        HintHistory history = BEFORE_JOIN.withMap(SlotMapTest.computeSlotMap(new TestClusterView(nodeCount)));
         for (int firstNumber = 0; firstNumber < 200_000; firstNumber += 50) {
             IntStream slots = IntStream.range(firstNumber, firstNumber + 100)
                     .map(number -> KeyTokens.computeSlot(("vehicle:" + number).getBytes(StandardCharsets.UTF_8)));
-            assertThat(findRedirectedSlots(new RedirectPolicy(), AFTER_JOIN, slots))
+            assertThat(findRedirectedSlots(new RedirectPolicy(), history, slots))
                     .isEmpty();
         }
     }
@@ -104,7 +112,7 @@ class RedirectPolicyTest {
     }
 
     private static List<Integer> findRedirectedSlots(RedirectPolicy policy, HintHistory history, IntStream slots) {
-        return slots.filter(slot -> policy.observeSlot(history, slot) && history.hasMoved(slot))
+        return slots.filter(slot -> policy.observeSlot(history, slot) && !history.isLocal(slot))
                 .distinct()
                 .boxed()
                 .toList();

@@ -1,0 +1,98 @@
+package dev.tessaline.core.readiness;
+
+import dev.tessaline.core.replication.RequestHealth;
+import dev.tessaline.core.replication.RequestHealth.Stage;
+import dev.tessaline.core.replication.RequestHealth.Total;
+import dev.tessaline.core.runtime.Clock;
+import dev.tessaline.core.runtime.EventLoop;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Takes the {@link LoadSample}s of this node. Confined to the control loop.
+ *
+ * <p>A request that waits in a socket is not timed, so a node without CPU time could have short rounds. While there is load,
+ * the lateness of a timer on each data loop stands for that wait.
+ */
+public final class LoadSampler {
+    private static final Duration PROBE_INTERVAL = Duration.ofMillis(20);
+
+    private final Clock clock;
+    private final RequestHealth health;
+    private final List<LoopProbe> probes;
+    private final Map<Stage, Total> previousTotals = new EnumMap<>(Stage.class);
+    private final LongAdder probeCount = new LongAdder();
+    private final LongAdder latenessNanos = new LongAdder();
+    private volatile boolean hasLoad;
+
+    public LoadSampler(Clock clock, RequestHealth health, List<EventLoop> dataLoops) {
+        this.clock = clock;
+        this.health = health;
+        this.probes = dataLoops.stream().map(LoopProbe::new).toList();
+    }
+
+    /** Returns the sample of the time since the previous call. */
+    LoadSample takeSample(int share) {
+        Total rounds = takeEvents(Stage.ROUND);
+        Total stores = takeEvents(Stage.LOCAL_STORE);
+        long failureCount = takeEvents(Stage.FAILED_ROUND).count();
+        Total loopWaits = new Total(probeCount.sumThenReset(), latenessNanos.sumThenReset());
+        long eventCount = rounds.count() + stores.count() + failureCount;
+        hasLoad = eventCount > 0;
+        if (hasLoad) {
+            probes.forEach(LoopProbe::start);
+        }
+        long delayMicros = getMeanMicros(loopWaits) + getMeanMicros(rounds) + getMeanMicros(stores);
+        return new LoadSample(share, eventCount, delayMicros, rounds.count() > 0, failureCount > 0);
+    }
+
+    private Total takeEvents(Stage stage) {
+        Total previous = previousTotals.getOrDefault(stage, Total.ZERO);
+        Total current = health.getTotal(stage);
+        previousTotals.put(stage, current);
+        return current.subtract(previous);
+    }
+
+    private static long getMeanMicros(Total total) {
+        return Math.max(0, total.durationNanos()) / Math.max(1, total.count()) / 1000;
+    }
+
+    private final class LoopProbe {
+        private final EventLoop loop;
+        private final AtomicBoolean running = new AtomicBoolean();
+
+        LoopProbe(EventLoop loop) {
+            this.loop = loop;
+        }
+
+        void start() {
+            if (running.compareAndSet(false, true)) {
+                loop.execute(this::scheduleTimer);
+            }
+        }
+
+        private void scheduleTimer() {
+            if (!hasLoad) {
+                running.set(false);
+                return;
+            }
+            long dueNanos = clock.getTimeNanos() + PROBE_INTERVAL.toNanos();
+            loop.schedule(PROBE_INTERVAL, () -> {
+                recordLateness(Math.max(0, clock.getTimeNanos() - dueNanos));
+                scheduleTimer();
+            });
+        }
+
+        /** Also counts the timers that would have become due during a stall. */
+        private void recordLateness(long firstLatenessNanos) {
+            for (long nanos = firstLatenessNanos; nanos >= 0; nanos -= PROBE_INTERVAL.toNanos()) {
+                probeCount.increment();
+                latenessNanos.add(nanos);
+            }
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package dev.tessaline.core.readiness;
+
+import dev.tessaline.core.ring.SlotReport;
+
+/**
+ * Turns one {@link Fitness} per second into the share of its usual load that a node accepts. The share changes in a few steps,
+ * because each one is gossiped and makes clients reload their maps. Not thread-safe.
+ *
+ * <p>A node without load may look fit only for that reason. So after each failed increase, it waits longer for the next.
+ */
+final class ShareController {
+    private static final int[] SHARES = {0, 1, 4, 8, 16, 32, 48, SlotReport.FULL_SHARE};
+    private static final int FULL_LEVEL = SHARES.length - 1;
+    /** A pause of two seconds spoils at most two samples. */
+    private static final int SAMPLES_BEFORE_FIRST_DECREASE = 3;
+    /** Clients take this long to follow a step. */
+    private static final int SAMPLES_PER_CAUTIOUS_STEP = 2;
+
+    private static final int MIN_BACKOFF_SAMPLES = 2;
+    private static final int MAX_BACKOFF_SAMPLES = 128;
+    private static final int BACKOFF_FACTOR = 4;
+    /** A new process becomes faster only by running, so its backoff does not grow. */
+    private static final int WARM_UP_SAMPLES = 30;
+
+    private static final int MAX_FAILING_SAMPLES = 10;
+
+    private int level;
+    private long sampleCount;
+    private long lastChangeSample;
+    private long nextIncreaseSample;
+    private int unfitCount;
+    private int fitCount;
+    private int backoffSamples = MIN_BACKOFF_SAMPLES;
+    private boolean decreasing;
+    private boolean failing;
+    private boolean hadFullShare;
+
+    ShareController(boolean startWithFullShare) {
+        level = startWithFullShare ? FULL_LEVEL : 0;
+        hadFullShare = startWithFullShare;
+    }
+
+    int getShare() {
+        return SHARES[level];
+    }
+
+    /** Returns whether the node has given up its share because it could not serve at all. */
+    boolean isFailing() {
+        return failing;
+    }
+
+    /** Returns whether the node has reached its full share, or has had the time to. */
+    boolean hasFinishedStart() {
+        return hadFullShare || sampleCount >= WARM_UP_SAMPLES;
+    }
+
+    void addSample(Fitness fitness) {
+        sampleCount++;
+        if (level == FULL_LEVEL && sampleCount - lastChangeSample > backoffSamples) {
+            backoffSamples = MIN_BACKOFF_SAMPLES;
+        }
+        unfitCount = fitness.isUnfit() ? unfitCount + 1 : 0;
+        fitCount = fitness.isUnfit() ? 0 : fitCount + 1;
+        if (unfitCount >= (level == FULL_LEVEL ? SAMPLES_BEFORE_FIRST_DECREASE : SAMPLES_PER_CAUTIOUS_STEP)) {
+            decreaseShare(fitness);
+        } else if (!fitness.isUnfit() && level < FULL_LEVEL) {
+            increaseShare(fitness);
+            failing &= level == 0 && fitCount < MAX_FAILING_SAMPLES;
+        }
+    }
+
+    private void decreaseShare(Fitness fitness) {
+        failing |= fitness == Fitness.FAILING || fitness == Fitness.DISCONNECTED;
+        int stepCount = failing ? level : fitness == Fitness.MUCH_SLOWER ? 2 : countCautiousSteps();
+        if (level == 0 || stepCount == 0) {
+            return;
+        }
+        // Load does not cause a partition, so the node may return as soon as that has healed.
+        if (fitness != Fitness.DISCONNECTED) {
+            if (!decreasing && sampleCount > WARM_UP_SAMPLES) {
+                backoffSamples = Math.min(MAX_BACKOFF_SAMPLES, backoffSamples * BACKOFF_FACTOR);
+            }
+            nextIncreaseSample = sampleCount + backoffSamples;
+        }
+        changeLevel(-stepCount);
+    }
+
+    private void increaseShare(Fitness fitness) {
+        if (fitness == Fitness.MUCH_FASTER && !failing) {
+            changeLevel(1);
+        } else if (sampleCount >= nextIncreaseSample) {
+            changeLevel(
+                    switch (fitness) {
+                        case IDLE -> backoffSamples == MIN_BACKOFF_SAMPLES ? FULL_LEVEL : 1;
+                        case SLIGHTLY_SLOWER -> countCautiousSteps();
+                        default -> 1;
+                    });
+        }
+    }
+
+    private int countCautiousSteps() {
+        return sampleCount - lastChangeSample >= SAMPLES_PER_CAUTIOUS_STEP ? 1 : 0;
+    }
+
+    private void changeLevel(int stepCount) {
+        if (stepCount != 0) {
+            level = Math.clamp(level + (long) stepCount, 0, FULL_LEVEL);
+            hadFullShare |= level == FULL_LEVEL;
+            decreasing = stepCount < 0;
+            lastChangeSample = sampleCount;
+        }
+    }
+}

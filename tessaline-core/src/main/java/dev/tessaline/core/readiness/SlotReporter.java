@@ -1,0 +1,187 @@
+package dev.tessaline.core.readiness;
+
+import dev.tessaline.core.liveness.MembershipService;
+import dev.tessaline.core.messaging.FeatureLevel;
+import dev.tessaline.core.messaging.LocalProcess;
+import dev.tessaline.core.messaging.Rpc;
+import dev.tessaline.core.ownership.descriptor.PublishedRanges;
+import dev.tessaline.core.ownership.descriptor.ReplicaState;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeState;
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.SlotReport;
+import dev.tessaline.core.ring.TokenMap;
+import dev.tessaline.core.runtime.Environment;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Publishes this node's {@link SlotReport}, from which every node derives the slot map. Confined to the control loop.
+ *
+ * <p>A process accepts no load until it has started, or as a joiner until it votes on a range. From then on it compares itself
+ * with the other replicas of its ranges once per second, and a {@link ShareController} follows the result. An idle node with
+ * its full share sends nothing.
+ */
+public final class SlotReporter {
+    private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration START_CHECK_INTERVAL = Duration.ofMillis(250);
+    /** A node that is cut off finishes no round until the first one times out. */
+    private static final int POLLS_AFTER_LOAD = 4;
+
+    private final Environment environment;
+    private final Rpc rpc;
+    private final LocalProcess localProcess;
+    private final MembershipService membership;
+    private final PublishedRanges localRanges;
+    private final Readiness readiness;
+    private final LoadSampler sampler;
+    private ShareController controller = new ShareController(false);
+    private LoadSample sample = LoadSample.NONE;
+    private TokenMap tokenMap = TokenMap.EMPTY;
+    private RangeSet targetRanges = RangeSet.EMPTY;
+    private RangeSet missingRanges = RangeSet.EMPTY;
+    private boolean rangesChanged;
+    private boolean acceptsLoad;
+    private boolean disconnected;
+    private long sampleCount;
+    private long lastPolledSample;
+
+    public SlotReporter(
+            Environment environment,
+            Rpc rpc,
+            LocalProcess localProcess,
+            MembershipService membership,
+            PublishedRanges localRanges,
+            Readiness readiness,
+            LoadSampler sampler) {
+        this.environment = environment;
+        this.rpc = rpc;
+        this.localProcess = localProcess;
+        this.membership = membership;
+        this.localRanges = localRanges;
+        this.readiness = readiness;
+        this.sampler = sampler;
+        rpc.register(ReadinessMessages.GET_LOAD, (_, _, reply) -> reply.accept(sample));
+    }
+
+    /** Call it once the process has started as a member. */
+    public void start() {
+        Member local = getLocalMember();
+        // The founders of a cluster are equally cold, so none of them could relieve another.
+        acceptsLoad = local.generation() == 1 && local.state() == NodeState.NORMAL;
+        controller = new ShareController(acceptsLoad || !isSupported());
+        readiness.setFinalStartCondition(
+                () -> controller.hasFinishedStart(), "taking its share of the clients step by step");
+        readiness.addServingCondition(() -> !controller.isFailing(), "its peers answer too slowly or not at all");
+        environment
+                .metrics()
+                .registerGauge(
+                        "slot_share",
+                        "Fraction of its usual hash slots that this node accepts.",
+                        () -> (double) controller.getShare() / SlotReport.FULL_SHARE);
+        localRanges.addListener(() -> rangesChanged = true);
+        membership.addListener(() -> {
+            if (!tokenMap.equals(membership.getTokenMap())) {
+                publishReport();
+            }
+        });
+        if (!acceptsLoad) {
+            publishReport();
+        }
+        scheduleSample();
+    }
+
+    private void scheduleSample() {
+        environment.loop().schedule(acceptsLoad ? SAMPLE_INTERVAL : START_CHECK_INTERVAL, () -> {
+            acceptsLoad = acceptsLoad || readiness.hasStarted() || isVotingJoiner();
+            sample = sampler.takeSample(controller.getShare());
+            publishReport();
+            if (acceptsLoad && isSupported()) {
+                pollPeersIfNeeded();
+            }
+            scheduleSample();
+        });
+    }
+
+    private boolean isVotingJoiner() {
+        return getLocalMember().state() == NodeState.JOINING && !missingRanges.equals(targetRanges);
+    }
+
+    private void pollPeersIfNeeded() {
+        sampleCount++;
+        if (sample.eventCount() > 0
+                || sample.share() < SlotReport.FULL_SHARE
+                || membership.getMembers().stream()
+                        .noneMatch(member -> isPeer(member) && membership.isUp(member.id()))) {
+            lastPolledSample = sampleCount + POLLS_AFTER_LOAD;
+        }
+        if (sampleCount <= lastPolledSample) {
+            new FitnessPoll(environment.clock(), sample, this::applyFitness).start(rpc, selectPeers());
+        }
+    }
+
+    /** Returns the other replicas of one range. If they are silent, a third peer shows whose fault that is. */
+    private Set<Member> selectPeers() {
+        Set<Member> peers = new LinkedHashSet<>();
+        long token =
+                targetRanges.isEmpty() ? 0 : targetRanges.getRanges().getFirst().last();
+        for (int rack = 0; rack < Member.RACK_COUNT; rack++) {
+            Member replica =
+                    tokenMap.getNodeCount(rack) == 0 ? null : membership.getMember(tokenMap.getTarget(token, rack));
+            if (replica != null && isPeer(replica)) {
+                peers.add(replica);
+            }
+        }
+        if (peers.isEmpty() || disconnected) {
+            List<Member> allPeers =
+                    membership.getMembers().stream().filter(this::isPeer).toList();
+            if (!allPeers.isEmpty()) {
+                peers.add(allPeers.get(environment.random().nextInt(allPeers.size())));
+            }
+        }
+        return peers;
+    }
+
+    private boolean isPeer(Member member) {
+        return !member.id().equals(localProcess.getNodeId()) && !membership.isReportedDown(member.id());
+    }
+
+    private void applyFitness(Fitness fitness) {
+        int previousShare = controller.getShare();
+        disconnected = fitness == Fitness.DISCONNECTED;
+        controller.addSample(fitness);
+        if (controller.getShare() != previousShare) {
+            environment
+                    .log()
+                    .info("accepting %d/%d of its hash slots; compared with its peers: %s, at %d us per request"
+                            .formatted(controller.getShare(), SlotReport.FULL_SHARE, fitness, sample.delayMicros()));
+            publishReport();
+        }
+    }
+
+    private void publishReport() {
+        if (rangesChanged || !tokenMap.equals(membership.getTokenMap())) {
+            rangesChanged = false;
+            tokenMap = membership.getTokenMap();
+            targetRanges = tokenMap.getTargetRanges(localProcess.getNodeId());
+            missingRanges = targetRanges.subtract(localRanges.getSnapshot().findRanges(ReplicaState::voting));
+        }
+        if (isSupported()) {
+            // The progress of a catch-up changes no slot, and is not worth its gossip.
+            boolean catchingUp = !acceptsLoad && getLocalMember().state() != NodeState.JOINING;
+            membership.publishSlotReport(
+                    SlotReport.of(controller.getShare(), catchingUp ? RangeSet.EMPTY : missingRanges));
+        }
+    }
+
+    private boolean isSupported() {
+        return localProcess.isActive(FeatureLevel.LEVEL_3);
+    }
+
+    private Member getLocalMember() {
+        return Objects.requireNonNull(membership.getMember(localProcess.getNodeId()));
+    }
+}

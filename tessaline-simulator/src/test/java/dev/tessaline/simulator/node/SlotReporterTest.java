@@ -1,0 +1,131 @@
+package dev.tessaline.simulator.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.core.messaging.Lane;
+import dev.tessaline.core.replication.RequestHealth;
+import dev.tessaline.core.ring.SlotReport;
+import dev.tessaline.core.ring.SlotReports;
+import dev.tessaline.simulator.cluster.SimulatedCluster;
+import dev.tessaline.simulator.environment.NetworkRule;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Checks the slot reports as they arrive at node c2. */
+class SlotReporterTest {
+    private static final Duration OBSERVATION_TIME = Duration.ofSeconds(12);
+    private static final SlotReport SERVING = new SlotReport(SlotReport.FULL_SHARE, List.of());
+    private static final SlotReport UNFIT = new SlotReport(0, List.of());
+    private static final List<String> NAMES = List.of("a1", "b1", "c1", "a2", "b2", "c2");
+    private static final int GET_LOAD_TYPE = 41;
+
+    private final SimulatedCluster cluster = SimulatedCluster.create(1, NAMES.size());
+    private final Map<String, SlotReports> reportsByObserver = new HashMap<>();
+
+    @BeforeEach
+    void startAllReports() {
+        NAMES.forEach(this::startReports);
+        waitUntilAllServe();
+    }
+
+    @Test
+    void idleClusterSendsNoPoll() {
+        NetworkRule rule = cluster.getNetwork().drop(packet -> packet.type() == GET_LOAD_TYPE);
+        cluster.runFor(OBSERVATION_TIME);
+
+        assertThat(rule.getMatchCount()).isZero();
+    }
+
+    @Test
+    void nodeThatHearsNoPeerGivesUpItsShareUntilTheHeal() {
+        cluster.getNetwork()
+                .cutOneWay(
+                        NAMES.stream()
+                                .skip(1)
+                                .map(name -> cluster.getNode(name).getHost())
+                                .toList(),
+                        List.of(cluster.getNode("a1").getHost()));
+        cluster.runFor(OBSERVATION_TIME);
+
+        assertThat(NAMES).map(this::findReport).containsExactly(UNFIT, SERVING, SERVING, SERVING, SERVING, SERVING);
+        cluster.getNetwork().heal();
+        waitUntilAllServe();
+    }
+
+    @Test
+    void onlyANodeThatIsSlowerThanItsPeersGivesUpItsShare() {
+        runRounds(Duration.ofMillis(200), Duration.ofMillis(200));
+        assertThat(NAMES).map(this::findReport).containsOnly(SERVING);
+
+        runRounds(Duration.ofMillis(40), Duration.ofMillis(1));
+        assertThat(NAMES).map(this::findReport).containsExactly(UNFIT, SERVING, SERVING, SERVING, SERVING, SERVING);
+        waitUntilAllServe();
+    }
+
+    @Test
+    void nodeWhoseLinkPassesOnlyDatagramsIsNotReady() {
+        SimulatedNode node = cluster.getNode("a1");
+        cluster.getNetwork().drop(packet -> packet.lane() != Lane.DATAGRAM && packet.involvesHost(node.getHost()));
+        runRounds(Duration.ofMillis(1), Duration.ofMillis(1));
+
+        assertThat(NAMES).map(this::findReport).containsExactly(UNFIT, SERVING, SERVING, SERVING, SERVING, SERVING);
+        assertThat(node.getNode().getReadiness().findProblem()).contains("its peers answer too slowly or not at all");
+    }
+
+    @Test
+    void restartedNodeHasNoShareUntilItHasCaughtUp() {
+        NetworkRule rule = cluster.getNetwork().drop(packet -> packet.lane() == Lane.BULK);
+        cluster.getNode("a1").restart();
+        startReports("a1");
+        cluster.runFor(OBSERVATION_TIME);
+        assertThat(findReport("a1")).isEqualTo(UNFIT);
+
+        rule.remove();
+        waitUntilAllServe();
+    }
+
+    @Test
+    void joinerReportsItsSlotsAsMissingUntilItHoldsThem() {
+        NetworkRule rule = cluster.getNetwork().drop(packet -> packet.lane() == Lane.BULK);
+        cluster.join("a3");
+        startReports("a3");
+        cluster.runFor(OBSERVATION_TIME);
+        assertThat(findReport("a3").missingBounds()).isNotEmpty();
+
+        rule.remove();
+        cluster.runUntil("a3 serves", () -> SERVING.equals(findReport("a3")));
+    }
+
+    /** Makes a1 and the other nodes record rounds of the given durations. */
+    private void runRounds(Duration firstDuration, Duration otherDuration) {
+        int roundsPerSecond = 5000;
+        for (int second = 0; second < OBSERVATION_TIME.toSeconds(); second++) {
+            for (String name : NAMES) {
+                long roundNanos = (name.equals("a1") ? firstDuration : otherDuration).toNanos();
+                cluster.getNode(name)
+                        .getNode()
+                        .getRequestHealth()
+                        .addEvents(RequestHealth.Stage.ROUND, roundsPerSecond, roundsPerSecond * roundNanos);
+            }
+            cluster.runFor(Duration.ofSeconds(1));
+        }
+    }
+
+    private void startReports(String name) {
+        cluster.runUntil(name + " is a member", cluster.getNode(name)::isMember);
+        reportsByObserver.put(name, cluster.getNode(name).getNode().startSlotReports());
+    }
+
+    private void waitUntilAllServe() {
+        cluster.runUntil(
+                "all nodes serve", () -> NAMES.stream().map(this::findReport).allMatch(SERVING::equals));
+    }
+
+    private SlotReport findReport(String name) {
+        return reportsByObserver.get("c2").findSlotReport(cluster.getNode(name).getId());
+    }
+}
