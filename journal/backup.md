@@ -106,6 +106,10 @@ after the command had ended, and 23-350 of 30,000 keys reverted. These options w
 
 Two jobs that read the same record would tie, so a replacement is stored twice, and the second version exceeds the first of any other
 job. That is three rounds per changed key, as before. Clients' writes step 3 microseconds above what they find, to leave the room.
+At first a key that was behind its backup went straight to the backup's timestamp. Seed 1071 showed that a paused job then beats a later one with
+an older backup. Now only the second version of a report does so, and the first announces it through its event time. Seeds 959 and 1967
+showed the same for an absent key, where a value started from the purged round and a report from its event time. Both now start from the round.
+Two jobs can still see different rounds if a purge step has reached only one replica; we found no order for that which terminates.
 
 `import` had the same fault: it failed over, and the paused node later ran the `SET`s in its socket. `IMPORTRECORD` carries a fence,
 at first 3 s before the import began, and stores just above it. For a key that is later, it returns the timestamp, and the command repeats

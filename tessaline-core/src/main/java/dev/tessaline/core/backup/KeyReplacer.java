@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  *       end finds that record or a later one, and goes {@link Versions#WRITE_STEP_MICROS} higher.
  *   <li>It stores the backup's record under a provisional version that is less far above the record. However late the store
  *       arrives, it loses to that write, or meets the purge fence if the write was a DEL.
- *   <li>It obtains another permit, and stores the record under the next version. That one exceeds whatever a paused node of
+ *   <li>It obtains another permit, and stores the record under a higher version. That one exceeds whatever a paused node of
  *       an earlier job, with another backup, may have derived from the same read.
  * </ol>
  */

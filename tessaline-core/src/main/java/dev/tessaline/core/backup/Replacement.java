@@ -1,5 +1,6 @@
 package dev.tessaline.core.backup;
 
+import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.StoredRecord;
 import dev.tessaline.core.replication.Versions;
@@ -35,21 +36,31 @@ record Replacement(Version provisionalVersion, Version finalVersion, long source
         if (hasSameState(current, expected, now) && isSettled(current, expected, now)) {
             return null;
         }
-        // The first report of a new key may have any event time.
-        long currentMicros = current == null && expected.version().hasReportHistory() ? 0 : stored.getTimestampMicros();
-        // The backup of another cluster can be ahead of the key. Its timestamp rejects late reports, but one in the
-        // future
-        // would also supersede later writes.
-        long timestampMicros = Math.max(
-                currentMicros + 1,
-                Math.min(
-                        expected.version().timestampMicros(),
-                        now.earliestMicros() - ClusterClock.MAX_WRITER_SKEW_MICROS));
-        Version provisional = createVersion(current, expected, timestampMicros, PROVISIONAL_FLAG);
+        // A provisional report announces the timestamp of its final version.
+        long currentMicros = Math.max(
+                stored.getTimestampMicros(), current == null ? 0 : getEventTimestampMicros(current.version(), now));
+        Version provisional = createVersion(current, expected, currentMicros + 1, PROVISIONAL_FLAG);
+        long finalMicros = Math.max(provisional.timestampMicros() + 1, getEventTimestampMicros(provisional, now));
         return new Replacement(
-                provisional,
-                createVersion(current, expected, provisional.timestampMicros() + 1, 0),
-                stored.sourceReplicatedRound());
+                provisional, createVersion(current, expected, finalMicros, 0), stored.sourceReplicatedRound());
+    }
+
+    /**
+     * Returns the timestamp with which {@code version} rejects the reports up to its event time. That matters if the backup is of
+     * another cluster, and ahead of the key. A timestamp in the future would also supersede later writes, so it is limited.
+     */
+    private static long getEventTimestampMicros(Version version, TimeBounds now) {
+        return Math.min(
+                Versions.getEventTimeMillis(version).orElse(0) * 1000,
+                now.earliestMicros() - ClusterClock.MAX_WRITER_SKEW_MICROS);
+    }
+
+    /** A tombstone is restored as a report that has expired. */
+    private static OptionalLong getEventTimeMillis(VersionedValue record) {
+        return record.isTombstone()
+                ? OptionalLong.of(
+                        Math.min(record.version().timestampMicros() / 1000, EventTimeWrite.MAX_EVENT_TIME_MILLIS))
+                : Versions.getEventTimeMillis(record.version());
     }
 
     /** A record that reads as expected may still lack a report history, depend on the clock, or precede a paused job's store. */
@@ -63,7 +74,8 @@ record Replacement(Version provisionalVersion, Version finalVersion, long source
         }
         boolean rejectsLateReports = !expected.version().hasReportHistory()
                 || (version.hasReportHistory()
-                        && version.timestampMicros() >= expected.version().timestampMicros());
+                        && version.timestampMicros() / 1000
+                                >= expected.version().timestampMicros() / 1000);
         return !isAbsent(current, now) || (current.isTombstone() && rejectsLateReports);
     }
 
@@ -73,8 +85,8 @@ record Replacement(Version provisionalVersion, Version finalVersion, long source
         byte[] value = expected.value();
         long hash = value == null ? 0 : Versions.hashContents(value, expected.expiresAtMillis());
         long uniqueBits = (hash << 2) | flag;
-        OptionalLong eventTimeMillis = Versions.getEventTimeMillis(expected.version());
-        if (value != null && eventTimeMillis.isPresent()) {
+        OptionalLong eventTimeMillis = getEventTimeMillis(expected);
+        if (eventTimeMillis.isPresent()) {
             return Versions.createRestoredVersion(
                     new Version(eventTimeMillis.getAsLong() * 1000, uniqueBits), timestampMicros);
         }

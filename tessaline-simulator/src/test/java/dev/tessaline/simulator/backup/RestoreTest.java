@@ -6,6 +6,7 @@ import dev.tessaline.core.backup.KeyReplacer;
 import dev.tessaline.core.backup.LocalRestore;
 import dev.tessaline.core.backup.RangeReader;
 import dev.tessaline.core.backup.RangeRestore;
+import dev.tessaline.core.backup.WritePermits;
 import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.Coordinator;
 import dev.tessaline.core.replication.EventTimeWrite;
@@ -15,6 +16,7 @@ import dev.tessaline.core.replication.Versions;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Version;
@@ -31,6 +33,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -38,6 +41,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RestoreTest {
     private static final long EVENT_TIME_MILLIS = 1_000_000;
@@ -213,7 +217,9 @@ class RestoreTest {
         sendReport(EVENT_TIME_MILLIS - 1);
         cluster.runFor(Duration.ofSeconds(20));
 
-        assertThat(storedValues).containsOnly(value);
+        // A repetition of the report may follow the commit, and then changes nothing.
+        assertThat(storedValues.subList(0, records.size())).containsOnly(value);
+        assertThat(node.getStoredValue(key)).isEqualTo(value);
     }
 
     @Test
@@ -273,6 +279,32 @@ class RestoreTest {
 
         assertThat(replaceKey(tombstone).replacedCount()).isOne();
         assertThat(readKey(key)).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aStoreOfAnEndedJobLosesToALaterJobWithAnOlderBackup(int delayedPermitNumber) {
+        cluster = SimulatedCluster.create(1, 3);
+        List<Completion> permits = new ArrayList<>();
+        var laterRecord =
+                new KeyedValue(key, createReport(EVENT_TIME_MILLIS + 5000).toRecord(0));
+        WritePermits delayingPermits = permit -> {
+            permits.add(permit);
+            if (permits.size() != delayedPermitNumber) {
+                permit.onComplete(permits.size() < delayedPermitNumber ? null : new CancellationException());
+            }
+        };
+        cluster.getNode("b1")
+                .getNode()
+                .getBackupService()
+                .replaceKeys(List.of(laterRecord), delayingPermits, Callback.of(_ -> {}, _ -> {}));
+        cluster.runUntil("the permit is in transit", () -> permits.size() == delayedPermitNumber);
+
+        replaceKey(value);
+        permits.getLast().onComplete(null);
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(Versions.getEventTimeMillis(readKey(key).version())).hasValue(EVENT_TIME_MILLIS);
     }
 
     private static EventTimeWrite createReport(long eventTimeMillis) {
