@@ -45,5 +45,12 @@ public interface Metrics {
     @FunctionalInterface
     interface Timer {
         void recordNanos(long durationNanos);
+
+        /** Records {@code count} equal durations. */
+        default void recordNanos(long durationNanos, int count) {
+            for (int index = 0; index < count; index++) {
+                recordNanos(durationNanos);
+            }
+        }
     }
 }

@@ -2,14 +2,11 @@ package dev.tessaline.server.monitoring;
 
 import dev.tessaline.core.health.LatencyHistogram;
 import dev.tessaline.core.runtime.Metrics;
-import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
-import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Labels;
-import io.prometheus.metrics.model.snapshots.Unit;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,13 +23,10 @@ public final class PrometheusMetrics implements Metrics {
     public static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
 
     private static final String NAME_PREFIX = "tessaline_";
-    private static final double[] BUCKET_BOUNDS_SECONDS = LatencyHistogram.BOUNDS_SECONDS.stream()
-            .mapToDouble(Double::doubleValue)
-            .toArray();
 
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final Map<String, io.prometheus.metrics.core.metrics.Counter> counters = new ConcurrentHashMap<>();
-    private final Map<String, Histogram> histograms = new ConcurrentHashMap<>();
+    private final Map<String, DurationHistogram> histograms = new ConcurrentHashMap<>();
     private final Map<String, Map<List<String>, DoubleSupplier>> gauges = new ConcurrentHashMap<>();
     private final Map<String, DoubleSupplier> counterSources = new ConcurrentHashMap<>();
 
@@ -51,18 +45,15 @@ public final class PrometheusMetrics implements Metrics {
 
     @Override
     public Timer registerTimer(String name, String help, String... labels) {
-        Histogram histogram = histograms.computeIfAbsent(
-                name,
-                _ -> Histogram.builder()
-                        .name(NAME_PREFIX + name)
-                        .help(help)
-                        .labelNames(getLabelNames(labels))
-                        .classicOnly()
-                        .classicUpperBounds(BUCKET_BOUNDS_SECONDS)
-                        .withoutExemplars()
-                        .register(registry));
-        DistributionDataPoint series = histogram.labelValues(getLabelValues(labels));
-        return durationNanos -> series.observe(Unit.nanosToSeconds(durationNanos));
+        return histograms
+                .computeIfAbsent(name, _ -> createHistogram(name, help))
+                .getSeries(Labels.of(labels));
+    }
+
+    private DurationHistogram createHistogram(String name, String help) {
+        DurationHistogram histogram = new DurationHistogram(NAME_PREFIX + name, help);
+        registry.register(histogram);
+        return histogram;
     }
 
     @Override

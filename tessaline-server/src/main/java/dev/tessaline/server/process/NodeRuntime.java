@@ -128,6 +128,7 @@ final class NodeRuntime {
                 new AdminService(node.getAdmin(), backupEndpoint::executeRequest, loops.getControlLoop()),
                 createStatistics(),
                 clientTls);
+        node.getHealth().addCheck(respServer::findProblem);
         httpRoutes = new HttpRoutes(node.getAdmin(), node.getReadiness(), loops.getControlLoop(), metrics);
         SoftHeapLimit.enforceLimit(heapBytes, loops.getControlLoop());
         ProcessMetrics.monitorLoopDelay(metrics, loops);

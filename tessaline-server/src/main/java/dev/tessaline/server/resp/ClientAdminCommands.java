@@ -11,6 +11,9 @@ import java.util.function.Predicate;
 
 /** {@code CLIENT LIST}, {@code INFO} and {@code KILL}. Each connection is visited on its own loop. Thread-safe. */
 final class ClientAdminCommands {
+    /** A description has up to 512 bytes, and exists as a line, within the text and within the reply. */
+    private static final long BYTES_PER_CONNECTION = 3 * 512;
+
     private final ServerState server;
 
     ClientAdminCommands(ServerState server) {
@@ -25,11 +28,8 @@ final class ClientAdminCommands {
     }
 
     private void runList(Request request) {
-        visitConnections(
-                request,
-                ClientFilters.parseListFilter(request),
-                this::describeConnection,
-                lines -> Reply.ofVerbatim(String.join("", lines)));
+        Predicate<ClientSession> filter = ClientFilters.parseListFilter(request);
+        visitConnections(request, filter, this::describeConnection, lines -> Reply.ofVerbatim(String.join("", lines)));
     }
 
     private void runInfo(Request request) {
@@ -65,18 +65,25 @@ final class ClientAdminCommands {
             Predicate<ClientSession> filter,
             Function<ClientConnection, T> visitor,
             Function<List<T>, Reply> formatter) {
-        request.completeAfterAll(
-                server.getDataLoops().stream()
-                        .map(loop ->
-                                CompletableFuture.supplyAsync(() -> visitLoop(loop, filter, visitor), loop.eventLoop()))
-                        .toList(),
-                results ->
-                        formatter.apply(results.stream().flatMap(List::stream).toList()));
+        request.runWhenAdmitted(
+                () -> request.tryReserve(
+                        BYTES_PER_CONNECTION * server.getConnectionCount().get()),
+                () -> request.completeAfterAll(
+                        visitLoops(filter, visitor),
+                        results -> formatter.apply(
+                                results.stream().flatMap(List::stream).toList())));
+    }
+
+    private <T> List<CompletableFuture<List<T>>> visitLoops(
+            Predicate<ClientSession> filter, Function<ClientConnection, T> visitor) {
+        return server.getDataLoops().stream()
+                .map(loop -> CompletableFuture.supplyAsync(() -> visitLoop(loop, filter, visitor), loop.eventLoop()))
+                .toList();
     }
 
     /** Iterates over a copy, because closing a connection removes it from its loop. */
     private static <T> List<T> visitLoop(
-            ServerState.DataLoop loop, Predicate<ClientSession> filter, Function<ClientConnection, T> visitor) {
+            DataLoop loop, Predicate<ClientSession> filter, Function<ClientConnection, T> visitor) {
         return List.copyOf(loop.connections()).stream()
                 .filter(connection -> filter.test(connection.getSession()))
                 .map(visitor)

@@ -1,9 +1,6 @@
 package dev.tessaline.server.resp;
 
-import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.runtime.EventLoop;
-import dev.tessaline.server.resp.diagnostics.HotKeyMonitor;
-import dev.tessaline.server.resp.limits.RequestReader;
 import dev.tessaline.server.resp.limits.TurnScheduler;
 import dev.tessaline.server.resp.protocol.BufferBudget;
 import dev.tessaline.server.resp.protocol.CommandException;
@@ -20,8 +17,7 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.List;
-import java.util.Queue;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,30 +30,37 @@ import org.slf4j.LoggerFactory;
  * a command waits for room, too many are unanswered or too many replies are unread, so a fast client is slowed down instead of
  * refused. A client that stalls while it holds memory is disconnected.
  */
-final class ClientConnection extends ChannelInboundHandlerAdapter implements TurnScheduler.Task {
-    private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
-    private static final int MAX_UNANSWERED_COMMANDS = 1024;
-    /** Some clients send a whole pipeline before they read. This is how far their replies may lag. */
-    private static final long MAX_BLOCKED_BYTES = 64 << 20;
+final class ClientConnection extends ChannelInboundHandlerAdapter {
+    /** One connection can then carry 100,000 commands per second that take 160 ms each. */
+    static final int MAX_UNANSWERED_COMMANDS = 16 << 10;
 
-    private static final long MAX_UNANSWERED_BYTES = 8 << 20;
+    private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
+    /** Some clients send a whole pipeline before they read. This is how far their replies may lag. */
+    private static final long MAX_BUFFERED_BYTES = 64 << 20;
+
     private static final long MAX_UNAUTHENTICATED_BYTES = 16 << 10;
+    /** A step of a command on keys takes about as long as four clock reads. */
+    private static final int SHORT_STEPS_PER_CLOCK_READ = 32;
 
     private final ServerState server;
     private final CommandTable commands;
     private final Channel channel;
-    private final ServerState.DataLoop loop;
+    private final DataLoop loop;
     private final ClientSession session;
+    private final TurnScheduler.Registration task;
     private final BufferBudget.Account account;
     private final RequestReader reader;
     private final ReplyWriter writer;
-    private final OperationRunner operations;
+    private final CommandAdmission admission;
     private final Redirector redirector;
-    private final Queue<Request> requests = new ArrayDeque<>();
-    private final Runnable progressTask = this::makeProgress;
+    private final ArrayDeque<Request> requests = new ArrayDeque<>();
     private @Nullable Request blockingRequest;
-    private Cancellable blockingWait = () -> {};
-    private boolean progressScheduled;
+    private long requestCount;
+    /** The requests from this sequence number on include no write and no scan. */
+    private long firstRestartableNumber;
+
+    private long nowNanos;
+    private int stepsUntilClockRead;
     private boolean closing;
     private boolean receivedInput;
     private int stalledCheckCount;
@@ -69,10 +72,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Tur
         this.channel = channel;
         this.loop = server.getDataLoop(loopIndex);
         this.session = server.createSession(channel);
-        this.account = server.getBudget().openAccount();
-        this.reader = new RequestReader(server.getBudget(), account, loop.eventLoop(), this::scheduleProgress);
-        this.writer = new ReplyWriter(channel, account, chunkBytes);
-        this.operations = new OperationRunner(server, loop, account, this::scheduleProgress);
+        this.task = loop.scheduler().registerTask(this::runSlice);
+        this.account = server.getBudget().openAccount(() -> getLoop().execute(this::scheduleProgress));
+        this.reader = new RequestReader(this, server.getBudget(), account);
+        this.writer = new ReplyWriter(channel, account, loop.encoder(), chunkBytes);
+        this.admission = new CommandAdmission(server, loop, account, task::runSoon);
         this.redirector = new Redirector(server, session);
     }
 
@@ -88,38 +92,39 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Tur
         return loop.eventLoop();
     }
 
-    OperationRunner getOperations() {
-        return operations;
-    }
-
-    /** Refuses the command that is being dispatched if the client should send it to another node. */
-    void checkRedirect(long firstKeyToken, Redirector.Effect effect) {
-        String redirect = redirector.findRedirect(
-                firstKeyToken,
-                effect,
-                requests.size() - 1,
-                reader.hasInput(),
-                server.getClock().getTimeNanos());
-        if (redirect != null) {
-            throw new CommandException(redirect);
-        }
-    }
-
-    HotKeyMonitor getHotKeys() {
-        return loop.hotKeys();
+    CommandAdmission getAdmission() {
+        return admission;
     }
 
     int getUnansweredCount() {
         return requests.size();
     }
 
-    boolean isNextReply(Request request) {
-        return request.equals(requests.peek());
+    /** Returns whether the channel has every reply before that of {@code request}. Null stands for the next request. */
+    boolean isOldest(@Nullable Request request) {
+        return Objects.equals(request, requests.peek()) && !writer.hasBacklog();
     }
 
-    void closeWithError(Reply error) {
-        addRequest(List.of(), 0).complete(error);
-        closeAfterReplies();
+    /** Refuses the command that is being dispatched if the client should send it to another node. */
+    void checkRedirect(long firstKeyToken, Redirector.Effect effect) {
+        if (!server.isServing()) return; // TMP
+        String redirect =
+                redirector.findRedirect(firstKeyToken, effect, requests.size() - 1, reader.hasInput(), nowNanos);
+        if (redirect != null) {
+            throw new CommandException(redirect);
+        }
+    }
+
+    /** Starts the read {@code first} and all later ones again, unless that would reorder them with another command. */
+    boolean tryRestartReads(Request first) {
+        if (first.getSequenceNumber() < firstRestartableNumber) {
+            return false;
+        }
+        admission.prependReads(requests.stream()
+                .filter(request -> request.getSequenceNumber() >= first.getSequenceNumber() && request.isKeyRead())
+                .map(Request::restartRead)
+                .toList());
+        return true;
     }
 
     /** Holds back later commands until {@code request} is answered. */
@@ -127,10 +132,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Tur
         blockingRequest = request;
     }
 
-    /** Also cancels {@code wait} if the connection closes first. */
-    void suspendDispatchUntilComplete(Request request, Cancellable wait) {
-        blockingRequest = request;
-        blockingWait = wait;
+    void closeWithError(Reply error) {
+        addEmptyRequest().complete(error);
+        closeAfterReplies();
     }
 
     /** Discards the input that has not been dispatched, answers the rest and then closes. */
@@ -154,8 +158,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Tur
     /** Closes the connection if this is the {@code maxCheckCount}th call in a row that finds it stalled. */
     void checkStall(int maxCheckCount) {
         boolean sentOutput = writer.pollProgress();
-        boolean stalled =
-                writer.isBlocked() ? !sentOutput : reader.hasPartialRequest() && !reader.hasInput() && !receivedInput;
+        boolean stalled = writer.isBlocked() ? !sentOutput : reader.isAwaitingClient() && !receivedInput;
         receivedInput = false;
         stalledCheckCount = stalled ? stalledCheckCount + 1 : 0;
         if (stalledCheckCount >= maxCheckCount) {
@@ -166,10 +169,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Tur
 
     /** Makes the connection write replies and resume reading, once, after the loop's current batch of work. */
     void scheduleProgress() {
-        if (!progressScheduled) {
-            progressScheduled = true;
-            getLoop().execute(progressTask);
-        }
+        task.runSoon();
     }
 
     @Override
@@ -180,8 +180,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Tur
             return;
         }
         receivedInput = true;
-        reader.addInput(input, server.getClock().getTimeNanos());
-        loop.scheduler().runTask(this);
+        long arrivalNanos = server.getClock().getTimeNanos();
+        reader.addInput(input, arrivalNanos);
+        task.runNow(arrivalNanos);
         updateAutoRead();
     }
 
@@ -200,9 +201,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Tur
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         closeAfterReplies();
+        requests.forEach(Request::abandon);
         requests.clear();
-        operations.discardGroup();
-        blockingWait.cancel();
+        blockingRequest = null;
+        admission.discardCommands();
         writer.discardBacklog();
         account.close();
     }
@@ -215,26 +217,33 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Tur
         var _ = context.close();
     }
 
-    private void makeProgress() {
-        progressScheduled = false;
-        loop.scheduler().runTask(this);
+    /** Queues a request without arguments, which carries an error that belongs to no complete command. */
+    Request addEmptyRequest() {
+        return addRequest(loop.requestPool().acquire());
     }
 
-    @Override
-    public boolean runUntil(long endNanos) {
+    private Request addRequest(Request request) {
+        request.begin(this, requestCount++, reader.getArrivalNanos());
+        requests.add(request);
+        return request;
+    }
+
+    private boolean runSlice(long startNanos, long endNanos) {
         if (!channel.isActive()) {
             return false;
         }
-        long nowNanos = server.getClock().getTimeNanos();
+        nowNanos = startNanos;
         boolean progressed;
-        do {
-            progressed = writeNextReply(nowNanos)
-                    || operations.startNextOperation(nowNanos)
-                    || dispatchNextRequest(nowNanos);
-            nowNanos = server.getClock().getTimeNanos();
-        } while (progressed && nowNanos - endNanos < 0);
-        boolean hadBacklog = writer.hasBacklog();
-        writer.flush();
+        boolean hadBacklog;
+        try {
+            progressed = runSteps(endNanos);
+        } finally {
+            // Output that stayed in the loop's encoder would reach another client.
+            hadBacklog = writer.hasBacklog();
+            writer.flush();
+        }
+        loop.latencies().flush();
+        account.returnSurplus();
         updateAutoRead();
         if (closing && !reader.hasInput() && requests.isEmpty() && !writer.hasBacklog()) {
             var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
@@ -243,84 +252,91 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Tur
         return progressed || writer.canWriteMore() || (hadBacklog && !writer.hasBacklog());
     }
 
-    /** Writes the next reply or a part of it. Returns false if none is ready. */
-    private boolean writeNextReply(long nowNanos) {
-        Request request = requests.peek();
-        Reply result = request == null ? null : request.getReply();
-        if (request == null || result == null || (writer.hasPartialReply() && writer.isBlocked() && !canBufferMore())) {
-            return false;
-        }
-        if (writer.hasPartialReply()) {
-            writer.continueReply();
-        } else {
-            writer.writeReply(result, request.isResp3());
-            if (result instanceof Reply.Failure failure) {
-                server.getMetrics().countError(failure.code());
+    /** Returns whether the time ended before the work. */
+    private boolean runSteps(long endNanos) {
+        stepsUntilClockRead = SHORT_STEPS_PER_CLOCK_READ;
+        while (writeNextReply() || admission.startNextPart(nowNanos) || dispatchNextRequest()) {
+            if (--stepsUntilClockRead <= 0) {
+                stepsUntilClockRead = SHORT_STEPS_PER_CLOCK_READ;
+                nowNanos = server.getClock().getTimeNanos();
+                if (nowNanos - endNanos >= 0) {
+                    return true;
+                }
             }
         }
+        return false;
+    }
+
+    /** Writes the next reply or a part of it. Returns false if none is ready. */
+    private boolean writeNextReply() {
+        Request request = requests.peek();
+        if (request == null || !request.isComplete()) {
+            return false;
+        }
         if (!writer.hasPartialReply()) {
-            requests.remove().release(nowNanos);
+            request.writeReply(writer, server.getMetrics());
+        } else if (writer.isBlocked() && !canBufferMore()) {
+            return false;
+        } else {
+            writer.continueReply();
+            stepsUntilClockRead = 0;
+        }
+        if (!writer.hasPartialReply()) {
             commands.getSlowLog().recordIfSlow(request, nowNanos);
             if (request.equals(blockingRequest)) {
                 blockingRequest = null;
-                blockingWait = () -> {};
             }
+            requests.remove().recycle(nowNanos);
         }
         return true;
     }
 
     /** Parses and runs the next command, or a part of it. Returns false if there is none, or it has to wait. */
-    private boolean dispatchNextRequest(long nowNanos) {
-        if (!reader.canReadRequest() || !canDispatch()) {
+    private boolean dispatchNextRequest() {
+        if (!reader.hasInput() || !canDispatch()) {
             return false;
         }
-        long arrivalNanos = reader.getArrivalNanos();
         try {
-            List<byte[]> arguments = reader.readRequest(isAuthenticated());
-            if (arguments != null) {
-                commands.execute(addRequest(arguments, arrivalNanos));
+            Request request = reader.readRequest(isAuthenticated());
+            if (request != null) {
+                executeRequest(addRequest(request));
             }
         } catch (CommandException e) {
-            addRequest(List.of(), arrivalNanos).refuse(e);
+            addEmptyRequest().refuse(e);
         } catch (ProtocolException e) {
             closeWithError(e.toReply());
         }
-        operations.startNextOperation(nowNanos);
         return true;
     }
 
+    private void executeRequest(Request request) {
+        commands.execute(request);
+        if (!request.isDataCommand()) {
+            stepsUntilClockRead = 0;
+        } else if (!request.isKeyRead()) {
+            firstRestartableNumber = requestCount;
+        }
+    }
+
     private void updateAutoRead() {
-        channel.config().setAutoRead(!reader.hasInput() || (isAuthenticated() && reader.canReadAhead()));
+        boolean autoRead = !reader.hasInput() || (isAuthenticated() && reader.canReadAhead());
+        if (autoRead != channel.config().isAutoRead()) {
+            channel.config().setAutoRead(autoRead);
+        }
     }
 
     private boolean isAuthenticated() {
         return session.access != ClientSession.Access.NONE;
     }
 
-    private Request addRequest(List<byte[]> arguments, long arrivalNanos) {
-        Request request = new Request(this, arguments, arrivalNanos);
-        requests.add(request);
-        return request;
-    }
-
     private boolean canDispatch() {
-        if (requests.isEmpty() && !writer.hasBacklog()) {
-            return true;
-        }
-        return blockingRequest == null
-                && !operations.hasUnstartedOperation()
-                && requests.size() < MAX_UNANSWERED_COMMANDS
-                && canBufferMore();
+        return !admission.hasPendingCommand()
+                && (isOldest(null)
+                        || (blockingRequest == null && requests.size() < MAX_UNANSWERED_COMMANDS && canBufferMore()));
     }
 
     private boolean canBufferMore() {
-        return account.getUsedBytes() < getMaxBufferedBytes() && account.hasRoomForCommand();
-    }
-
-    private long getMaxBufferedBytes() {
-        if (!isAuthenticated()) {
-            return MAX_UNAUTHENTICATED_BYTES;
-        }
-        return writer.isBlocked() ? MAX_BLOCKED_BYTES : MAX_UNANSWERED_BYTES;
+        long maxBytes = isAuthenticated() ? MAX_BUFFERED_BYTES : MAX_UNAUTHENTICATED_BYTES;
+        return account.getUsedBytes() < maxBytes && account.hasRoomForCommand();
     }
 }

@@ -2,11 +2,11 @@ package dev.tessaline.server.resp;
 
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.server.resp.Command.Category;
+import dev.tessaline.server.resp.protocol.Arguments;
 import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.Reply;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,14 +19,21 @@ final class CommandTable {
     /** Only commands with several keys run in steps. The work of any other on its loop is bounded by this count. */
     private static final int MAX_SINGLE_STEP_ARGUMENTS = 1024;
 
-    private final Map<String, Registration> registrations = new LinkedHashMap<>();
+    private static final int MAX_NAME_BYTES = 32;
+    /** A power of two, several times the number of commands. */
+    private static final int TABLE_SIZE = 512;
+
+    private final List<Command> commands = new ArrayList<>();
+    /** A hash table with linear probing, in which a name is found without creating a string. */
+    private final @Nullable Registration[] registrations = new Registration[TABLE_SIZE];
+
     private final SlowLogCommands slowLog;
 
     private record Registration(Command command, Metrics.@Nullable Timer timer) {}
 
     CommandTable(ServerState server, AdminHandler adminHandler, NodeStatistics statistics) {
         slowLog = new SlowLogCommands(server);
-        Stream.of(new ReadCommands(server).getCommands(), new WriteCommands().getCommands(), ScanCommand.getCommands())
+        Stream.of(new ReadCommands(server).getCommands(), WriteCommands.getCommands(), ScanCommand.getCommands())
                 .flatMap(List::stream)
                 .forEach(command -> register(command, server.getMetrics().registerCommandTimer(command)));
         Stream.of(
@@ -39,20 +46,33 @@ final class CommandTable {
                         UnsupportedCommands.getCommands())
                 .flatMap(List::stream)
                 .forEach(command -> register(command, null));
-        register(new CommandCatalog(getCommands()).getCommand(), null);
+        register(new CommandCatalog(commands).getCommand(), null);
     }
 
     private void register(Command command, Metrics.@Nullable Timer timer) {
-        registrations.put(command.name(), new Registration(command, timer));
+        commands.add(command);
+        int hash = command.name().hashCode();
+        while (registrations[hash & (TABLE_SIZE - 1)] != null) {
+            hash++;
+        }
+        registrations[hash & (TABLE_SIZE - 1)] = new Registration(command, timer);
     }
 
-    private List<Command> getCommands() {
-        return registrations.values().stream().map(Registration::command).toList();
+    private @Nullable Registration findRegistration(Arguments arguments) {
+        if (arguments.getLength(0) > MAX_NAME_BYTES) {
+            return null;
+        }
+        for (int hash = arguments.hashKeyword(0); ; hash++) {
+            Registration candidate = registrations[hash & (TABLE_SIZE - 1)];
+            if (candidate == null || arguments.isKeyword(0, candidate.command.name())) {
+                return candidate;
+            }
+        }
     }
 
     void execute(Request request) {
         try {
-            Registration registration = registrations.get(request.getKeyword(0));
+            Registration registration = findRegistration(request.getRawArguments());
             if (registration == null) {
                 throw refuseUnknownCommand(request);
             }

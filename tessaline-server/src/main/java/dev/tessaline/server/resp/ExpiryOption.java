@@ -1,8 +1,8 @@
 package dev.tessaline.server.resp;
 
 import dev.tessaline.core.replication.EventTimeWrite;
-import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.server.resp.protocol.CommandException;
+import java.util.Locale;
 
 /** The ways in which a write states its expiry. */
 enum ExpiryOption {
@@ -14,6 +14,9 @@ enum ExpiryOption {
     /** Redis refuses a time to live whose sum with the present time overflows. */
     private static final long MAX_TIME_TO_LIVE_MILLIS = Long.MAX_VALUE - EventTimeWrite.MAX_EVENT_TIME_MILLIS;
 
+    private static final ExpiryOption[] OPTIONS = values();
+
+    private final String keyword = name().toLowerCase(Locale.ROOT);
     private final long unitMillis;
     private final boolean relative;
 
@@ -22,21 +25,30 @@ enum ExpiryOption {
         this.relative = relative;
     }
 
-    static ExpiryOption parseName(String name) {
-        return switch (name) {
-            case "EX", "PX", "EXAT", "PXAT" -> valueOf(name);
-            case "NX", "XX", "GET", "KEEPTTL" -> throw CommandException.createConsensusError("the option " + name);
-            default -> throw CommandException.createSyntaxError();
+    static ExpiryOption parseName(Request request, int index) {
+        for (ExpiryOption option : OPTIONS) {
+            if (request.getRawArguments().isKeyword(index, option.keyword)) {
+                return option;
+            }
+        }
+        String name = request.getKeyword(index).toUpperCase(Locale.ROOT);
+        throw switch (name) {
+            case "NX", "XX", "GET", "KEEPTTL" -> CommandException.createConsensusError("the option " + name);
+            default -> CommandException.createSyntaxError();
         };
     }
 
+    boolean isRelative() {
+        return relative;
+    }
+
     /** Parses the argument at {@code index}. */
-    Expiry parseExpiry(Request request, int index) {
+    long parseMillis(Request request, int index) {
         long amount = request.getLong(index);
 
         if (amount <= 0 || amount > (relative ? MAX_TIME_TO_LIVE_MILLIS : Long.MAX_VALUE) / unitMillis) {
             throw new CommandException("ERR invalid expire time in '%s' command".formatted(request.getKeyword(0)));
         }
-        return new Expiry(amount * unitMillis, relative);
+        return amount * unitMillis;
     }
 }

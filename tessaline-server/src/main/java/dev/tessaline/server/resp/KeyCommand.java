@@ -1,112 +1,173 @@
 package dev.tessaline.server.resp;
 
-import dev.tessaline.core.replication.ClientCall;
+import dev.tessaline.core.replication.KeyRequest;
 import dev.tessaline.core.replication.KeyValueService;
-import dev.tessaline.core.ring.KeyTokens;
-import dev.tessaline.core.store.Key;
+import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.server.resp.protocol.Reply;
-import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A command that runs an independent operation on each of its keys. Confined to the connection's loop. */
-final class KeyCommand<T extends @Nullable Object> extends OperationGroup<T> {
-    /** Starts the operation on one key. {@code keyIndex} is the index of the key among the arguments. */
-    @FunctionalInterface
-    interface KeyOperation<T extends @Nullable Object> {
-        void start(KeyValueService service, Key key, int keyIndex, ClientCall<T> call);
+/**
+ * A command that runs an independent operation on each of its keys, in order. The first failure stops further operations and becomes
+ * the reply. It is reused with its {@link Request}, and confined to that request's loop.
+ */
+abstract sealed class KeyCommand implements PendingCommand permits KeyRead, KeyWrite {
+    final Request request;
+    private int keyCount;
+    private int startedCount;
+    private int runningCount;
+    private int attemptId;
+    /** The next operation, if its key is already loaded. */
+    private @Nullable KeyOperation nextOperation;
+
+    private @Nullable Reply failure;
+
+    KeyCommand(Request request) {
+        this.request = request;
     }
 
-    private final Command.KeyLayout layout;
-    private final KeyOperation<T> operation;
-    private final Function<T, Reply> formatter;
-    private final Function<List<Reply>, Reply> combiner;
+    /** Makes sure that the result of the next operation has room. Returns STARTED if it has. */
+    abstract Progress reserveMemory();
 
-    private KeyCommand(
-            Request request,
-            int keyCount,
-            KeyOperation<T> operation,
-            Function<T, Reply> formatter,
-            Function<List<Reply>, Reply> combiner) {
-        super(request, keyCount);
-        this.layout = request.getCommand().keys();
-        this.operation = operation;
-        this.formatter = formatter;
-        this.combiner = combiner;
-    }
+    /** Returns the bytes that the operation on the key at {@code argumentIndex} is likely to exchange with one replica. */
+    abstract int estimateValueBytes(int argumentIndex);
 
-    /** Runs a command that has one key. */
-    static <T extends @Nullable Object> void run(
-            Request request, KeyOperation<T> operation, Function<T, Reply> formatter) {
-        KeyCommand.<T>run(request, operation, formatter, List::getFirst);
-    }
+    /** Sets everything but the key, which is at {@code argumentIndex}. */
+    abstract void prepareOperation(KeyOperation operation, int argumentIndex);
 
-    /** Validates every key of {@code request}, and then lets its connection start the operations. */
-    static <T extends @Nullable Object> void run(
-            Request request,
-            KeyOperation<T> operation,
-            Function<T, Reply> formatter,
-            Function<List<Reply>, Reply> combiner) {
+    /** Takes ownership of {@code operation}, and calls {@link #finishOperation} unless the attempt is aborted. */
+    abstract void handleResult(KeyOperation operation, boolean keyExisted);
+
+    /** Takes ownership of {@code operation}, and calls {@link #finishOperation}. */
+    abstract void handleFailure(KeyOperation operation, RequestException cause);
+
+    /** Lets a running {@code operation} read a value of {@code valueBytes}, if there is room now. */
+    abstract boolean tryGrowOperation(KeyOperation operation, int valueBytes);
+
+    /** Returns true if the running operations are no longer needed, or false if they have to wait for room. */
+    abstract boolean tryAbortAttempt();
+
+    /** Completes the request once no operation runs any longer. */
+    abstract void completeRequest(@Nullable Reply firstFailure);
+
+    /** Validates every key, and then queues the command for admission. */
+    final void submit(Redirector.Effect effect) {
         Command.KeyLayout layout = request.getCommand().keys();
-        int keyCount = layout.countKeys(request.getArgumentCount());
+        keyCount = layout.countKeys(request.getArgumentCount());
         for (int index = 0; index < keyCount; index++) {
             request.checkKeyLength(layout.getArgumentIndex(index));
         }
-        request.getConnection()
-                .checkRedirect(
-                        KeyTokens.computeToken(request.getBytes(layout.firstIndex())),
-                        getEffect(request.getCommand(), keyCount));
-        request.getConnection()
-                .getOperations()
-                .submitGroup(new KeyCommand<T>(request, keyCount, operation, formatter, combiner));
+        beginAttempt();
+        request.getConnection().checkRedirect(loadNextOperation().getRecord().getToken(), effect);
+        getAdmission().addCommand(this);
     }
 
-    private static Redirector.Effect getEffect(Command command, int keyCount) {
-        if (command.category() == Command.Category.READ) {
-            return Redirector.Effect.READ;
+    /** Starts from the first key, and abandons the running operations. */
+    final void beginAttempt() {
+        attemptId++;
+        startedCount = 0;
+        runningCount = 0;
+        failure = null;
+        if (nextOperation != null) {
+            nextOperation.recycle(getAdmission().getLoop());
+            nextOperation = null;
         }
-        if (keyCount > 1) {
-            return Redirector.Effect.MULTI_KEY_WRITE;
+    }
+
+    @Override
+    public final Progress startNextPart(long nowNanos) {
+        CommandAdmission admission = getAdmission();
+        KeyValueService service = admission.findService();
+        Progress progress = service == null ? Progress.AWAITING_CLUSTER : reserveMemory();
+        if (service == null || progress != Progress.STARTED || failure != null) {
+            return progress;
         }
-        return command.name().equals(WriteCommands.SET_NEWER) ? Redirector.Effect.REPORT : Redirector.Effect.WRITE;
-    }
-
-    static Reply sumIntegers(List<Reply> replies) {
-        return Reply.ofInteger(
-                replies.stream().mapToLong(reply -> ((Reply.Int) reply).value()).sum());
-    }
-
-    @Override
-    int estimateTransferBytes(int index) {
-        int keyIndex = layout.getArgumentIndex(index);
-        int endIndex = layout.lastIndex() < 0 ? keyIndex + layout.step() : request.getArgumentCount();
-        int sizeBytes = isWrite() ? 0 : request.getSession().valueSizes.getLikelyBytes();
-        for (int argumentIndex = keyIndex; argumentIndex < endIndex; argumentIndex++) {
-            sizeBytes += request.getBytes(argumentIndex).length;
+        int argumentIndex = request.getCommand().keys().getArgumentIndex(startedCount);
+        KeyOperation operation = loadNextOperation();
+        operation.costBytes = admission
+                .getShare()
+                .tryAcquire(operation.getRecord().getKeyLength() + estimateValueBytes(argumentIndex));
+        if (operation.costBytes == 0) {
+            return admission.getShare().isWaiting() ? Progress.AWAITING_ROOM : Progress.AWAITING_OPERATION;
         }
-        return sizeBytes;
+        nextOperation = null;
+        operation.keyIndex = startedCount;
+        operation.attach(this, admission, nowNanos);
+        prepareOperation(operation, argumentIndex);
+        runningCount++;
+        if (++startedCount == keyCount) {
+            admission.removeCommand(this);
+        }
+        admission.getLoop().hotKeys().countOperation(operation.getRecord(), operation.getKind() != KeyRequest.Kind.GET);
+        service.submit(operation);
+        return Progress.STARTED;
     }
 
     @Override
-    int estimateResultBytes() {
-        return isWrite() ? 0 : request.getSession().valueSizes.getRecentMaxBytes();
+    public final void refuse(RequestException cause) {
+        recordFailure(Reply.ofFailure(cause));
+        completeIfFinished();
     }
 
     @Override
-    void startOperation(int index, KeyValueService service, ClientCall<T> call) {
-        int keyIndex = layout.getArgumentIndex(index);
-        Key key = Key.of(request.getBytes(keyIndex));
-        request.getConnection().getHotKeys().countOperation(key, isWrite());
-        operation.start(service, key, keyIndex, call);
+    public final long getArrivalNanos() {
+        return request.getArrivalNanos();
     }
 
     @Override
-    Reply formatResult(T result) {
-        return formatter.apply(result);
+    public final boolean isOldest() {
+        return request.isOldest();
     }
 
-    @Override
-    Reply combineResults(List<Reply> replies) {
-        return combiner.apply(replies);
+    final CommandAdmission getAdmission() {
+        return request.getConnection().getAdmission();
+    }
+
+    final int getAttemptId() {
+        return attemptId;
+    }
+
+    final int getKeyCount() {
+        return keyCount;
+    }
+
+    final int getRunningCount() {
+        return runningCount;
+    }
+
+    final int getUnfinishedCount() {
+        return keyCount - startedCount + runningCount;
+    }
+
+    final boolean hasFailed() {
+        return failure != null;
+    }
+
+    final void recordFailure(Reply error) {
+        if (failure == null) {
+            failure = error;
+            getAdmission().removeCommand(this);
+        }
+    }
+
+    final void finishOperation() {
+        runningCount--;
+        completeIfFinished();
+    }
+
+    final void completeIfFinished() {
+        if (runningCount == 0 && (startedCount == keyCount || failure != null)) {
+            completeRequest(failure);
+        }
+    }
+
+    private KeyOperation loadNextOperation() {
+        KeyOperation operation = nextOperation;
+        if (operation == null) {
+            operation = getAdmission().getLoop().operationPool().acquire();
+            request.getRawArguments()
+                    .copyKey(request.getCommand().keys().getArgumentIndex(startedCount), operation.getRecord());
+            nextOperation = operation;
+        }
+        return operation;
     }
 }

@@ -2,18 +2,26 @@ package dev.tessaline.server.resp;
 
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.Versions;
+import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.server.resp.Command.Category;
 import dev.tessaline.server.resp.Command.KeyLayout;
+import dev.tessaline.server.resp.ReadResults.Format;
+import dev.tessaline.server.resp.ReadResults.Shape;
 import dev.tessaline.server.resp.protocol.Reply;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** The commands that read keys. They differ only in how they format the record. */
 final class ReadCommands {
+    static final Format GET_FORMAT = new Format(ReadCommands::formatValue, List::getFirst, Shape.VALUE);
+
+    private static final Format MGET_FORMAT =
+            new Format(ReadCommands::formatValue, Reply::ofArray, Shape.ARRAY_OF_VALUES);
+    private static final Format EXISTS_FORMAT =
+            new Format(record -> Reply.ofInteger(record.hasValue() ? 1 : 0), ReadCommands::sumIntegers, Shape.OTHER);
     private static final long TTL_WITHOUT_KEY = -2;
     private static final long NOT_SET = -1;
 
@@ -25,64 +33,57 @@ final class ReadCommands {
 
     List<Command> getCommands() {
         return List.of(
-                defineSingleKeyRead("get", ReadCommands::formatValue),
+                defineRead("get", 2, KeyLayout.FIRST, GET_FORMAT),
                 defineSingleKeyRead("getrecord", ReadCommands::formatRecord),
-                defineSingleKeyRead("strlen", value -> Reply.ofInteger(value == null ? 0 : value.getValueLength())),
-                defineSingleKeyRead("type", value -> Reply.ofStatus(value == null ? "none" : "string")),
-                defineSingleKeyRead("ttl", value -> formatTimeToLive(value, 1000)),
-                defineSingleKeyRead("pttl", value -> formatTimeToLive(value, 1)),
-                defineMultiKeyRead("mget", ReadCommands::formatValue, Reply::ofArray),
-                defineMultiKeyRead("exists", value -> Reply.ofInteger(value == null ? 0 : 1), KeyCommand::sumIntegers));
+                defineSingleKeyRead("strlen", record -> Reply.ofInteger(Math.max(0, record.getValueLength()))),
+                defineSingleKeyRead("type", record -> Reply.ofStatus(record.hasValue() ? "string" : "none")),
+                defineSingleKeyRead("ttl", record -> formatTimeToLive(record, 1000)),
+                defineSingleKeyRead("pttl", record -> formatTimeToLive(record, 1)),
+                defineRead("mget", -2, KeyLayout.ALL, MGET_FORMAT),
+                defineRead("exists", -2, KeyLayout.ALL, EXISTS_FORMAT));
     }
 
-    private static Command defineSingleKeyRead(String name, Function<@Nullable VersionedValue, Reply> formatter) {
-        return new Command(
-                name, 2, Category.READ, KeyLayout.FIRST, request -> readKeys(request, formatter, List::getFirst));
+    private static Command defineSingleKeyRead(String name, Function<RecordBuffer, Reply> formatter) {
+        return defineRead(name, 2, KeyLayout.FIRST, new Format(formatter, List::getFirst, Shape.OTHER));
     }
 
-    private static Command defineMultiKeyRead(
-            String name, Function<@Nullable VersionedValue, Reply> formatter, Function<List<Reply>, Reply> combiner) {
-        return new Command(name, -2, Category.READ, KeyLayout.ALL, request -> readKeys(request, formatter, combiner));
+    private static Command defineRead(String name, int arity, KeyLayout keys, Format format) {
+        return new Command(name, arity, Category.READ, keys, request -> request.readKeys(format));
     }
 
-    private static void readKeys(
-            Request request,
-            Function<@Nullable VersionedValue, Reply> formatter,
-            Function<List<Reply>, Reply> combiner) {
-        KeyCommand.<@Nullable VersionedValue>run(
-                request,
-                (service, key, _, call) -> service.get(key, call),
-                value -> {
-                    request.getSession().valueSizes.recordValue(value == null ? 0 : value.getValueLength());
-                    return formatter.apply(value);
-                },
-                combiner);
+    private static Reply sumIntegers(List<Reply> replies) {
+        return Reply.ofInteger(
+                replies.stream().mapToLong(reply -> ((Reply.Int) reply).value()).sum());
     }
 
-    private static Reply formatValue(@Nullable VersionedValue value) {
-        return value == null ? Reply.NULL : Reply.ofBytes(Objects.requireNonNull(value.value()));
-    }
-
-    private static Reply formatRecord(@Nullable VersionedValue value) {
-        if (value == null) {
+    private static Reply formatValue(RecordBuffer record) {
+        if (!record.hasValue()) {
             return Reply.NULL;
         }
-        return Reply.ofArray(
-                formatValue(value),
-                Reply.ofInteger(
-                        value.expiresAtMillis() == VersionedValue.NO_EXPIRY ? NOT_SET : value.expiresAtMillis()),
-                Reply.ofInteger(Versions.getEventTimeMillis(value.version()).orElse(NOT_SET)));
+        byte[] bytes = record.getValueBytes();
+        return Reply.ofBytes(record.isValueShared() ? bytes : Arrays.copyOf(bytes, record.getValueLength()));
     }
 
-    private Reply formatTimeToLive(@Nullable VersionedValue value, long unitMillis) {
-        if (value == null || value.expiresAtMillis() == VersionedValue.NO_EXPIRY) {
-            return Reply.ofInteger(value == null ? TTL_WITHOUT_KEY : NOT_SET);
+    private static Reply formatRecord(RecordBuffer record) {
+        if (!record.hasValue()) {
+            return Reply.NULL;
+        }
+        long expiresAtMillis = record.getExpiresAtMillis();
+        return Reply.ofArray(
+                formatValue(record),
+                Reply.ofInteger(expiresAtMillis == VersionedValue.NO_EXPIRY ? NOT_SET : expiresAtMillis),
+                Reply.ofInteger(Versions.getEventTimeMillis(record.getVersion()).orElse(NOT_SET)));
+    }
+
+    private Reply formatTimeToLive(RecordBuffer record, long unitMillis) {
+        if (!record.hasValue() || record.getExpiresAtMillis() == VersionedValue.NO_EXPIRY) {
+            return Reply.ofInteger(record.hasValue() ? NOT_SET : TTL_WITHOUT_KEY);
         }
         TimeBounds now = server.getClusterTime();
         if (!now.isExact()) {
-            return OperationGroup.formatFailure(RequestException.createClusterTimeError());
+            return Reply.ofFailure(RequestException.createClusterTimeError());
         }
-        long remainingMillis = Math.max(0, value.expiresAtMillis() - now.getEarliestMillis());
+        long remainingMillis = Math.max(0, record.getExpiresAtMillis() - now.getEarliestMillis());
         return Reply.ofInteger((remainingMillis + unitMillis / 2) / unitMillis);
     }
 }

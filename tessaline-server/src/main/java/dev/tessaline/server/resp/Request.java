@@ -2,48 +2,78 @@ package dev.tessaline.server.resp;
 
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.server.resp.protocol.Arguments;
+import dev.tessaline.server.resp.protocol.BufferBudget.Priority;
 import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.Decimals;
 import dev.tessaline.server.resp.protocol.Reply;
 import dev.tessaline.server.resp.protocol.ReplyEncoder;
-import dev.tessaline.server.resp.protocol.RequestParser;
+import dev.tessaline.server.resp.protocol.ReplyWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** One command of a connection, from its arrival until its reply is written. Confined to that connection's loop. */
+/**
+ * One command of a connection, from its arrival until its reply is written. It is then reused, so a handler must not use a request that
+ * it has completed. Confined to one data loop.
+ */
 final class Request {
     private static final int MAX_QUOTED_BYTES = 128;
     private static final int MAX_REPLY_BYTES = 512 << 20;
     /** An estimate of the heap that a request holds beyond its arguments and its reply. */
-    private static final int OVERHEAD_BYTES = 192;
+    private static final int OVERHEAD_BYTES = 512;
 
     private static final Reply BUFFERS_FULL =
             Reply.ofError("OVERLOADED the reply does not fit in the node's client buffers");
 
-    private final ClientConnection connection;
-    private final List<byte[]> arguments;
-    private final long arrivalNanos;
+    private final Arguments arguments = new Arguments();
+    private final KeyRead keyRead = new KeyRead(this);
+    private final KeyWrite keyWrite = new KeyWrite(this);
 
+    @SuppressWarnings("NullAway.Init") // begin() sets it before each use.
+    private ClientConnection connection;
+
+    private long sequenceNumber;
+    private long arrivalNanos;
     private @Nullable Command command;
+    private Metrics.@Nullable Timer timer;
     private long reservedBytes;
+    /** The part of {@code reservedBytes} that is set aside for the reply. */
+    private long promisedBytes;
 
     private boolean resp3;
+    private boolean readsKeys;
+    private boolean complete;
+    /** Null in a complete request if {@code keyRead} has the reply. */
     private @Nullable Reply reply;
-    private Metrics.@Nullable Timer timer;
 
-    Request(ClientConnection connection, List<byte[]> arguments, long arrivalNanos) {
-        this.connection = connection;
-        this.arguments = arguments;
-        this.arrivalNanos = arrivalNanos;
-
-        this.reservedBytes = OVERHEAD_BYTES + RequestParser.getSizeBytes(arguments);
-        this.resp3 = connection.getSession().resp3;
+    /** Hands the request, whose arguments are parsed, to its connection. */
+    void begin(ClientConnection newConnection, long newSequenceNumber, long newArrivalNanos) {
+        connection = newConnection;
+        sequenceNumber = newSequenceNumber;
+        arrivalNanos = newArrivalNanos;
+        resp3 = connection.getSession().resp3;
+        timer = null;
+        readsKeys = false;
+        complete = false;
+        promisedBytes = 0;
+        reservedBytes = OVERHEAD_BYTES + arguments.getSizeBytes();
         connection.getAccount().reserve(reservedBytes);
+    }
+
+    /** Returns how many requests of the connection precede this one. */
+    long getSequenceNumber() {
+        return sequenceNumber;
+    }
+
+    boolean isOldest() {
+        return connection.isOldest(this);
     }
 
     ClientConnection getConnection() {
@@ -60,15 +90,19 @@ final class Request {
 
     /** Returns all arguments; the first is the command name. */
     List<byte[]> getArguments() {
+        return arguments.asList();
+    }
+
+    Arguments getRawArguments() {
         return arguments;
     }
 
     int getArgumentCount() {
-        return arguments.size();
+        return arguments.getCount();
     }
 
     byte[] getBytes(int index) {
-        return arguments.get(index);
+        return arguments.getBytes(index);
     }
 
     /** Returns the start of an argument, for quoting in an error message. */
@@ -87,11 +121,18 @@ final class Request {
     }
 
     long getLong(int index, String errorMessage) {
-        byte[] bytes = getBytes(index);
-        return Decimals.parseLong(bytes, 0, bytes.length).orElseThrow(() -> new CommandException(errorMessage));
+        int offset = arguments.getOffset(index);
+        OptionalLong value = Decimals.parseLong(arguments.getArray(index), offset, offset + arguments.getLength(index));
+        if (value.isEmpty()) {
+            throw new CommandException(errorMessage);
+        }
+        return value.getAsLong();
     }
 
     void checkKeyLength(int index) {
+        if (arguments.getLength(index) <= Key.MAX_BYTES) {
+            return;
+        }
         try {
             Key.checkLength(getBytes(index));
         } catch (IllegalArgumentException e) {
@@ -107,15 +148,9 @@ final class Request {
         getSession().lastCommandNanos = arrivalNanos;
     }
 
-    /** Sets the definition of the command that the options of this request select. */
-    void replaceCommand(Command definition) {
-        command = definition;
-    }
-
-    /** Returns whether this is a read or a write that passed the checks of arity and access. */
+    /** Returns whether this is a supported read or write that passed the checks of arity and access. */
     boolean isDataCommand() {
-        return command != null
-                && (command.category() == Command.Category.READ || command.category() == Command.Category.WRITE);
+        return timer != null;
     }
 
     Command getCommand() {
@@ -128,39 +163,66 @@ final class Request {
         getSession().resp3 = useResp3;
     }
 
-    boolean isResp3() {
-        return resp3;
+    void readKeys(ReadResults.Format format) {
+        keyRead.readKeys(format);
+        readsKeys = true;
     }
 
-    /** Reserves memory for {@code part} until the reply is written and returns it, or returns an error instead. A payload
-     * of up to {@code promisedBytes} always fits. */
-    Reply reserveReply(Reply part, int promisedBytes) {
-        long sizeBytes = ReplyEncoder.getMaxSizeBytes(part);
-        Reply sizeError = checkReplySize(sizeBytes);
-        if (sizeError != null) {
-            return sizeError;
+    boolean isKeyRead() {
+        return readsKeys;
+    }
+
+    /** Discards the outcome of a read of keys, and returns the read for another admission. */
+    KeyRead restartRead() {
+        complete = false;
+        keyRead.restart();
+        return keyRead;
+    }
+
+    /** Returns a write without options. */
+    KeyWrite beginWrite() {
+        keyWrite.getOptions().clear();
+        return keyWrite;
+    }
+
+    long getMaxReplyBytes() {
+        return Math.min(MAX_REPLY_BYTES, connection.getAccount().getMaxBytes());
+    }
+
+    Reply createReplySizeError() {
+        return Reply.ofError("ERR reply must be at most %d bytes; split the command".formatted(getMaxReplyBytes()));
+    }
+
+    /** Reserves {@code byteCount} for building the reply. After a failure the request must wait as a {@link PendingCommand}. */
+    boolean tryReserve(long byteCount) {
+        boolean reserved =
+                connection.getAccount().tryReserve(byteCount, isOldest() ? Priority.OLDEST : Priority.PIPELINED);
+        if (reserved) {
+            reservedBytes += byteCount;
+            promisedBytes += byteCount;
         }
-        if (promisedBytes > 0 && sizeBytes <= promisedBytes + OVERHEAD_BYTES) {
-            connection.getAccount().reserve(sizeBytes);
-        } else if (!connection.getAccount().tryReserve(sizeBytes)) {
-            return BUFFERS_FULL;
-        }
-        reservedBytes += sizeBytes;
-        return part;
+        return reserved;
     }
 
-    /** Returns an error if the reply could never fit with {@code additionalBytes} more, and otherwise null. */
-    @Nullable
-    Reply checkReplySize(long additionalBytes) {
-        long maxBytes = Math.min(MAX_REPLY_BYTES, connection.getAccount().getMaxBytes());
-        return reservedBytes + additionalBytes <= maxBytes
-                ? null
-                : Reply.ofError("ERR reply must be at most %d bytes; split the command".formatted(maxBytes));
+    /** Holds back later commands until this one is answered, and runs {@code handler} once {@code reservation} returns true. */
+    void runWhenAdmitted(BooleanSupplier reservation, Runnable handler) {
+        connection.suspendDispatchUntilComplete(this);
+        connection.getAdmission().addCommand(new DeferredCommand(this, reservation, handler));
     }
 
-    /** Completes a request whose reply may be much larger than its arguments. */
+    /** Completes a request whose reply may be much larger than its arguments and its reservation. */
     void completeIfFits(Reply result) {
-        completeWithReserved(reserveReply(result, 0));
+        long missingBytes = ReplyEncoder.getMaxSizeBytes(result) - promisedBytes;
+        if (missingBytes + promisedBytes > getMaxReplyBytes()) {
+            complete(createReplySizeError());
+        } else if (missingBytes <= 0) {
+            complete(result);
+        } else if (connection.getAccount().tryReserve(missingBytes, Priority.RUNNING)) {
+            reservedBytes += missingBytes;
+            completeWithReserved(result);
+        } else {
+            complete(BUFFERS_FULL);
+        }
     }
 
     /** Holds back later commands until all {@code parts} have completed, and then formats their results on this loop. */
@@ -180,31 +242,61 @@ final class Request {
         complete(cause.toReply());
     }
 
-    /** Completes a request whose reply is small, or no larger than its arguments. */
+    /** Completes a request whose reply is small, or no larger than its arguments or its reservation. */
     void complete(Reply result) {
         long sizeBytes = ReplyEncoder.getMaxSizeBytes(result);
         connection.getAccount().reserve(sizeBytes);
-        reservedBytes += sizeBytes;
+        connection.getAccount().release(promisedBytes);
+        reservedBytes += sizeBytes - promisedBytes;
         completeWithReserved(result);
     }
 
-    /** Completes a request with a reply whose memory is already counted. */
-    void completeWithReserved(Reply result) {
+    /** Completes a request with a reply whose memory is already counted. Null stands for the values that it has read. */
+    void completeWithReserved(@Nullable Reply result) {
         reply = result;
+        complete = true;
         connection.scheduleProgress();
     }
 
-    @Nullable
-    Reply getReply() {
-        return reply;
+    boolean isComplete() {
+        return complete;
     }
 
-    /** Records the latency and releases the memory once the reply is written. */
-    void release(long nowNanos) {
-        connection.getAccount().release(reservedBytes);
+    void writeReply(ReplyWriter writer, ClientMetrics metrics) {
+        writer.selectProtocol(resp3);
+        if (reply == null) {
+            keyRead.writeValues(writer);
+            return;
+        }
+        writer.writeReply(reply);
+        if (reply instanceof Reply.Failure failure) {
+            metrics.countError(failure.code());
+        }
+        reply = null;
+    }
 
+    /** Records the latency, releases the memory and returns to the pool, once the reply is written. */
+    void recycle(long nowNanos) {
+        DataLoop loop = connection.getAdmission().getLoop();
         if (timer != null) {
-            timer.recordNanos(nowNanos - arrivalNanos);
+            loop.latencies().recordLatency(timer, nowNanos - arrivalNanos);
+        }
+        if (readsKeys) {
+            keyRead.release();
+        }
+        connection.getAccount().release(reservedBytes);
+        arguments.clear();
+        loop.requestPool().release(this);
+    }
+
+    /** Drops the keys and values of a request whose connection has closed, since pooled operations may still refer to it. */
+    void abandon() {
+        keyRead.release();
+        keyRead.beginAttempt();
+        keyWrite.beginAttempt();
+        reply = null;
+        if (isDataCommand()) {
+            arguments.clear();
         }
     }
 }

@@ -1,5 +1,7 @@
 package dev.tessaline.server.resp;
 
+import dev.tessaline.core.health.Problem;
+import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.NodeId;
@@ -9,6 +11,7 @@ import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.server.resp.limits.AcceptLimiter;
+import dev.tessaline.server.resp.limits.HandshakeExecutor;
 import dev.tessaline.server.resp.protocol.Reply;
 import dev.tessaline.server.resp.slots.SlotHints;
 import dev.tessaline.server.transport.EventLoops;
@@ -22,13 +25,16 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
+import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,11 +54,16 @@ public final class RespServer implements AutoCloseable {
 
     private static final int MAX_CHUNK_BYTES = 64 << 10;
     private static final int MIN_CHUNK_BYTES = 4 << 10;
-    private static final int MIN_READ_BYTES = 64;
+    /** The connections of a machine that has vanished close within two minutes. */
+    private static final int KEEPALIVE_IDLE_SECONDS = 60;
+
+    private static final int KEEPALIVE_INTERVAL_SECONDS = 10;
+    private static final int KEEPALIVE_PROBE_COUNT = 6;
 
     private final RespSettings settings;
     private final EventLoops loops;
     private final Supplier<@Nullable SslContext> sslContextSource;
+    private final HandshakeExecutor handshakes;
     private final ServerState state;
     private final CommandTable commands;
     private final ChannelGroup clientChannels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
@@ -70,6 +81,8 @@ public final class RespServer implements AutoCloseable {
         this.settings = settings;
         this.loops = loops;
         this.sslContextSource = sslContextSource;
+        this.handshakes =
+                new HandshakeExecutor(Math.ceilDiv(loops.getDataLoops().size(), 2));
         this.state = new ServerState(settings, loops, clock, clusterClock, metrics);
         this.commands = new CommandTable(state, adminHandler, statistics);
     }
@@ -82,6 +95,9 @@ public final class RespServer implements AutoCloseable {
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .handler(new AcceptLimiter(settings.maxConnections()))
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), KEEPALIVE_IDLE_SECONDS)
+                .childOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL), KEEPALIVE_INTERVAL_SECONDS)
+                .childOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT), KEEPALIVE_PROBE_COUNT)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childHandler(Sockets.createInitializer(this::acceptConnection))
                 .bind(address);
@@ -111,6 +127,19 @@ public final class RespServer implements AutoCloseable {
         state.setBackend(new ServerState.Backend(List.copyOf(services), slotHints));
     }
 
+    /** Returns a problem while new connections are refused. */
+    public Optional<Problem> findProblem(String localNodeName) {
+        if (state.getConnectionCount().get() < settings.maxConnections() && !state.hasRefusedConnectionRecently()) {
+            return Optional.empty();
+        }
+        return Optional.of(new Problem(
+                ProblemKind.CLIENT_LIMIT_REACHED,
+                localNodeName,
+                "%s refuses new clients at its limit of %d connections"
+                        .formatted(localNodeName, settings.maxConnections()),
+                "look for a client that leaks connections, or raise --max-clients and the limit on open files"));
+    }
+
     /** Keeps serving while cluster clients are redirected to other nodes. Call it after the stop is announced; it blocks. */
     public void handOverClients() throws InterruptedException {
         if (!clientChannels.isEmpty()) {
@@ -134,12 +163,13 @@ public final class RespServer implements AutoCloseable {
     public void close() {
         listeners.close().awaitUninterruptibly();
         clientChannels.close().awaitUninterruptibly();
+        handshakes.close();
     }
 
     private void acceptConnection(Channel channel) {
         SslContext sslContext = sslContextSource.get();
         if (sslContext != null) {
-            channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
+            channel.pipeline().addLast(handshakes.createHandler(sslContext, channel));
         }
         int loopIndex = loops.getDataLoops().stream()
                 .map(NettyEventLoop::getNettyLoop)
@@ -150,7 +180,7 @@ public final class RespServer implements AutoCloseable {
                 Integer.highestOneBit(SHARED_CHUNK_BYTES / connectionCount), MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
         channel.config()
                 .setRecvByteBufAllocator(
-                        new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_CHUNK_BYTES / 2, chunkBytes));
+                        new AdaptiveRecvByteBufAllocator(MIN_CHUNK_BYTES, MIN_CHUNK_BYTES, chunkBytes));
         ClientConnection connection = new ClientConnection(state, commands, channel, loopIndex, chunkBytes);
         channel.pipeline().addLast(connection);
         state.getDataLoop(loopIndex).connections().add(connection);
@@ -168,7 +198,7 @@ public final class RespServer implements AutoCloseable {
             state.getConnectionCount().decrementAndGet();
         });
         if (connectionCount > settings.maxConnections()) {
-            state.getMetrics().countRefusedConnection();
+            state.recordRefusedConnection();
             connection.closeWithError(Reply.ofError("ERR max number of clients reached"));
         }
         clientChannels.add(channel);

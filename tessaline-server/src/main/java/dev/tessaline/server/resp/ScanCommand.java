@@ -1,12 +1,10 @@
 package dev.tessaline.server.resp;
 
-import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.ScanPage;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
-import dev.tessaline.server.resp.limits.OperationBudget;
 import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.Reply;
 import java.util.List;
@@ -17,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * of the next token from the start of the ring, so any node can continue a scan. A pattern that implies a hash slot
  * restricts the scan to that slot.
  */
-final class ScanCommand extends OperationGroup<ScanPage> {
+final class ScanCommand extends ServiceCall<ScanPage> {
     /** Redis uses 10, but here each page costs a round trip to two replicas and a seek on each. */
     private static final int DEFAULT_COUNT = 250;
     /** The most heap that one unit of COUNT takes in a replica's reply: its key bytes and the rest of a header. */
@@ -25,13 +23,15 @@ final class ScanCommand extends OperationGroup<ScanPage> {
     /** Matching takes one step per key byte for every 64 bytes of the pattern. */
     private static final int MAX_PATTERN_BYTES = 256;
 
+    private static final int MIN_PAGE_COST_BYTES = 256 << 10;
+
     private @Nullable GlobPattern pattern;
     private TokenRange range = TokenRange.ALL;
     private int recordCount = DEFAULT_COUNT;
     private boolean matchesStrings = true;
 
     private ScanCommand(Request request) {
-        super(request, 1);
+        super(request);
     }
 
     static List<Command> getCommands() {
@@ -51,7 +51,7 @@ final class ScanCommand extends OperationGroup<ScanPage> {
         range = new TokenRange(Math.max(firstToken, patternRange.first()), patternRange.last());
         // A scan reads every key, so it runs after the connection's earlier commands and before its later ones.
         request.getConnection().suspendDispatchUntilComplete(request);
-        request.getConnection().getOperations().submitGroup(this);
+        request.getConnection().getAdmission().addCommand(this);
     }
 
     @Override
@@ -61,8 +61,8 @@ final class ScanCommand extends OperationGroup<ScanPage> {
 
     /** Every page counts as large, because it takes a seek on two replicas, and commands on keys should not wait behind it. */
     @Override
-    int estimateTransferBytes(int index) {
-        return Math.max(OperationBudget.MIN_LARGE_SHARE_BYTES, recordCount * BYTES_PER_RECORD);
+    int estimateTransferBytes() {
+        return Math.max(MIN_PAGE_COST_BYTES, recordCount * BYTES_PER_RECORD);
     }
 
     /** The coordinator holds the replies of two replicas. */
@@ -72,8 +72,8 @@ final class ScanCommand extends OperationGroup<ScanPage> {
     }
 
     @Override
-    void startOperation(int index, KeyValueService service, ClientCall<ScanPage> call) {
-        service.scan(range, recordCount, call);
+    void startCall(KeyValueService service) {
+        service.scan(range, recordCount, this);
     }
 
     private long parseCursor() {
@@ -118,10 +118,5 @@ final class ScanCommand extends OperationGroup<ScanPage> {
 
     private static Reply formatPage(long nextCursor, List<Reply> keys) {
         return Reply.ofArray(Reply.ofText(Long.toUnsignedString(nextCursor)), Reply.ofArray(keys));
-    }
-
-    @Override
-    Reply combineResults(List<Reply> replies) {
-        return replies.getFirst();
     }
 }

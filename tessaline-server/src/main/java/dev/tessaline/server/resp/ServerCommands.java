@@ -3,15 +3,12 @@ package dev.tessaline.server.resp;
 import dev.tessaline.core.health.LocalHealth;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.ring.Member;
-import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.server.resp.diagnostics.SlowLog;
-import dev.tessaline.server.resp.limits.AdmissionQueue;
 import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.Reply;
-import dev.tessaline.server.resp.protocol.RequestParser;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
@@ -28,8 +25,6 @@ import java.util.stream.Stream;
 final class ServerCommands {
     private static final long MICROS_PER_SECOND = 1_000_000;
     private static final int MAX_ADMIN_COMMAND_BYTES = 256 << 10;
-    private static final Reply TOO_MANY_ADMIN_COMMANDS = Reply.ofError(
-            "OVERLOADED the node has too many administrative commands in progress; this attempt was not applied");
     private static final Set<String> ALL_SECTIONS = Set.of("all", "default", "everything");
     /** The Redis settings that tools ask for, with the values that describe this server's behavior. */
     private static final List<Map.Entry<String, String>> CONFIGURATION = List.of(
@@ -133,7 +128,7 @@ final class ServerCommands {
             return;
         }
         if (!now.isExact()) {
-            request.complete(OperationGroup.formatFailure(RequestException.createClusterTimeError()));
+            request.complete(Reply.ofFailure(RequestException.createClusterTimeError()));
             return;
         }
         long micros = now.earliestMicros();
@@ -164,25 +159,18 @@ final class ServerCommands {
     }
 
     private void runAdminCommand(Request request) {
-        long sizeBytes = RequestParser.getSizeBytes(request.getArguments());
+        long sizeBytes = request.getRawArguments().getSizeBytes();
         if (sizeBytes > MAX_ADMIN_COMMAND_BYTES) {
             throw new CommandException("ERR an administrative command must be at most %d bytes, got %d"
                     .formatted(MAX_ADMIN_COMMAND_BYTES, sizeBytes));
         }
 
-        Cancellable wait = server.getAdminCommands()
-                .acquire(1, false, request.getConnection().getLoop(), AdmissionQueue.MAX_WAIT, refusal -> {
-                    if (refusal == null) {
-                        startAdminCommand(request);
-                    } else {
-                        request.complete(TOO_MANY_ADMIN_COMMANDS);
-                    }
-                });
-        request.getConnection().suspendDispatchUntilComplete(request, wait);
+        request.runWhenAdmitted(server.getAdminCommands()::tryAcquire, () -> startAdminCommand(request));
     }
 
     private void startAdminCommand(Request request) {
-        var _ = CompletableFuture.completedStage(request.getArguments().subList(1, request.getArgumentCount()))
+        var _ = CompletableFuture.completedStage(
+                        List.copyOf(request.getArguments().subList(1, request.getArgumentCount())))
                 .thenCompose(adminHandler::execute)
                 .exceptionally(ServerCommands::describeFailure)
                 .thenAcceptAsync(

@@ -7,10 +7,6 @@ import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.time.TimeBounds;
-import dev.tessaline.server.resp.diagnostics.HotKeyMonitor;
-import dev.tessaline.server.resp.limits.AdmissionQueue;
-import dev.tessaline.server.resp.limits.OperationBudget;
-import dev.tessaline.server.resp.limits.TurnScheduler;
 import dev.tessaline.server.resp.protocol.BufferBudget;
 import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.slots.SlotHints;
@@ -18,10 +14,9 @@ import dev.tessaline.server.transport.EventLoops;
 import dev.tessaline.server.transport.NettyEventLoop;
 import io.netty.channel.Channel;
 import java.time.Duration;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -35,6 +30,8 @@ final class ServerState {
     /** Each costs time on the control loop, which also sends the heartbeats. */
     private static final int MAX_CONCURRENT_ADMIN_COMMANDS = 16;
 
+    private static final Duration REFUSAL_REPORT_DURATION = Duration.ofSeconds(10);
+
     private final EventLoops loops;
     private final Clock clock;
     private final ClusterClock clusterClock;
@@ -42,13 +39,13 @@ final class ServerState {
     private final BufferBudget budget;
     private final List<DataLoop> dataLoops;
     private final Duration requestTimeout;
-    private final AdmissionQueue adminCommands = new AdmissionQueue(MAX_CONCURRENT_ADMIN_COMMANDS);
+    private final Semaphore adminCommands = new Semaphore(MAX_CONCURRENT_ADMIN_COMMANDS);
     private final ClientMetrics metrics;
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final AtomicLong lastSessionId = new AtomicLong();
     private final ClientHandover handover = new ClientHandover();
     private volatile @Nullable Backend backend;
-    private volatile long lastTimeoutNanos;
+    private volatile long refusalReportEndNanos;
 
     ServerState(RespSettings settings, EventLoops loops, Clock clock, ClusterClock clusterClock, Metrics metrics) {
         this.loops = loops;
@@ -57,32 +54,16 @@ final class ServerState {
         this.authenticator = new Authenticator(settings);
         this.budget = new BufferBudget(settings.maxBufferedBytes(), settings.maxConnections());
         List<NettyEventLoop> eventLoops = loops.getDataLoops();
-        List<OperationBudget> budgets = OperationBudget.createForLoops(settings.maxBufferedBytes(), eventLoops.size());
         this.dataLoops = IntStream.range(0, eventLoops.size())
-                .mapToObj(index -> new DataLoop(
-                        index,
-                        eventLoops.get(index),
-                        new TurnScheduler(eventLoops.get(index), clock),
-                        budgets.get(index),
-                        new HotKeyMonitor(eventLoops.get(index), clock),
-                        new LinkedHashSet<>()))
+                .mapToObj(index -> DataLoop.create(index, eventLoops.size(), eventLoops.get(index), clock, settings))
                 .toList();
         this.requestTimeout = settings.requestTimeout();
-        this.lastTimeoutNanos = clock.getTimeNanos();
+        this.refusalReportEndNanos = clock.getTimeNanos();
         this.metrics = new ClientMetrics(metrics, connectionCount);
     }
 
     /** The parts of a node that exist only once it belongs to a cluster. {@code services} is indexed by data loop. */
     record Backend(List<? extends KeyValueService> services, SlotHints slotHints) {}
-
-    /** What the connections of one data loop share. Only that loop accesses {@code connections}. */
-    record DataLoop(
-            int index,
-            EventLoop eventLoop,
-            TurnScheduler scheduler,
-            OperationBudget budget,
-            HotKeyMonitor hotKeys,
-            Set<ClientConnection> connections) {}
 
     boolean isServing() {
         return backend != null;
@@ -157,7 +138,7 @@ final class ServerState {
         return budget;
     }
 
-    AdmissionQueue getAdminCommands() {
+    Semaphore getAdminCommands() {
         return adminCommands;
     }
 
@@ -165,15 +146,13 @@ final class ServerState {
         return requestTimeout;
     }
 
-    /** Notes that an operation has timed out, and returns the present time. */
-    long recordTimeout() {
-        long nowNanos = clock.getTimeNanos();
-        lastTimeoutNanos = nowNanos;
-        return nowNanos;
+    void recordRefusedConnection() {
+        metrics.countRefusedConnection();
+        refusalReportEndNanos = clock.getTimeNanos() + REFUSAL_REPORT_DURATION.toNanos();
     }
 
-    long getLastTimeoutNanos() {
-        return lastTimeoutNanos;
+    boolean hasRefusedConnectionRecently() {
+        return clock.getTimeNanos() - refusalReportEndNanos < 0;
     }
 
     ClientMetrics getMetrics() {

@@ -12,14 +12,18 @@ import java.util.concurrent.TimeUnit;
 /** Fills the node's {@link SlowLog} and serves it as {@code SLOWLOG GET}, {@code LEN} and {@code RESET}. Thread-safe. */
 final class SlowLogCommands {
     private static final long THRESHOLD_NANOS = SlowLog.THRESHOLD.toNanos();
+    private static final long NANOS_PER_ENTRY = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long MAX_CREDIT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int DEFAULT_ENTRY_COUNT = 10;
     private static final String COUNT_ERROR = "ERR count should be greater than or equal to -1";
 
     private final ServerState server;
     private final SlowLog log = new SlowLog();
+    private volatile long creditStartNanos;
 
     SlowLogCommands(ServerState server) {
         this.server = server;
+        this.creditStartNanos = server.getClock().getTimeNanos();
     }
 
     List<Command> getCommands() {
@@ -33,9 +37,19 @@ final class SlowLogCommands {
 
     void recordIfSlow(Request request, long nowNanos) {
         long durationNanos = nowNanos - request.getArrivalNanos();
-        if (durationNanos >= THRESHOLD_NANOS && request.isDataCommand()) {
+        if (durationNanos >= THRESHOLD_NANOS && request.isDataCommand() && tryAcquireEntry(nowNanos)) {
             recordRequest(request, durationNanos);
         }
+    }
+
+    /** On an overloaded node every command is slow. A race between loops merely admits an additional entry. */
+    private boolean tryAcquireEntry(long nowNanos) {
+        long creditNanos = Math.min(nowNanos - creditStartNanos, MAX_CREDIT_NANOS);
+        if (creditNanos < 0) {
+            return false;
+        }
+        creditStartNanos = nowNanos - creditNanos + NANOS_PER_ENTRY;
+        return true;
     }
 
     private void recordRequest(Request request, long durationNanos) {

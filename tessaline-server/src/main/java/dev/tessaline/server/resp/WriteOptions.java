@@ -1,23 +1,36 @@
 package dev.tessaline.server.resp;
 
 import dev.tessaline.core.replication.Expiry;
+import dev.tessaline.core.replication.KeyRequest;
+import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.resp.protocol.CommandException;
-import java.util.Locale;
-import java.util.OptionalLong;
 
-/** The options of a write: {@code [EX | PX | EXAT | PXAT n] [EVENTTIME ms]}, in any order. */
-record WriteOptions(Expiry expiry, OptionalLong eventTimeMillis) {
-    /** Parses the arguments from {@code firstIndex}. As in Redis, the last value of a repeated option counts. */
-    static WriteOptions parse(Request request, int firstIndex, boolean allowsEventTime) {
+/** The expiry and the event time of a write. It is reused with its {@link Request}. */
+final class WriteOptions {
+    private long expiryMillis;
+    private boolean expiryRelative;
+    private boolean hasEventTime;
+    private long eventTimeMillis;
+
+    void clear() {
+        expiryMillis = VersionedValue.NO_EXPIRY;
+        expiryRelative = false;
+        hasEventTime = false;
+    }
+
+    /**
+     * Parses {@code [EX | PX | EXAT | PXAT n] [EVENTTIME ms]} from {@code firstIndex}, in any order. The second option is unknown if the
+     * event time is already set. As in Redis, the last value of a repeated option counts.
+     */
+    void parseOptions(Request request, int firstIndex) {
         ExpiryOption chosen = null;
         int expiryIndex = 0;
         int eventTimeIndex = 0;
         for (int index = firstIndex; index < request.getArgumentCount(); index += 2) {
-            String name = request.getKeyword(index).toUpperCase(Locale.ROOT);
-            if (allowsEventTime && name.equals("EVENTTIME")) {
+            if (!hasEventTime && request.getRawArguments().isKeyword(index, "eventtime")) {
                 eventTimeIndex = index + 1;
             } else {
-                ExpiryOption option = ExpiryOption.parseName(name);
+                ExpiryOption option = ExpiryOption.parseName(request, index);
                 if (chosen != null && chosen != option) {
                     throw CommandException.createSyntaxError();
                 }
@@ -28,8 +41,41 @@ record WriteOptions(Expiry expiry, OptionalLong eventTimeMillis) {
                 throw CommandException.createSyntaxError();
             }
         }
-        return new WriteOptions(
-                chosen == null ? Expiry.NONE : chosen.parseExpiry(request, expiryIndex),
-                eventTimeIndex == 0 ? OptionalLong.empty() : OptionalLong.of(request.getLong(eventTimeIndex)));
+        if (chosen != null) {
+            parseExpiry(request, expiryIndex, chosen);
+        }
+        if (eventTimeIndex > 0) {
+            parseEventTime(request, eventTimeIndex);
+        }
+    }
+
+    void parseExpiry(Request request, int index, ExpiryOption option) {
+        expiryMillis = option.parseMillis(request, index);
+        expiryRelative = option.isRelative();
+    }
+
+    void parseEventTime(Request request, int index) {
+        eventTimeMillis = request.getLong(index);
+        hasEventTime = true;
+    }
+
+    boolean hasEventTime() {
+        return hasEventTime;
+    }
+
+    long getEventTimeMillis() {
+        return eventTimeMillis;
+    }
+
+    Expiry getExpiry() {
+        return new Expiry(expiryMillis, expiryRelative);
+    }
+
+    void prepareRequest(KeyRequest request) {
+        if (hasEventTime) {
+            request.prepareSetNewer(eventTimeMillis, expiryMillis, expiryRelative);
+        } else {
+            request.prepareSet(expiryMillis, expiryRelative);
+        }
     }
 }

@@ -1,5 +1,7 @@
 package dev.tessaline.server.resp;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.ImportedRecord;
@@ -43,6 +45,14 @@ final class MemoryService implements KeyValueService {
 
     MemoryService(EventLoop loop) {
         this.loop = loop;
+    }
+
+    /** Blocks until {@code expectedCount} requests have arrived in all. */
+    void awaitRequests(int expectedCount) throws InterruptedException {
+        for (int attempt = 0; requestCount.get() < expectedCount; attempt++) {
+            assertThat(attempt).as("attempts to see %d requests", expectedCount).isLessThan(30_000);
+            Thread.sleep(1);
+        }
     }
 
     void releaseBlocked() {

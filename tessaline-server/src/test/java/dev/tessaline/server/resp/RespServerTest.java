@@ -373,7 +373,8 @@ class RespServerTest {
         Client blocker = startAndConnect(TestServer.createSettings(20, 2 << 20));
         String value = "x".repeat(512 << 10);
         blocker.send(encodeCommand("SET", "blocked", value));
-        server.service.blockedRequestArrived.await();
+        server.connect().send(encodeCommand("SET", "blocked too", value));
+        server.service.awaitRequests(2);
         List<Future<String>> replies = new ArrayList<>();
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             for (int index = 0; index < 10; index++) {

@@ -3,6 +3,7 @@ package dev.tessaline.server.resp.diagnostics;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.RecordBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +18,12 @@ public final class HotKeyMonitor {
     public HotKeyMonitor(EventLoop loop, Clock clock) {
         this.loop = loop;
         this.clock = clock;
+    }
+
+    public void countOperation(RecordBuffer record, boolean isWrite) {
+        if (!counters.isEmpty()) {
+            countOperation(record.toKey(), isWrite);
+        }
     }
 
     public void countOperation(Key key, boolean isWrite) {

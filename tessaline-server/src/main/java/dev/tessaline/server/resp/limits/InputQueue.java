@@ -11,7 +11,7 @@ import java.util.Queue;
  *
  * <p>A connection reads ahead of its parser, because the arrival time of bytes in the socket buffer is unknown.
  */
-final class InputQueue {
+public final class InputQueue {
     private static final int MAX_READ_AHEAD_BYTES = 1 << 20;
     private static final int INPUT_OVERHEAD_BYTES = 128;
 
@@ -21,13 +21,13 @@ final class InputQueue {
 
     private record Input(ByteBuf bytes, long arrivalNanos, int reservedBytes) {}
 
-    InputQueue(BufferBudget budget) {
+    public InputQueue(BufferBudget budget) {
         this.budget = budget;
         this.account = budget.openAccount();
     }
 
     /** Takes ownership of {@code bytes}. Behind other input they move to the heap, where the budget bounds them. */
-    void add(ByteBuf bytes, long arrivalNanos) {
+    public void add(ByteBuf bytes, long arrivalNanos) {
         if (inputs.isEmpty()) {
             inputs.add(new Input(bytes, arrivalNanos, 0));
             return;
@@ -39,29 +39,29 @@ final class InputQueue {
         inputs.add(copy);
     }
 
-    boolean isEmpty() {
+    public boolean isEmpty() {
         return inputs.isEmpty();
     }
 
-    boolean canReadAhead() {
+    public boolean canReadAhead() {
         return account.getUsedBytes() < MAX_READ_AHEAD_BYTES && !budget.isOverQuarterFull();
     }
 
-    ByteBuf getFirstBytes() {
+    public ByteBuf getFirstBytes() {
         return inputs.element().bytes;
     }
 
-    long getFirstArrivalNanos() {
+    public long getFirstArrivalNanos() {
         return inputs.element().arrivalNanos;
     }
 
-    void removeFirstIfConsumed() {
+    public void removeFirstIfConsumed() {
         if (!getFirstBytes().isReadable()) {
             removeFirst();
         }
     }
 
-    void clear() {
+    public void clear() {
         while (!inputs.isEmpty()) {
             removeFirst();
         }
@@ -71,5 +71,6 @@ final class InputQueue {
         Input input = inputs.remove();
         input.bytes.release();
         account.release(input.reservedBytes);
+        account.returnSurplus();
     }
 }

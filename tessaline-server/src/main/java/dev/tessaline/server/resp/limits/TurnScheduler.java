@@ -3,8 +3,8 @@ package dev.tessaline.server.resp.limits;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.EventLoop;
 import java.time.Duration;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
 /**
  * Shares one data loop among its client connections and its peers. Once client work has kept the loop from its sockets for a
@@ -17,66 +17,98 @@ public final class TurnScheduler {
     /** The work of one connection. */
     @FunctionalInterface
     public interface Task {
-        /** Runs at least one step, and none that would start after {@code endNanos}. Returns whether work remains. */
-        boolean runUntil(long endNanos);
+        /** Runs at least one step, and stops soon after {@code endNanos}. Returns whether work remains. */
+        boolean runSlice(long startNanos, long endNanos);
     }
 
     private final EventLoop loop;
     private final Clock clock;
-    private final SequencedSet<Task> deferredTasks = new LinkedHashSet<>();
+    private final Queue<Registration> queue = new ArrayDeque<>();
+    private final Runnable turnTask = this::runTurn;
     /** By how much the time in tasks exceeds the time between them, during which the loop serves its sockets. */
     private long usedNanos;
 
     private long lastSliceEndNanos;
+    private long recentNanos;
     private boolean turnScheduled;
+    private boolean saturated;
 
     public TurnScheduler(EventLoop loop, Clock clock) {
         this.loop = loop;
         this.clock = clock;
         this.lastSliceEndNanos = clock.getTimeNanos();
+        this.recentNanos = lastSliceEndNanos;
     }
 
-    /** Runs {@code task} now or in later turns, until it has no work left. A task must not call this method. */
-    public void runTask(Task task) {
-        long nowNanos = clock.getTimeNanos();
-        if (deferredTasks.isEmpty()) {
-            usedNanos = Math.max(0, usedNanos - (nowNanos - lastSliceEndNanos));
-        }
-        if (deferredTasks.isEmpty() && usedNanos < TURN_NANOS) {
-            runSlice(task, nowNanos, TURN_NANOS - usedNanos);
-        } else {
-            deferTask(task);
-        }
+    public Registration registerTask(Task task) {
+        return new Registration(task);
     }
 
-    private void runSlice(Task task, long startNanos, long durationNanos) {
-        boolean unfinished = task.runUntil(startNanos + durationNanos);
-        lastSliceEndNanos = clock.getTimeNanos();
-        usedNanos += lastSliceEndNanos - startNanos;
-        if (unfinished) {
-            deferTask(task);
-        }
-    }
-
-    private void deferTask(Task task) {
-        deferredTasks.add(task);
-        scheduleTurn();
-    }
-
-    private void scheduleTurn() {
-        if (!turnScheduled && !deferredTasks.isEmpty()) {
-            turnScheduled = true;
-            // The loop would run a task from execute() before it polls its sockets again.
-            loop.schedule(Duration.ZERO, this::runTurn);
-        }
+    /** Returns a time that is at most one iteration of the loop old after {@link Registration#runSoon}, without reading the clock. */
+    public long getRecentNanos() {
+        return recentNanos;
     }
 
     private void runTurn() {
         usedNanos = 0;
-        while (!deferredTasks.isEmpty() && usedNanos < TURN_NANOS) {
-            runSlice(deferredTasks.removeFirst(), clock.getTimeNanos(), SLICE_NANOS);
+        recentNanos = clock.getTimeNanos();
+        while (!queue.isEmpty() && usedNanos < TURN_NANOS) {
+            Registration next = queue.remove();
+            next.queued = false;
+            next.runSlice(recentNanos, SLICE_NANOS);
         }
-        turnScheduled = false;
-        scheduleTurn();
+        saturated = !queue.isEmpty();
+        turnScheduled = saturated;
+        if (saturated) {
+            // The loop would run a task from execute() before it polls its sockets again.
+            loop.schedule(Duration.ZERO, turnTask);
+        }
+    }
+
+    /** Runs one task in as many slices as it needs. */
+    public final class Registration {
+        private final Task task;
+        private boolean queued;
+
+        private Registration(Task task) {
+            this.task = task;
+        }
+
+        /** Starts at once if the turn has time left. A task must not call this method. */
+        public void runNow(long nowNanos) {
+            if (!saturated) {
+                usedNanos = Math.max(0, usedNanos - (nowNanos - lastSliceEndNanos));
+                saturated = usedNanos >= TURN_NANOS;
+            }
+            if (saturated) {
+                runSoon();
+            } else {
+                runSlice(nowNanos, TURN_NANOS - usedNanos);
+            }
+        }
+
+        /** Starts after the loop's present batch of work, once for any number of calls. */
+        public void runSoon() {
+            if (queued) {
+                return;
+            }
+            queued = true;
+            queue.add(this);
+            if (!turnScheduled) {
+                turnScheduled = true;
+                recentNanos = clock.getTimeNanos();
+                loop.execute(turnTask);
+            }
+        }
+
+        private void runSlice(long startNanos, long durationNanos) {
+            boolean unfinished = task.runSlice(startNanos, startNanos + durationNanos);
+            recentNanos = clock.getTimeNanos();
+            lastSliceEndNanos = recentNanos;
+            usedNanos += recentNanos - startNanos;
+            if (unfinished) {
+                runSoon();
+            }
+        }
     }
 }

@@ -1,31 +1,42 @@
 package dev.tessaline.server.resp.limits;
 
+import dev.tessaline.core.store.RecordBuffer;
+import dev.tessaline.core.store.VersionedValue;
+
 /** Predicts the size of the next value that one connection reads from those that it has read. Confined to its loop. */
 public final class ValueSizeEstimator {
-    private static final int DECAY_DIVISOR = 4;
+    /** Reserving up to this much is cheaper than repeating a query, so such a maximum decays slowly. */
+    private static final int MAX_CHEAP_BYTES = 16 << 10;
 
-    private int lastBytes;
-    private int previousBytes;
+    private static final int FAST_DECAY_SHIFT = 2;
+    private static final int SLOW_DECAY_SHIFT = 9;
+    private static final int INITIAL_READ_COUNT = 16;
+
+    private int meanBytes;
     private int recentMaxBytes;
+    private long valueCount;
 
-    /** Returns the likely size. One large value among small ones does not raise it. */
-    public int getLikelyBytes() {
-        return Math.min(lastBytes, previousBytes);
+    public int getMeanBytes() {
+        return meanBytes;
     }
 
-    /** Returns a high estimate, which follows the largest recent value. */
-    public int getRecentMaxBytes() {
-        return recentMaxBytes;
+    /** Returns the memory to reserve for a value, which few exceed. */
+    public int getHighBytes() {
+        return Math.clamp(
+                recentMaxBytes + recentMaxBytes / 8L,
+                RecordBuffer.MAX_REUSED_VALUE_BYTES,
+                VersionedValue.MAX_VALUE_BYTES);
     }
 
-    /** Notes a value that is known to exist but is not read yet. */
-    public void expectValue(int valueBytes) {
-        recentMaxBytes = Math.max(recentMaxBytes, valueBytes);
+    /** Returns how many reads may rely on the estimate at once. Each value that it rests on allows one more. */
+    public long getMaxReadCount() {
+        return INITIAL_READ_COUNT + valueCount;
     }
 
     public void recordValue(int valueBytes) {
-        previousBytes = lastBytes;
-        lastBytes = valueBytes;
-        recentMaxBytes = Math.max(valueBytes, recentMaxBytes - recentMaxBytes / DECAY_DIVISOR);
+        valueCount++;
+        meanBytes += (valueBytes - meanBytes) >> FAST_DECAY_SHIFT;
+        int decayShift = recentMaxBytes > MAX_CHEAP_BYTES ? FAST_DECAY_SHIFT : SLOW_DECAY_SHIFT;
+        recentMaxBytes = Math.max(valueBytes, recentMaxBytes - (recentMaxBytes >> decayShift));
     }
 }

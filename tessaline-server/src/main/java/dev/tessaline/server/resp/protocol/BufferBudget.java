@@ -1,101 +1,207 @@
 package dev.tessaline.server.resp.protocol;
 
-import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
-/** Bounds the heap that client connections hold for requests and replies. Thread-safe. */
+/**
+ * Bounds the heap that client connections hold for requests and replies. Thread-safe.
+ *
+ * <p>The more a connection holds, the more of the budget it must leave free (Choudhury and Hahne, "Dynamic queue length
+ * thresholds for shared-memory packet switches"). So heavy clients converge on equal shares and never exclude a light one.
+ * Connections whose oldest command does not fit wait in arrival order, and only much smaller demands overtake them.
+ */
 public final class BufferBudget {
-    /** How often a connection that waits for memory checks again. */
-    public static final Duration POLL_INTERVAL = Duration.ofMillis(10);
-
     private static final int MIN_UNIT_BYTES = 4 << 10;
     private static final int MAX_UNIT_BYTES = 32 << 10;
+    private static final int MAX_SURPLUS_BYTES = 4 * MAX_UNIT_BYTES;
+    private static final int PIPELINED_HEADROOM_FACTOR = 16;
 
-    /** Accounts draw whole units, rounded down. So a connection with one small request is never delayed or refused. */
+    /** The urgency of a reservation. */
+    public enum Priority {
+        /** The connection has earlier commands, whose replies will free memory. */
+        PIPELINED,
+        /** The oldest command of a connection. It joins the wait queue if it does not fit. */
+        OLDEST,
+        /** An oldest command that holds memory and cannot start again. It bypasses the wait queue. */
+        RUNNING
+    }
+
+    /** The least that an account draws from the shared counter at once. Its first unit is free. */
     private final int unitBytes;
 
-    private final long maxUnitCount;
-    private final AtomicLong usedUnitCount = new AtomicLong();
+    private final long maxBytes;
+    private final AtomicLong totalDrawnBytes = new AtomicLong();
+    private final AtomicLong queueAdvanceCount = new AtomicLong();
+    private final SequencedSet<Account> waiters = new LinkedHashSet<>();
+    private volatile @Nullable Account firstWaiter;
 
     /** The more connections there may be, the less each may hold without drawing on {@code maxBytes}. */
     public BufferBudget(long maxBytes, int maxConnectionCount) {
         this.unitBytes = Math.clamp(maxBytes / maxConnectionCount, MIN_UNIT_BYTES, MAX_UNIT_BYTES);
-        this.maxUnitCount = maxBytes / unitBytes;
+        this.maxBytes = maxBytes;
     }
 
     public boolean isOverHalfFull() {
-        return usedUnitCount.get() > maxUnitCount / 2;
+        return totalDrawnBytes.get() > maxBytes / 2;
     }
 
     public boolean isOverQuarterFull() {
-        return usedUnitCount.get() > maxUnitCount / 4;
+        return totalDrawnBytes.get() > maxBytes / 4;
     }
 
+    /** Returns how often the first waiter has got its memory. */
+    public long getQueueAdvanceCount() {
+        return queueAdvanceCount.get();
+    }
+
+    /** {@code onRoom} runs on any thread when the account, while it waits, should repeat its reservation. */
+    public Account openAccount(Runnable onRoom) {
+        return new Account(onRoom);
+    }
+
+    /** Opens an account that never waits. */
     public Account openAccount() {
-        return new Account();
+        return openAccount(() -> {});
+    }
+
+    private synchronized void setWaiting(Account account, boolean waiting) {
+        if (waiting) {
+            waiters.add(account);
+        } else {
+            waiters.remove(account);
+        }
+        firstWaiter = waiters.isEmpty() ? null : waiters.getFirst();
+    }
+
+    private void notifyFirstWaiter() {
+        Account waiter = firstWaiter;
+        if (waiter != null && totalDrawnBytes.get() + waiter.missingBytes <= maxBytes + maxBytes / 8) {
+            waiter.onRoom.run();
+        }
     }
 
     /** The share of one connection. Confined to that connection's loop. */
     public final class Account {
+        private final Runnable onRoom;
         private long usedBytes;
+        private long drawnBytes;
+        /** Positive while the account is in the wait queue. */
+        private volatile long missingBytes;
+
         private boolean closed;
+
+        private Account(Runnable onRoom) {
+            this.onRoom = onRoom;
+        }
 
         public long getUsedBytes() {
             return usedBytes;
         }
 
-        /** Returns the most that this account can reserve, which needs all others to be empty. */
+        /** Returns the most that this account can reserve, which needs all others to be nearly empty. */
         public long getMaxBytes() {
-            return maxUnitCount * unitBytes;
+            return maxBytes;
         }
 
-        /** Returns whether an argument of {@code byteCount} should wait. Large ones leave half of the budget to replies. */
-        boolean shouldDefer(long byteCount) {
-            return (byteCount >= MAX_UNIT_BYTES && isOverHalfFull()) || !canReserve(byteCount);
+        public boolean isWaiting() {
+            return missingBytes > 0;
         }
 
-        /** Returns whether the connection may pipeline another command. A quarter of the budget is left to those in progress. */
+        /** Returns whether the connection may pipeline another small command. */
         public boolean hasRoomForCommand() {
-            return usedBytes < unitBytes || usedUnitCount.get() <= maxUnitCount - maxUnitCount / 4;
+            return usedBytes < unitBytes + drawnBytes || tryDraw(unitBytes, Priority.PIPELINED);
         }
 
-        /** Returns whether half of the budget would still be free after reserving {@code byteCount}. */
-        public boolean leavesHalfFree(long byteCount) {
-            return usedUnitCount.get() + byteCount / unitBytes < maxUnitCount / 2;
-        }
-
-        boolean canReserve(long byteCount) {
-            long unitCount = (usedBytes + byteCount) / unitBytes;
-            return unitCount == 0 || usedUnitCount.get() + unitCount - usedBytes / unitBytes <= maxUnitCount;
-        }
-
-        public boolean tryReserve(long byteCount) {
-            boolean available = !closed && canReserve(byteCount);
-            if (available) {
-                reserve(byteCount);
+        public boolean tryReserve(long byteCount, Priority priority) {
+            long deficitBytes = usedBytes + byteCount - unitBytes - drawnBytes;
+            if (deficitBytes > 0 && !tryDraw(Math.max(deficitBytes, unitBytes), priority)) {
+                if (priority == Priority.OLDEST && !closed) {
+                    missingBytes = deficitBytes;
+                    setWaiting(this, true);
+                }
+                return false;
             }
-            return available;
+            usedBytes += byteCount;
+            if (isWaiting()) {
+                queueAdvanceCount.addAndGet(equals(firstWaiter) ? 1 : 0);
+                cancelWait();
+            }
+            return true;
         }
 
         /** Counts memory that is already allocated, even beyond the budget. */
         public void reserve(long byteCount) {
-            if (closed) {
-                return;
-            }
-            long unitChange = (usedBytes + byteCount) / unitBytes - usedBytes / unitBytes;
             usedBytes += byteCount;
-            if (unitChange != 0) {
-                usedUnitCount.addAndGet(unitChange);
+            long deficitBytes = usedBytes - unitBytes - drawnBytes;
+            if (deficitBytes > 0 && !closed) {
+                addDrawnBytes(Math.max(deficitBytes, unitBytes));
             }
         }
 
+        /** Retains a small surplus for the next reservations, until {@link #returnSurplus}. */
         public void release(long byteCount) {
-            reserve(-byteCount);
+            usedBytes -= byteCount;
+            if (drawnBytes - usedBytes > MAX_SURPLUS_BYTES) {
+                returnSurplus();
+            }
+        }
+
+        /** Releases memory that passes to another owner in this connection, who reserves it before {@link #returnSurplus}. */
+        void releaseLazily(long byteCount) {
+            usedBytes -= byteCount;
+        }
+
+        public void returnSurplus() {
+            long surplusBytes = closed ? drawnBytes : drawnBytes - Math.max(0, usedBytes - unitBytes);
+            if (surplusBytes > 0) {
+                addDrawnBytes(-surplusBytes);
+                notifyFirstWaiter();
+            }
+        }
+
+        public void cancelWait() {
+            if (isWaiting()) {
+                missingBytes = 0;
+                setWaiting(this, false);
+                notifyFirstWaiter();
+            }
         }
 
         public void close() {
-            release(usedBytes);
             closed = true;
+            cancelWait();
+            returnSurplus();
+        }
+
+        private void addDrawnBytes(long byteCount) {
+            drawnBytes += byteCount;
+            totalDrawnBytes.addAndGet(byteCount);
+        }
+
+        private boolean tryDraw(long byteCount, Priority priority) {
+            long ownBytes = drawnBytes + byteCount;
+            if (closed || (priority != Priority.RUNNING && mustYieldToWaiter(ownBytes))) {
+                return false;
+            }
+            long maxOtherBytes = priority == Priority.PIPELINED
+                    ? maxBytes - ownBytes - Math.min(PIPELINED_HEADROOM_FACTOR * ownBytes, 3 * maxBytes / 8)
+                    : Math.max(maxBytes / 8, maxBytes - ownBytes - Math.min(ownBytes, maxBytes / 8));
+            for (long total = totalDrawnBytes.get();
+                    total - drawnBytes <= maxOtherBytes;
+                    total = totalDrawnBytes.get()) {
+                if (totalDrawnBytes.compareAndSet(total, total + byteCount)) {
+                    drawnBytes = ownBytes;
+                    return true;
+                }
+            }
+            return false;
+        }
+
+        private boolean mustYieldToWaiter(long ownBytes) {
+            Account waiter = firstWaiter;
+            return waiter != null && !equals(waiter) && ownBytes > waiter.missingBytes / 2;
         }
     }
 }

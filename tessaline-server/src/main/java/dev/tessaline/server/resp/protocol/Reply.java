@@ -2,6 +2,7 @@ package dev.tessaline.server.resp.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tessaline.core.replication.RequestException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -11,6 +12,8 @@ import java.util.stream.Stream;
 @SuppressWarnings("ArrayRecordComponent")
 public sealed interface Reply {
     Reply OK = ofStatus("OK");
+    Reply ZERO = new Int(0);
+    Reply ONE = new Int(1);
     Reply NULL = new Encoded("$-1\r\n".getBytes(UTF_8), "_\r\n".getBytes(UTF_8));
 
     /** A reply that is already serialized for both protocol versions. */
@@ -46,8 +49,12 @@ public sealed interface Reply {
         return new Failure(codeEnd < 0 ? message : message.substring(0, codeEnd), encodeLine('-', message));
     }
 
+    static Reply ofFailure(RequestException cause) {
+        return ofError(cause.getKind() + " " + cause.getMessage());
+    }
+
     static Reply ofInteger(long value) {
-        return new Int(value);
+        return value == 0 ? ZERO : value == 1 ? ONE : new Int(value);
     }
 
     static Reply ofBytes(byte[] bytes) {

@@ -1,48 +1,59 @@
 package dev.tessaline.server.resp.protocol;
 
+import dev.tessaline.core.store.RecordBuffer;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.WriteBufferWaterMark;
 import java.util.ArrayDeque;
-import java.util.Collections;
 import java.util.Iterator;
+import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serializes the replies of one connection and passes them to its channel no faster than the client reads them. The rest
- * waits on the heap, where the connection's account bounds it. Each call does a bounded amount of work. Confined to that connection's loop.
+ * Serializes the replies of one connection and passes them to its channel no faster than the client reads them. The rest waits in a
+ * backlog on the heap, which the connection's account bounds and which refers to large payloads instead of copying them. Each call
+ * does a bounded amount of work. Confined to that connection's loop.
  */
 public final class ReplyWriter {
     private static final int MAX_CHUNKS_PER_FLUSH = 8;
-    private static final int INITIAL_CHUNK_BYTES = 4 << 10;
+    private static final int MAX_COPIED_PAYLOAD_BYTES = 4 << 10;
+    private static final long BACKLOG_ENTRY_OVERHEAD_BYTES = 32;
 
     private final Channel channel;
     private final BufferBudget.Account account;
-    private final Queue<ByteBuf> backlog = new ArrayDeque<>(0);
+    private final ReplyEncoder encoder;
+    private final Queue<byte[]> backlog = new ArrayDeque<>(0);
     private final int chunkBytes;
-    private Iterator<Reply> unwrittenElements = Collections.emptyIterator();
+    private long backlogBytes;
+    /** The bytes of the backlog's first array that the channel already has. */
+    private int backlogOffset;
+
+    private @Nullable Iterator<Reply> unwrittenElements;
     private boolean resp3;
-    private @Nullable ByteBuf chunk;
     private boolean progressed;
 
-    /** The channel buffers up to about twice {@code chunkBytes}, outside {@code account}. */
-    public ReplyWriter(Channel channel, BufferBudget.Account account, int chunkBytes) {
+    /**
+     * The channel buffers up to about twice {@code chunkBytes}, outside {@code account}. The writers of a loop share {@code encoder},
+     * so each must {@link #flush} before another one writes.
+     */
+    public ReplyWriter(Channel channel, BufferBudget.Account account, ReplyEncoder encoder, int chunkBytes) {
         this.channel = channel;
         this.account = account;
+        this.encoder = encoder;
         this.chunkBytes = chunkBytes;
         channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(chunkBytes / 2, chunkBytes));
     }
 
-    /**
-     * Appends a reply, or only its start if it has many elements; see {@link #continueReply}. The caller must call {@link #flush}
-     * before it returns to the event loop.
-     */
-    public void writeReply(Reply reply, boolean useResp3) {
+    /** Selects the protocol of the following replies. */
+    public void selectProtocol(boolean useResp3) {
         resp3 = useResp3;
+    }
+
+    /** Appends a reply, or only its start if it has many elements; see {@link #continueReply}. */
+    public void writeReply(Reply reply) {
         if (reply instanceof Reply.Aggregate aggregate) {
-            ReplyEncoder.writeAggregateHeader(prepareChunk(ReplyEncoder.MAX_FRAMING_BYTES), aggregate, resp3);
+            encoder.writeAggregateHeader(aggregate, resp3);
             unwrittenElements = aggregate.elements().iterator();
             continueReply();
         } else {
@@ -50,42 +61,70 @@ public final class ReplyWriter {
         }
     }
 
+    /** Appends the start of an array, whose elements the caller appends next. */
+    public void writeArrayHeader(int elementCount) {
+        encoder.writeHeader('*', elementCount);
+    }
+
+    /** Appends the value of {@code record}, or nil. The caller may reuse {@code record} afterwards. */
+    public void writeValue(RecordBuffer record) {
+        if (!record.hasValue()) {
+            writeWholeReply(Reply.NULL);
+        } else if (record.isValueShared()) {
+            writeBulk(record.getValueBytes());
+        } else {
+            encoder.writeBulk(record.getValueBytes(), record.getValueLength());
+        }
+        submitOutputIfFull();
+    }
+
     public boolean hasPartialReply() {
-        return unwrittenElements.hasNext();
+        return unwrittenElements != null;
     }
 
     /** Appends about one more chunk of the partial reply. */
     public void continueReply() {
-        int writtenBytes = 0;
-        while (hasPartialReply() && writtenBytes < chunkBytes) {
-            writtenBytes += writeWholeReply(unwrittenElements.next());
+        Iterator<Reply> elements = Objects.requireNonNull(unwrittenElements);
+        long writtenBytes = 0;
+        while (elements.hasNext() && writtenBytes < chunkBytes) {
+            Reply element = elements.next();
+            writeWholeReply(element);
+            writtenBytes += ReplyEncoder.getMaxSizeBytes(element);
         }
-        if (!hasPartialReply()) {
-            // The exhausted iterator would keep the elements reachable.
-            unwrittenElements = Collections.emptyIterator();
+        if (!elements.hasNext()) {
+            unwrittenElements = null;
         }
     }
 
-    /** Returns an upper bound of the bytes written. */
-    private int writeWholeReply(Reply reply) {
-        int maxSizeBytes = Math.toIntExact(ReplyEncoder.getMaxSizeBytes(reply));
-        ReplyEncoder.writeReply(prepareChunk(maxSizeBytes), reply, resp3);
-        return maxSizeBytes;
+    private void writeWholeReply(Reply reply) {
+        if (reply instanceof Reply.Encoded encoded) {
+            writePayload(resp3 ? encoded.resp3Bytes() : encoded.resp2Bytes());
+        } else if (reply instanceof Reply.Bulk bulk) {
+            writeBulk(bulk.bytes());
+        } else if (reply instanceof Reply.Verbatim text) {
+            encoder.writeVerbatimHeader(text.bytes().length, resp3);
+            writePayload(text.bytes());
+            encoder.writeTerminator();
+        } else {
+            encoder.writeReply(reply, resp3);
+        }
+        submitOutputIfFull();
     }
 
-    private ByteBuf prepareChunk(int byteCount) {
-        if (chunk != null && chunk.readableBytes() + byteCount > chunkBytes) {
-            submitChunk();
+    private void writeBulk(byte[] payload) {
+        encoder.writeHeader('$', payload.length);
+        writePayload(payload);
+        encoder.writeTerminator();
+    }
+
+    /** Nobody may modify {@code payload}. */
+    private void writePayload(byte[] payload) {
+        if (payload.length <= MAX_COPIED_PAYLOAD_BYTES) {
+            encoder.writeBytes(payload);
+        } else {
+            moveOutputToBacklog();
+            addToBacklog(payload);
         }
-        if (chunk == null) {
-            int capacity = Math.max(byteCount, INITIAL_CHUNK_BYTES);
-            // The channel counts the bytes of a chunk and not its capacity, so it must not collect many almost empty
-            // ones.
-            boolean channelEmpty = channel.bytesBeforeUnwritable() >= chunkBytes;
-            boolean immediate = capacity <= chunkBytes && channelEmpty && !hasBacklog();
-            chunk = immediate ? channel.alloc().directBuffer(capacity) : Unpooled.buffer(capacity);
-        }
-        return chunk;
     }
 
     /** Returns whether output remains that the channel would accept now. */
@@ -94,24 +133,20 @@ public final class ReplyWriter {
     }
 
     public void flush() {
-        submitChunk();
+        submitOutput();
         for (int count = 0; count < MAX_CHUNKS_PER_FLUSH && hasBacklog() && channel.isWritable(); count++) {
-            ByteBuf head = backlog.element();
-            writeToChannel(head.readRetainedSlice(Math.min(head.readableBytes(), chunkBytes)));
-            if (!head.isReadable()) {
-                account.release(head.capacity());
-                backlog.remove().release();
-            }
+            writeToChannel(takeBacklogChunk());
         }
     }
 
     public void discardBacklog() {
-        backlog.forEach(ByteBuf::release);
         backlog.clear();
+        backlogBytes = 0;
+        unwrittenElements = null;
     }
 
     public boolean hasBacklog() {
-        return !backlog.isEmpty();
+        return backlogBytes > 0;
     }
 
     /** Returns whether replies are waiting for the client to read. */
@@ -126,18 +161,55 @@ public final class ReplyWriter {
         return result;
     }
 
-    private void submitChunk() {
-        ByteBuf full = chunk;
-        chunk = null;
-        if (full == null) {
-            return;
+    private void submitOutputIfFull() {
+        if (encoder.getLength() >= chunkBytes) {
+            submitOutput();
         }
-        if (full.isDirect()) {
-            writeToChannel(full);
+    }
+
+    private void submitOutput() {
+        int length = encoder.getLength();
+        // The channel counts the bytes of a buffer and not its capacity, so it must not collect many small ones.
+        if (length > 0
+                && length <= chunkBytes + 2 * MAX_COPIED_PAYLOAD_BYTES
+                && !hasBacklog()
+                && channel.bytesBeforeUnwritable() >= chunkBytes) {
+            ByteBuf chunk = channel.alloc().directBuffer(length).writeBytes(encoder.getOutput(), 0, length);
+            encoder.clear();
+            writeToChannel(chunk);
         } else {
-            account.reserve(full.capacity());
-            backlog.add(full);
+            moveOutputToBacklog();
         }
+    }
+
+    private void moveOutputToBacklog() {
+        if (encoder.getLength() > 0) {
+            addToBacklog(encoder.copyOutput());
+            encoder.clear();
+        }
+    }
+
+    private void addToBacklog(byte[] bytes) {
+        account.reserve(bytes.length + BACKLOG_ENTRY_OVERHEAD_BYTES);
+        backlog.add(bytes);
+        backlogBytes += bytes.length;
+    }
+
+    private ByteBuf takeBacklogChunk() {
+        int length = (int) Math.min(backlogBytes, chunkBytes);
+        ByteBuf chunk = channel.alloc().directBuffer(length, length);
+        backlogBytes -= length;
+        while (chunk.isWritable()) {
+            byte[] first = backlog.element();
+            int byteCount = Math.min(first.length - backlogOffset, chunk.writableBytes());
+            chunk.writeBytes(first, backlogOffset, byteCount);
+            backlogOffset += byteCount;
+            if (backlogOffset == first.length) {
+                account.release(backlog.remove().length + BACKLOG_ENTRY_OVERHEAD_BYTES);
+                backlogOffset = 0;
+            }
+        }
+        return chunk;
     }
 
     private void writeToChannel(ByteBuf bytes) {

@@ -1,12 +1,10 @@
 package dev.tessaline.server.resp.protocol;
 
+import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.server.resp.protocol.BufferBudget.Priority;
 import io.netty.buffer.ByteBuf;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes the requests of one connection from input that is split at arbitrary points. Confined to that connection's
@@ -23,82 +21,127 @@ public final class RequestParser {
     private static final int MAX_DISCARDED_ARGUMENT_BYTES = 512 << 20;
     private static final int MAX_UNAUTHENTICATED_ARGUMENT_COUNT = 10;
     private static final int MAX_UNAUTHENTICATED_ARGUMENT_BYTES = 16 << 10;
-    private static final int ARGUMENT_OVERHEAD_BYTES = 32;
     private static final int SHORT_LINE_BYTES = 32;
     private static final int TERMINATOR_BYTES = 2;
 
-    /** A request that holds more memory than this does not wait for more, because such requests could deadlock. */
+    /** A request reserves its arguments while it is parsed only once they exceed this. */
+    private static final int MAX_UNRESERVED_BYTES = 4 << 10;
+    /** A request that holds more memory than this does not wait for that of other connections, because they could deadlock. */
     private static final int MAX_WAITING_REQUEST_BYTES = 16 << 10;
+    /** The estimate for the unread arguments claims at most this part of the budget. */
+    private static final int MAX_ESTIMATE_DIVISOR = 8;
+    /** The value of a SET can be followed by this many short arguments. */
+    private static final int MAX_OPTION_ARGUMENTS = 4;
+
+    private static final int CRLF_LITTLE_ENDIAN = '\n' << Byte.SIZE | '\r';
+    private static final int NO_ARGUMENT = -1;
 
     private final BufferBudget.Account account;
     private byte[] line = new byte[SHORT_LINE_BYTES];
     private int lineLength;
-    /** Null between requests and while a refused request is being discarded. */
-    private @Nullable List<byte[]> arguments;
-
+    private boolean discarding;
     private int remainingArgumentCount;
     /** The unread bytes of the current argument, including its terminator. */
     private int remainingArgumentBytes;
+    /** The length of an argument that is announced but not allocated. */
+    private int awaitedLength = NO_ARGUMENT;
 
+    private long sizeBytes;
     private long reservedBytes;
-    private boolean awaitingMemory;
 
     public RequestParser(BufferBudget.Account account) {
         this.account = account;
-    }
-
-    /** Returns the heap that {@code arguments} occupy. */
-    public static long getSizeBytes(List<byte[]> arguments) {
-        long sizeBytes = 0;
-        for (byte[] argument : arguments) {
-            sizeBytes += argument.length + ARGUMENT_OVERHEAD_BYTES;
-        }
-        return sizeBytes;
     }
 
     public boolean hasPartialRequest() {
         return remainingArgumentCount > 0 || lineLength > 0;
     }
 
-    /** Frees the memory of an incomplete request. No input may follow. */
+    /** Releases the reservation of an incomplete request. No input may follow. */
     public void discardPartialRequest() {
         releaseRequest();
+        account.returnSurplus();
         line = new byte[SHORT_LINE_BYTES];
     }
 
-    /** Returns whether parsing is paused before an argument, until {@link #resume} finds memory for it. */
+    /** Returns whether parsing is paused before an argument, until {@link #tryResume} finds memory for it. */
     public boolean isAwaitingMemory() {
-        return awaitingMemory;
+        return sizeBytes > reservedBytes + MAX_UNRESERVED_BYTES;
     }
 
     /**
-     * Allocates the awaited argument if memory has become available or {@code timedOut} is true.
+     * Reserves memory for the awaited argument, and for the rest of the request as far as that predicts it.
      *
-     * @throws CommandException if the argument does not fit; parsing may continue
+     * @param oldest whether the connection has no earlier command
+     * @throws CommandException if there is no room and the request cannot wait; parsing may continue
      */
-    public void resume(boolean timedOut) {
-        allocateArgument(!timedOut);
+    public boolean tryResume(boolean oldest) {
+        long argumentBytes = (long) awaitedLength + Arguments.OVERHEAD_BYTES;
+        int laterCount = Math.max(0, remainingArgumentCount - 1 - MAX_OPTION_ARGUMENTS);
+        // Long arguments are values, which alternate with keys.
+        long laterBytes = argumentBytes * (awaitedLength > Key.MAX_BYTES ? laterCount / 2 : laterCount);
+        long byteCount = sizeBytes - reservedBytes + Math.min(laterBytes, account.getMaxBytes() / MAX_ESTIMATE_DIVISOR);
+        boolean holdsMemory = sizeBytes - argumentBytes > MAX_WAITING_REQUEST_BYTES;
+        Priority priority = !oldest ? Priority.PIPELINED : holdsMemory ? Priority.RUNNING : Priority.OLDEST;
+        if (account.tryReserve(byteCount, priority)) {
+            reservedBytes += byteCount;
+        } else if (priority == Priority.RUNNING) {
+            throw refuseForLackOfMemory();
+        }
+        return !isAwaitingMemory();
+    }
+
+    /** Starts to discard the request that awaits memory, and returns its error. */
+    public CommandException refuseForLackOfMemory() {
+        return refuseRequest("OVERLOADED the node's client buffers are full; this attempt was not applied");
     }
 
     /**
-     * Consumes {@code input} up to the end of the next request and returns its arguments, or null if the input ends first.
+     * Consumes {@code input} up to the end of the next request, and appends to {@code arguments}. Returns false if the request is
+     * incomplete; the next call must then get the same {@code arguments}, unless the request is refused meanwhile.
      *
      * @throws CommandException if the request is too large; parsing may continue
      */
-    public @Nullable List<byte[]> readRequest(ByteBuf input, boolean authenticated) throws ProtocolException {
-        while (input.isReadable() && !awaitingMemory) {
+    public boolean readRequest(ByteBuf input, Arguments arguments, boolean authenticated) throws ProtocolException {
+        while (input.isReadable() && !isAwaitingMemory()) {
             if (remainingArgumentBytes > 0) {
-                readArgumentBytes(input);
-            } else if (readLine(input)) {
-                handleLine(authenticated);
+                readArgumentBytes(input, arguments);
+            } else if (!tryReadShortHeader(input, authenticated) && readLine(input)) {
+                handleLine(arguments, authenticated);
             }
-            List<byte[]> request = arguments;
-            if (remainingArgumentCount == 0 && request != null) {
+            if (remainingArgumentCount == 0 && arguments.getCount() > 0) {
                 releaseRequest();
-                return request;
+                return true;
             }
         }
-        return null;
+        return false;
+    }
+
+    /** Reads a well-formed count or length that lies within the next eight bytes with one load. Returns false for all other input. */
+    private boolean tryReadShortHeader(ByteBuf input, boolean authenticated) throws ProtocolException {
+        if (lineLength > 0 || input.readableBytes() < Long.BYTES) {
+            return false;
+        }
+        long word = input.getLongLE(input.readerIndex());
+        int number = (int) (word >>> Byte.SIZE & 0xff) - '0';
+        if ((byte) word != (remainingArgumentCount > 0 ? '$' : '*') || number < 1 || number > 9) {
+            return false;
+        }
+        int length = 2;
+        for (word >>>= 2 * Byte.SIZE; (byte) word >= '0' && (byte) word <= '9'; word >>>= Byte.SIZE) {
+            number = 10 * number + (byte) word - '0';
+            length++;
+        }
+        if ((short) word != CRLF_LITTLE_ENDIAN) {
+            return false;
+        }
+        input.skipBytes(length + TERMINATOR_BYTES);
+        if (remainingArgumentCount > 0) {
+            startArgument(number, authenticated);
+        } else {
+            startArray(number, authenticated);
+        }
+        return true;
     }
 
     /** Returns whether {@code line} is complete. */
@@ -124,14 +167,14 @@ public final class RequestParser {
             throw new ProtocolException(
                     remainingArgumentCount > 0 ? "invalid bulk length" : "invalid multibulk length");
         }
-        if (line.length >= MAX_LINE_BYTES || !account.tryReserve(line.length)) {
+        if (line.length >= MAX_LINE_BYTES || !account.tryReserve(line.length, Priority.RUNNING)) {
             throw new ProtocolException("too big inline request");
         }
         reservedBytes += line.length;
         line = Arrays.copyOf(line, line.length * 2);
     }
 
-    private void handleLine(boolean authenticated) throws ProtocolException {
+    private void handleLine(Arguments arguments, boolean authenticated) throws ProtocolException {
         int length = lineLength > 0 && line[lineLength - 1] == '\r' ? lineLength - 1 : lineLength;
         lineLength = 0;
         if (remainingArgumentCount > 0) {
@@ -139,10 +182,9 @@ public final class RequestParser {
         } else if (length > 0 && line[0] == '*') {
             startArray(Decimals.parseLong(line, 1, length).orElse(Long.MAX_VALUE), authenticated);
         } else {
-            List<byte[]> inlineArguments = InlineCommand.splitArguments(line, length);
+            InlineCommand.splitArguments(line, length).forEach(arguments::addArgument);
             line = new byte[SHORT_LINE_BYTES];
             releaseRequest();
-            arguments = inlineArguments.isEmpty() ? null : inlineArguments;
         }
     }
 
@@ -155,7 +197,7 @@ public final class RequestParser {
         }
         if (argumentCount > 0) {
             remainingArgumentCount = (int) argumentCount;
-            arguments = new ArrayList<>(Math.min(remainingArgumentCount, MAX_UNAUTHENTICATED_ARGUMENT_COUNT));
+            discarding = false;
         }
     }
 
@@ -167,62 +209,63 @@ public final class RequestParser {
             throw new ProtocolException("unauthenticated bulk length");
         }
         remainingArgumentBytes = (int) length + TERMINATOR_BYTES;
-        if (arguments == null) {
+        if (discarding) {
             return;
         }
-        long sizeBytes = length + ARGUMENT_OVERHEAD_BYTES;
-        if (length > VersionedValue.MAX_VALUE_BYTES) {
-            throw refuseRequest(
-                    "ERR value must be at most %d bytes, got %d".formatted(VersionedValue.MAX_VALUE_BYTES, length));
+        awaitedLength = (int) length;
+        sizeBytes += length + Arguments.OVERHEAD_BYTES;
+        if (sizeBytes > MAX_UNRESERVED_BYTES) {
+            checkRequestSize(length);
+        }
+    }
+
+    private void checkRequestSize(long argumentLength) {
+        if (argumentLength > VersionedValue.MAX_VALUE_BYTES) {
+            throw refuseRequest("ERR value must be at most %d bytes, got %d"
+                    .formatted(VersionedValue.MAX_VALUE_BYTES, argumentLength));
         }
         // A command that exceeds the whole budget can never succeed, so OVERLOADED would be repeated forever.
         long maxRequestBytes = Math.min(MAX_REQUEST_BYTES, account.getMaxBytes());
-        if (reservedBytes + sizeBytes > maxRequestBytes) {
+        if (sizeBytes > maxRequestBytes) {
             throw refuseRequest("ERR command must be at most %d bytes; split it".formatted(maxRequestBytes));
         }
-        allocateArgument(reservedBytes <= MAX_WAITING_REQUEST_BYTES);
     }
 
-    private void allocateArgument(boolean mayWait) {
-        int length = remainingArgumentBytes - TERMINATOR_BYTES;
-        long sizeBytes = (long) length + ARGUMENT_OVERHEAD_BYTES;
-        awaitingMemory = mayWait && account.shouldDefer(sizeBytes);
-        if (awaitingMemory) {
-            return;
+    private void readArgumentBytes(ByteBuf input, Arguments arguments) throws ProtocolException {
+        if (awaitedLength != NO_ARGUMENT) {
+            arguments.addArgument(awaitedLength);
+            awaitedLength = NO_ARGUMENT;
         }
-        if (!account.tryReserve(sizeBytes)) {
-            throw refuseRequest("OVERLOADED the node's client buffers are full; this attempt was not applied");
-        }
-        reservedBytes += sizeBytes;
-        Objects.requireNonNull(arguments).add(new byte[length]);
-    }
-
-    private void readArgumentBytes(ByteBuf input) throws ProtocolException {
         int remainingPayloadBytes = remainingArgumentBytes - TERMINATOR_BYTES;
         if (remainingPayloadBytes > 0) {
             int byteCount = Math.min(remainingPayloadBytes, input.readableBytes());
-            if (arguments == null) {
+            if (discarding) {
                 input.skipBytes(byteCount);
             } else {
-                byte[] argument = arguments.getLast();
-                input.readBytes(argument, argument.length - remainingPayloadBytes, byteCount);
+                arguments.fillLastArgument(input, remainingPayloadBytes, byteCount);
             }
             remainingArgumentBytes -= byteCount;
-        } else if (input.readByte() != (remainingArgumentBytes == TERMINATOR_BYTES ? '\r' : '\n')) {
-            throw new ProtocolException("expected CRLF after a bulk string");
-        } else if (--remainingArgumentBytes == 0) {
+        }
+        for (; remainingArgumentBytes > 0 && input.isReadable(); remainingArgumentBytes--) {
+            if (input.readByte() != (remainingArgumentBytes == TERMINATOR_BYTES ? '\r' : '\n')) {
+                throw new ProtocolException("expected CRLF after a bulk string");
+            }
+        }
+        if (remainingArgumentBytes == 0) {
             remainingArgumentCount--;
         }
     }
 
     private CommandException refuseRequest(String message) {
         releaseRequest();
+        discarding = true;
         return new CommandException(message);
     }
 
     private void releaseRequest() {
-        arguments = null;
-        account.release(reservedBytes);
+        awaitedLength = NO_ARGUMENT;
+        sizeBytes = 0;
+        account.releaseLazily(reservedBytes);
         reservedBytes = 0;
     }
 }

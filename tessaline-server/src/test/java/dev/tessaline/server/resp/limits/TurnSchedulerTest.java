@@ -15,13 +15,15 @@ class TurnSchedulerTest {
     void busyConnectionsShareShortTurnsEvenly() {
         int[] stepCounts = new int[100];
         IntStream.range(0, stepCounts.length)
-                .forEach(index -> scheduler.runTask(endNanos -> {
-                    do {
-                        stepCounts[index]++;
-                        loop.timeNanos += STEP_NANOS;
-                    } while (loop.timeNanos < endNanos);
-                    return true;
-                }));
+                .forEach(index -> scheduler
+                        .registerTask((_, endNanos) -> {
+                            do {
+                                stepCounts[index]++;
+                                loop.timeNanos += STEP_NANOS;
+                            } while (loop.timeNanos < endNanos);
+                            return true;
+                        })
+                        .runNow(loop.timeNanos));
         assertThat(loop.timeNanos).isLessThan(Duration.ofMillis(3).toNanos());
 
         for (int turn = 0; turn < 100; turn++) {
@@ -37,10 +39,12 @@ class TurnSchedulerTest {
     @Test
     void workOnAHalfIdleLoopIsNeverDeferred() {
         for (int count = 1; count <= 1000; count++) {
-            scheduler.runTask(_ -> {
-                loop.timeNanos += STEP_NANOS;
-                return false;
-            });
+            scheduler
+                    .registerTask((_, _) -> {
+                        loop.timeNanos += STEP_NANOS;
+                        return false;
+                    })
+                    .runNow(loop.timeNanos);
             loop.timeNanos += STEP_NANOS;
             assertThat(loop.timeNanos).isEqualTo(2 * STEP_NANOS * count);
         }

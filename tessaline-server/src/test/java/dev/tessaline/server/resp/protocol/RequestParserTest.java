@@ -22,9 +22,9 @@ class RequestParserTest {
     @Test
     void discardedRequestReleasesItsMemory() throws ProtocolException {
         RequestParser closingParser = new RequestParser(budget.openAccount());
-        assertThat(closingParser.readRequest(
-                        Unpooled.copiedBuffer("*1\r\n$900000\r\nx", StandardCharsets.US_ASCII), true))
-                .isNull();
+        ByteBuf input = Unpooled.copiedBuffer("*1\r\n$900000\r\nx", StandardCharsets.US_ASCII);
+        assertThat(closingParser.readRequest(input, new Arguments(), true)).isFalse();
+        assertThat(closingParser.tryResume(true)).isTrue();
         assertThat(budget.isOverHalfFull()).isTrue();
 
         closingParser.discardPartialRequest();
@@ -62,11 +62,12 @@ class RequestParserTest {
             } catch (ProtocolException _) {
                 protocolErrorCount++;
             }
-            assertThat(account.canReserve(0)).isTrue();
+            assertThat(account.getUsedBytes()).isLessThanOrEqualTo(account.getMaxBytes());
             account.close();
         }
         assertThat(protocolErrorCount).isBetween(1000, 9900);
-        assertThat(budget.openAccount().canReserve(1 << 20)).isTrue();
+        assertThat(budget.openAccount().tryReserve(1 << 20, BufferBudget.Priority.OLDEST))
+                .isTrue();
     }
 
     @Test
@@ -133,22 +134,24 @@ class RequestParserTest {
         RequestParser parser = new RequestParser(account);
         ByteBuf bytes = Unpooled.wrappedBuffer(input.getBytes(StandardCharsets.ISO_8859_1));
         List<List<String>> requests = new ArrayList<>();
+        Arguments arguments = new Arguments();
         ByteBuf piece = Unpooled.EMPTY_BUFFER;
         while (piece.isReadable() || bytes.isReadable()) {
             piece = piece.isReadable()
                     ? piece
                     : bytes.readSlice(Math.min(bytes.readableBytes(), 1 << random.nextInt(8)));
             try {
-                if (parser.isAwaitingMemory()) {
-                    parser.resume(true);
+                if (parser.isAwaitingMemory() && !parser.tryResume(true)) {
+                    throw parser.refuseForLackOfMemory();
                 }
-                List<byte[]> request = parser.readRequest(piece, true);
-                if (request != null) {
-                    requests.add(request.stream()
+                if (parser.readRequest(piece, arguments, true)) {
+                    requests.add(arguments.asList().stream()
                             .map(argument -> new String(argument, StandardCharsets.ISO_8859_1))
                             .toList());
+                    arguments.clear();
                 }
             } catch (CommandException e) {
+                arguments.clear();
                 requests.add(List.of(((Reply.Failure) e.toReply()).code()));
             }
         }

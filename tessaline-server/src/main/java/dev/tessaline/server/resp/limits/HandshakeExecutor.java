@@ -1,0 +1,73 @@
+package dev.tessaline.server.resp.limits;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Runs the cryptography of TLS handshakes on a few threads, so that a burst of new connections never stalls a data loop. Thread-safe.
+ *
+ * <p>Handshakes that have begun go first, and then the newest. In arrival order, a queue longer than the clients' timeout would serve
+ * only clients that are about to give up. Each connection has at most one task in the queue.
+ */
+public final class HandshakeExecutor implements AutoCloseable {
+    /** It includes the time in the queue. */
+    private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(60);
+
+    private final ThreadPoolExecutor threads;
+    private final AtomicLong handshakeCount = new AtomicLong();
+
+    public HandshakeExecutor(int threadCount) {
+        threads = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                0,
+                TimeUnit.SECONDS,
+                new PriorityBlockingQueue<>(),
+                new DefaultThreadFactory("tls-handshake", true));
+    }
+
+    /** Returns the TLS handler for {@code channel}. It enables half-closure only afterwards, so a client that gives up costs nothing. */
+    public SslHandler createHandler(SslContext context, Channel channel) {
+        SslHandler handler = context.newHandler(channel.alloc(), createExecutor(channel));
+        handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT.toMillis());
+        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
+        var _ = handler.handshakeFuture()
+                .addListener(_ -> channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true));
+        return handler;
+    }
+
+    Executor createExecutor(Channel channel) {
+        AtomicLong priority = new AtomicLong(handshakeCount.incrementAndGet());
+        return step -> {
+            Task task = new Task(priority.getAndSet(Long.MAX_VALUE), step);
+            threads.execute(task);
+            var _ = channel.closeFuture().addListener(_ -> threads.remove(task));
+        };
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+    }
+
+    private record Task(long priority, Runnable step) implements Runnable, Comparable<Task> {
+        @Override
+        public void run() {
+            step.run();
+        }
+
+        @Override
+        public int compareTo(Task other) {
+            return Long.compare(other.priority, priority);
+        }
+    }
+}

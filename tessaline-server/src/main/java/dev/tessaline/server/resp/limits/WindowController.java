@@ -1,0 +1,125 @@
+package dev.tessaline.server.resp.limits;
+
+import java.time.Duration;
+
+/**
+ * Sizes an {@link OperationWindow} so that the latency of its operations stays at a target, whichever resource limits them.
+ * Confined to one data loop.
+ *
+ * <p>The target is the base latency, which operations have without queueing, plus an allowance for queueing that is far below the
+ * request timeout. By Little's law, the window for that target is the throughput times the target. The base latency falls with any
+ * measurement, but rises only with those of a nearly empty window. So queueing is never mistaken for distance, and a longer round trip
+ * first shrinks the window to its minimum and then raises the target. Timeouts are not measured, because a key without a quorum
+ * says nothing about capacity.
+ */
+final class WindowController {
+    static final long MIN_WINDOW_BYTES = 256 << 10;
+
+    private static final long INITIAL_WINDOW_BYTES = 2 << 20;
+    private static final long MIN_QUEUEING_NANOS = Duration.ofMillis(50).toNanos();
+    private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(25).toNanos();
+    private static final long MAX_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
+    /** A pause of the process or the disk spoils up to this many intervals, and its backlog needs the whole window. */
+    private static final int TOLERATED_SLOW_INTERVALS = 2;
+
+    /** The time in which a slow change would add or remove the whole window. */
+    private static final long SLOW_CHANGE_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private final long maxWindowBytes;
+    private final long maxQueueingNanos;
+    private final Latencies reads = new Latencies();
+    private final Latencies writes = new Latencies();
+    private long windowBytes;
+    private long peakUsedBytes;
+    private long intervalStartNanos;
+    private long intervalNanos = MIN_INTERVAL_NANOS;
+    private int slowIntervalCount;
+    private boolean wasNearlyEmpty;
+
+    /** The latencies of one kind of operation in the present interval, weighted by cost. */
+    private final class Latencies {
+        long costBytes;
+        double weightedSumNanos;
+        private double baseNanos = Double.NaN;
+
+        /** Ends the interval, and returns what {@code weightedSumNanos} would be at the target. */
+        double finishInterval(boolean withoutQueueing) {
+            if (costBytes == 0) {
+                return 0;
+            }
+            double meanNanos = weightedSumNanos / (double) costBytes;
+            if (Double.isNaN(baseNanos)) {
+                baseNanos = Math.min(meanNanos, (double) maxQueueingNanos);
+            } else if (meanNanos < baseNanos) {
+                baseNanos += (meanNanos - baseNanos) / 4;
+            } else if (withoutQueueing) {
+                baseNanos = Math.min(meanNanos, baseNanos + (double) maxQueueingNanos / 2);
+            }
+            double targetNanos = baseNanos + Math.min(2 * baseNanos + MIN_QUEUEING_NANOS, (double) maxQueueingNanos);
+            double weightedTargetNanos = targetNanos * (double) costBytes;
+            costBytes = 0;
+            weightedSumNanos = 0;
+            return weightedTargetNanos;
+        }
+    }
+
+    WindowController(long maxWindowBytes, Duration requestTimeout, long nowNanos) {
+        this.maxWindowBytes = Math.max(MIN_WINDOW_BYTES, maxWindowBytes);
+        this.maxQueueingNanos = requestTimeout.toNanos() / 10;
+        this.windowBytes = Math.min(INITIAL_WINDOW_BYTES, this.maxWindowBytes);
+        this.intervalStartNanos = nowNanos;
+    }
+
+    long getWindowBytes() {
+        return windowBytes;
+    }
+
+    /** Records a successful operation of {@code costBytes} that ended while the window held {@code usedBytes}. */
+    void recordOperation(boolean write, int costBytes, long usedBytes, long startNanos, long nowNanos) {
+        Latencies latencies = write ? writes : reads;
+        latencies.costBytes += costBytes;
+        latencies.weightedSumNanos += (double) (nowNanos - startNanos) * costBytes;
+        peakUsedBytes = Math.max(peakUsedBytes, usedBytes);
+        if (nowNanos - intervalStartNanos >= intervalNanos) {
+            finishInterval(nowNanos);
+        }
+    }
+
+    private void finishInterval(long nowNanos) {
+        double costBytes = (double) (reads.costBytes + writes.costBytes);
+        double meanNanos = (reads.weightedSumNanos + writes.weightedSumNanos) / costBytes;
+        // The operations of this interval started in the previous one.
+        boolean nearlyEmpty = Math.min(peakUsedBytes, windowBytes) <= MIN_WINDOW_BYTES;
+        boolean withoutQueueing = nearlyEmpty && wasNearlyEmpty;
+        double targetNanos =
+                (reads.finishInterval(withoutQueueing) + writes.finishInterval(withoutQueueing)) / costBytes;
+        double elapsedNanos = (double) (nowNanos - intervalStartNanos);
+        long targetBytes = (long) (costBytes / elapsedNanos * targetNanos);
+        if (meanNanos <= targetNanos) {
+            slowIntervalCount = 0;
+            followDemand(targetBytes, elapsedNanos);
+        } else if (++slowIntervalCount > TOLERATED_SLOW_INTERVALS) {
+            setWindowBytes(Math.clamp(targetBytes, windowBytes / 4, windowBytes - windowBytes / 8));
+        }
+        wasNearlyEmpty = nearlyEmpty;
+        peakUsedBytes = 0;
+        intervalStartNanos = nowNanos;
+        intervalNanos = Math.clamp((long) meanNanos, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
+    }
+
+    /**
+     * Moves toward twice the use. Growth beyond {@code targetBytes} is slow. It helps while operations without a quorum fill the window, but
+     * the first operations of a long queue look the same.
+     */
+    private void followDemand(long targetBytes, double elapsedNanos) {
+        long slowStepBytes =
+                (long) ((double) windowBytes * Math.min(elapsedNanos, (double) MAX_INTERVAL_NANOS) / SLOW_CHANGE_NANOS);
+        long lowestBytes = Math.max(Math.min(windowBytes, INITIAL_WINDOW_BYTES), windowBytes - slowStepBytes);
+        long highestBytes = Math.clamp(targetBytes, windowBytes + slowStepBytes, 2 * windowBytes);
+        setWindowBytes(Math.clamp(Math.max(2 * peakUsedBytes, INITIAL_WINDOW_BYTES), lowestBytes, highestBytes));
+    }
+
+    private void setWindowBytes(long byteCount) {
+        windowBytes = Math.clamp(byteCount, MIN_WINDOW_BYTES, maxWindowBytes);
+    }
+}

@@ -1,0 +1,33 @@
+package dev.tessaline.server.resp.limits;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Test;
+
+class HandshakeExecutorTest {
+    @Test
+    void runsBegunHandshakesFirstAndThenTheNewestOpenOne() throws InterruptedException {
+        BlockingQueue<String> steps = new LinkedBlockingQueue<>();
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        try (HandshakeExecutor handshakes = new HandshakeExecutor(1)) {
+            Executor begun = handshakes.createExecutor(new EmbeddedChannel());
+            begun.execute(release::join);
+            handshakes.createExecutor(new EmbeddedChannel()).execute(() -> steps.add("older"));
+            EmbeddedChannel closedChannel = new EmbeddedChannel();
+            handshakes.createExecutor(closedChannel).execute(() -> steps.add("closed"));
+            handshakes.createExecutor(new EmbeddedChannel()).execute(() -> steps.add("newer"));
+            begun.execute(() -> steps.add("begun"));
+            var _ = closedChannel.close();
+
+            release.complete(null);
+
+            assertThat(List.of(steps.take(), steps.take(), steps.take())).containsExactly("begun", "newer", "older");
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package dev.tessaline.server.resp.limits;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.tessaline.server.resp.limits.BottleneckModel.Client;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** All times are virtual. */
+class OperationWindowTest {
+    private static final int SMALL_BYTES = 500;
+    private static final int UNLIMITED_DEPTH = Integer.MAX_VALUE;
+
+    private final BottleneckModel model = new BottleneckModel();
+
+    @ParameterizedTest
+    @CsvSource({"5000000, 1, 500, 4", "5000000, 50, 500, 4", "25000000, 1, 200000, 100", "5000000, 1, 500, 20000"})
+    void keepsTheBottleneckBusyWithoutTimeouts(long bytesPerSecond, long roundTripMillis, int valueBytes, int clientCount) {
+        model.setNetwork(bytesPerSecond, Duration.ofMillis(roundTripMillis));
+        List<Client> clients = addClients(clientCount, valueBytes, UNLIMITED_DEPTH);
+        model.run(Duration.ofSeconds(3));
+
+        model.run(Duration.ofSeconds(10));
+
+        assertThat(countBytes(clients)).isGreaterThan(bytesPerSecond * 10 * 95 / 100);
+        assertThat(model.getMaxOperationLatency()).isLessThan(BottleneckModel.TIMEOUT.dividedBy(3));
+    }
+
+    @Test
+    void carriesAHighRateAfterTheRoundTripGrows() {
+        model.setNetwork(100_000_000, Duration.ofMillis(1));
+        List<Client> clients = addClients(1, SMALL_BYTES, 10_000);
+        model.run(Duration.ofSeconds(1));
+
+        model.setNetwork(100_000_000, Duration.ofMillis(100));
+        model.run(Duration.ofSeconds(3));
+        model.run(Duration.ofSeconds(2));
+
+        assertThat(countBytes(clients) / SMALL_BYTES).isGreaterThan(190_000);
+    }
+
+    @Test
+    void adaptsWithinSecondsWhenTheCapacityFalls() {
+        model.setNetwork(100_000_000, Duration.ofMillis(1));
+        addClients(4, SMALL_BYTES, UNLIMITED_DEPTH);
+        model.run(Duration.ofSeconds(1));
+
+        model.setNetwork(10_000_000, Duration.ofMillis(1));
+        model.run(Duration.ofSeconds(3));
+        model.run(Duration.ofSeconds(1));
+
+        assertThat(model.getMaxOperationLatency()).isLessThan(Duration.ofMillis(150));
+    }
+
+    @Test
+    void dividesTheBottleneckByBytes() {
+        model.setNetwork(100_000_000, Duration.ofMillis(1));
+        List<Client> large = addClients(2, 100_000, UNLIMITED_DEPTH);
+        model.run(Duration.ofSeconds(1));
+        List<Client> medium = addClients(2, 20_000, UNLIMITED_DEPTH);
+
+        model.run(Duration.ofSeconds(10));
+
+        assertThat(countBytes(medium)).isCloseTo(countBytes(large), withinPercentage(25));
+    }
+
+    @Test
+    void smallOperationOvertakesLargeOnes() {
+        model.setNetwork(25_000_000, Duration.ofMillis(1));
+        addClients(500, 200_000, UNLIMITED_DEPTH);
+        List<Client> light = addClients(1, SMALL_BYTES, 1);
+        model.run(Duration.ofSeconds(3));
+
+        model.run(Duration.ofSeconds(10));
+
+        // One turn of all 500 clients takes 4 s.
+        assertThat(countBytes(light) / SMALL_BYTES).isGreaterThan(50);
+    }
+
+    @Test
+    void pipelinesWithoutAQuorumLeaveRoomForOthers() {
+        model.setNetwork(100_000_000, Duration.ofMillis(10));
+        addClients(300, SMALL_BYTES, UNLIMITED_DEPTH).forEach(Client::loseQuorum);
+        model.run(Duration.ofSeconds(1));
+        List<Client> healthy = addClients(1, SMALL_BYTES, 200);
+        model.run(Duration.ofSeconds(2));
+
+        model.run(Duration.ofSeconds(5));
+
+        // An equal share of the largest window is 73 operations, and there are 500 round trips.
+        assertThat(countBytes(healthy) / SMALL_BYTES).isGreaterThan(60 * 500);
+    }
+
+    @Test
+    void cancelledWaitersHoldNothing() {
+        OperationWindow window = new OperationWindow(1 << 20, BottleneckModel.TIMEOUT, 0);
+        List<String> admitted = new ArrayList<>();
+        List<OperationWindow.Share> shares = Stream.of("first", "second", "waiting", "granted", "last")
+                .map(name -> window.openShare(() -> admitted.add(name)))
+                .toList();
+        List<Integer> costs = shares.stream().map(share -> share.tryAcquire(1 << 20)).toList();
+        assertThat(costs).containsExactly(1 << 19, 1 << 19, 0, 0, 0);
+
+        shares.get(2).cancelWait();
+        shares.get(0).release(costs.get(0));
+        shares.get(3).cancelWait();
+
+        assertThat(admitted).containsExactly("granted", "last");
+    }
+
+    private List<Client> addClients(int count, int valueBytes, int depth) {
+        return Stream.generate(() -> model.addClient(valueBytes, depth)).limit(count).toList();
+    }
+
+    private static long countBytes(List<Client> clients) {
+        return clients.stream().mapToLong(Client::getServedBytes).sum();
+    }
+}

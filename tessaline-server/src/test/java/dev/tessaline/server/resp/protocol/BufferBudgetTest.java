@@ -1,0 +1,61 @@
+package dev.tessaline.server.resp.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.server.resp.protocol.BufferBudget.Account;
+import dev.tessaline.server.resp.protocol.BufferBudget.Priority;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class BufferBudgetTest {
+    private static final long MAX_BYTES = 64 << 20;
+
+    private final BufferBudget budget = new BufferBudget(MAX_BYTES, 10_000);
+
+    @Test
+    void greedyPipelineLeavesRoomForOtherPipelinesAndLargeCommands() {
+        assertThat(fillPipeline()).isBetween(MAX_BYTES / 2, MAX_BYTES * 3 / 4);
+
+        assertThat(fillPipeline()).isGreaterThan(1 << 20);
+        assertThat(budget.openAccount().tryReserve(8 << 20, Priority.OLDEST)).isTrue();
+    }
+
+    @Test
+    void anyNumberOfGreedyPipelinesLeavesRoomForOneCommand() {
+        long totalBytes = 0;
+        for (int index = 0; index < 5000; index++) {
+            totalBytes += fillPipeline();
+        }
+
+        assertThat(totalBytes).isLessThan(2 * MAX_BYTES);
+        assertThat(budget.openAccount().tryReserve(40_000, Priority.OLDEST)).isTrue();
+    }
+
+    @Test
+    void onlyMuchSmallerCommandsOvertakeAWaiter() {
+        Account holder = budget.openAccount();
+        assertThat(holder.tryReserve(40 << 20, Priority.OLDEST)).isTrue();
+        AtomicInteger notificationCount = new AtomicInteger();
+        Account waiter = budget.openAccount(notificationCount::incrementAndGet);
+        assertThat(waiter.tryReserve(20 << 20, Priority.OLDEST)).isFalse();
+        Account similar = budget.openAccount();
+
+        assertThat(similar.tryReserve(12 << 20, Priority.OLDEST)).isFalse();
+        assertThat(budget.openAccount().tryReserve(1 << 20, Priority.OLDEST)).isTrue();
+
+        holder.close();
+        assertThat(notificationCount).hasValue(1);
+        assertThat(waiter.tryReserve(20 << 20, Priority.OLDEST)).isTrue();
+        assertThat(similar.tryReserve(12 << 20, Priority.OLDEST)).isTrue();
+    }
+
+    /** Returns what a new connection can reserve for pipelined commands. */
+    private long fillPipeline() {
+        Account account = budget.openAccount();
+        boolean reserved = true;
+        while (reserved) {
+            reserved = account.tryReserve(1000, Priority.PIPELINED);
+        }
+        return account.getUsedBytes();
+    }
+}
