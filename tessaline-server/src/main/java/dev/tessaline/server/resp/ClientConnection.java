@@ -18,6 +18,7 @@ import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,7 +54,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private final ReplyWriter writer;
     private final CommandAdmission admission;
     private final Redirector redirector;
-    private final ArrayDeque<Request> requests = new ArrayDeque<>();
+    private final ArrayDeque<UnansweredCommand> requests = new ArrayDeque<>();
     private @Nullable Request blockingRequest;
     private long requestCount;
     /** The requests from this sequence number on include no write and no scan. */
@@ -101,13 +102,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
 
     /** Returns whether the channel has every reply before that of {@code request}. Null stands for the next request. */
-    boolean isOldest(@Nullable Request request) {
+    boolean isOldest(@Nullable UnansweredCommand request) {
         return Objects.equals(request, requests.peek()) && !writer.hasBacklog();
     }
 
     /** Refuses the command that is being dispatched if the client should send it to another node. */
     void checkRedirect(long firstKeyToken, Redirector.Effect effect) {
-        if (!server.isServing()) return; // TMP
         String redirect =
                 redirector.findRedirect(firstKeyToken, effect, requests.size() - 1, reader.hasInput(), nowNanos);
         if (redirect != null) {
@@ -116,13 +116,13 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
 
     /** Starts the read {@code first} and all later ones again, unless that would reorder them with another command. */
-    boolean tryRestartReads(Request first) {
+    boolean tryRestartReads(UnansweredCommand first) {
         if (first.getSequenceNumber() < firstRestartableNumber) {
             return false;
         }
         admission.prependReads(requests.stream()
-                .filter(request -> request.getSequenceNumber() >= first.getSequenceNumber() && request.isKeyRead())
-                .map(Request::restartRead)
+                .filter(request -> request.getSequenceNumber() >= first.getSequenceNumber())
+                .flatMap(request -> Stream.ofNullable(request.restartRead()))
                 .toList());
         return true;
     }
@@ -201,7 +201,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         closeAfterReplies();
-        requests.forEach(Request::abandon);
+        requests.forEach(UnansweredCommand::abandon);
         requests.clear();
         blockingRequest = null;
         admission.discardCommands();
@@ -220,6 +220,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     /** Queues a request without arguments, which carries an error that belongs to no complete command. */
     Request addEmptyRequest() {
         return addRequest(loop.requestPool().acquire());
+    }
+
+    /** Replaces the request that is being dispatched by {@code command}, and its reservation by {@code sizeBytes}. */
+    void replaceLastRequest(SingleKeyCommand command, int sizeBytes) {
+        ((Request) requests.removeLast()).returnToPool(sizeBytes);
+        requests.add(command);
     }
 
     private Request addRequest(Request request) {
@@ -269,7 +275,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     /** Writes the next reply or a part of it. Returns false if none is ready. */
     private boolean writeNextReply() {
-        Request request = requests.peek();
+        UnansweredCommand request = requests.peek();
         if (request == null || !request.isComplete()) {
             return false;
         }
@@ -282,11 +288,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             stepsUntilClockRead = 0;
         }
         if (!writer.hasPartialReply()) {
-            commands.getSlowLog().recordIfSlow(request, nowNanos);
             if (request.equals(blockingRequest)) {
                 blockingRequest = null;
             }
-            requests.remove().recycle(nowNanos);
+            requests.remove().recycle(commands.getSlowLog(), nowNanos);
         }
         return true;
     }
@@ -313,7 +318,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         commands.execute(request);
         if (!request.isDataCommand()) {
             stepsUntilClockRead = 0;
-        } else if (!request.isKeyRead()) {
+        } else if (!request.getCommand().isKeyRead()) {
             firstRestartableNumber = requestCount;
         }
     }

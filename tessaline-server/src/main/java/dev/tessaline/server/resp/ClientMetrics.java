@@ -1,6 +1,7 @@
 package dev.tessaline.server.resp;
 
 import dev.tessaline.core.runtime.Metrics;
+import dev.tessaline.server.resp.protocol.Reply;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,9 +48,12 @@ final class ClientMetrics {
                 command.category() == Command.Category.WRITE ? "write" : "read");
     }
 
-    void countError(String code) {
-        Objects.requireNonNull(errors.get(errors.containsKey(code) ? code : DEFAULT_ERROR_CODE))
-                .increment();
+    void countIfError(Reply reply) {
+        if (reply instanceof Reply.Failure failure) {
+            String code = failure.code();
+            Objects.requireNonNull(errors.get(errors.containsKey(code) ? code : DEFAULT_ERROR_CODE))
+                    .increment();
+        }
     }
 
     void countRefusedConnection() {

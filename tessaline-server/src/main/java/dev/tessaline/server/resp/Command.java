@@ -97,6 +97,10 @@ record Command(String name, int arity, Category category, KeyLayout keys, Consum
         }
     }
 
+    boolean isKeyRead() {
+        return category == Category.READ && keys.step() > 0;
+    }
+
     boolean acceptsArgumentCount(int argumentCount) {
         return arity < 0 ? argumentCount >= -arity : argumentCount == arity;
     }

@@ -8,6 +8,7 @@ import dev.tessaline.server.resp.limits.OperationWindow;
 import dev.tessaline.server.resp.protocol.BufferBudget;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  * Starts the commands of one connection in order, each once the {@link BufferBudget} has room for its whole reply, and their operations
  * as the {@link OperationWindow} allows. The connection parses nothing meanwhile, so an overloaded node slows its clients at their
  * sockets. Confined to the connection's loop.
+ *
+ * <p>The size of a value is known only once it is read. Reads that waited for more memory while they held some could deadlock, so one that
+ * finds no room releases everything and starts again with what it has learned, together with the later reads of its connection. That
+ * would reorder it with a later write, so in that case it waits within its deadline instead.
  *
  * <p>An operation gets its deadline when it starts. Waiting behind operations that are served does not count. Once one of them
  * times out, the wait until then does count, so a pipeline fails within one timeout of its arrival instead of one per command.
@@ -73,6 +78,11 @@ final class CommandAdmission {
         return server.isServing() ? server.getBackend().services().get(loop.index()) : null;
     }
 
+    /** Returns what an operation that the window has not admitted waits for. */
+    Progress getWindowWait() {
+        return share.isWaiting() ? Progress.AWAITING_ROOM : Progress.AWAITING_OPERATION;
+    }
+
     int getRunningCount() {
         return runningCount;
     }
@@ -94,9 +104,9 @@ final class CommandAdmission {
     }
 
     /** Makes {@code reads}, which include every pending read, the next commands. */
-    void prependReads(List<KeyRead> reads) {
+    void prependReads(List<PendingCommand> reads) {
         cancelWait();
-        commands.removeIf(KeyRead.class::isInstance);
+        commands.removeAll(new HashSet<>(reads));
         reads.reversed().forEach(commands::addFirst);
         onProgress.run();
     }

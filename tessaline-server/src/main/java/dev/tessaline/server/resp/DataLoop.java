@@ -16,26 +16,30 @@ record DataLoop(
         TurnScheduler scheduler,
         OperationWindow window,
         ObjectPool<Request> requestPool,
+        ObjectPool<SingleKeyCommand> commandPool,
         ObjectPool<KeyOperation> operationPool,
         ReplyEncoder encoder,
         LatencyRecorder latencies,
         HotKeyMonitor hotKeys,
         Set<ClientConnection> connections) {
-    /** The most heap that an idle request and an idle operation retain together. */
-    private static final int MAX_POOLED_BYTES = 16 << 10;
+    private static final int MAX_POOLED_REQUESTS = 256;
+    /** An idle command or operation retains up to a quarter of this. */
+    private static final int BUFFER_BYTES_PER_POOLED_OBJECT = 16 << 10;
 
     /** A value is sent to up to three peers, and each copy takes memory outside the client buffers. */
     private static final int WINDOW_DIVISOR = 4;
 
     static DataLoop create(int index, int loopCount, EventLoop eventLoop, Clock clock, RespSettings settings) {
         long bufferBytes = settings.maxBufferedBytes() / loopCount;
-        int maxPooledCount = Math.clamp(bufferBytes / MAX_POOLED_BYTES, 1, ClientConnection.MAX_UNANSWERED_COMMANDS);
+        int maxPooledCount =
+                Math.clamp(bufferBytes / BUFFER_BYTES_PER_POOLED_OBJECT, 1, ClientConnection.MAX_UNANSWERED_COMMANDS);
         return new DataLoop(
                 index,
                 eventLoop,
                 new TurnScheduler(eventLoop, clock),
                 new OperationWindow(bufferBytes / WINDOW_DIVISOR, settings.requestTimeout(), clock.getTimeNanos()),
-                new ObjectPool<>(Request::new, maxPooledCount),
+                new ObjectPool<>(Request::new, Math.min(maxPooledCount, MAX_POOLED_REQUESTS)),
+                new ObjectPool<>(SingleKeyCommand::new, maxPooledCount),
                 new ObjectPool<>(KeyOperation::new, maxPooledCount),
                 new ReplyEncoder(),
                 new LatencyRecorder(),

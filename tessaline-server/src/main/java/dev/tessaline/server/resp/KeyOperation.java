@@ -5,7 +5,7 @@ import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.runtime.Completion;
 import org.jspecify.annotations.Nullable;
 
-/** The part of a {@link KeyCommand} that the coordinator runs for one key. Pooled, and confined to one data loop. */
+/** The part of a {@link MultiKeyCommand} that the coordinator runs for one key. Pooled, and confined to one data loop. */
 @SuppressWarnings("NullAway.Init") // attach() sets the references before each use.
 final class KeyOperation extends KeyRequest {
     /** How many keys of the command precede this one. */
@@ -15,12 +15,12 @@ final class KeyOperation extends KeyRequest {
     /** The memory that is reserved for the value of a read. */
     int readBytes;
 
-    private KeyCommand command;
+    private MultiKeyCommand command;
     private CommandAdmission admission;
     private int attemptId;
     private long startNanos;
 
-    void attach(KeyCommand newCommand, CommandAdmission newAdmission, long nowNanos) {
+    void attach(MultiKeyCommand newCommand, CommandAdmission newAdmission, long nowNanos) {
         command = newCommand;
         admission = newAdmission;
         attemptId = newCommand.getAttemptId();

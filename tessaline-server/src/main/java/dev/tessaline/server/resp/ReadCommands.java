@@ -7,21 +7,14 @@ import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.server.resp.Command.Category;
 import dev.tessaline.server.resp.Command.KeyLayout;
-import dev.tessaline.server.resp.ReadResults.Format;
-import dev.tessaline.server.resp.ReadResults.Shape;
 import dev.tessaline.server.resp.protocol.Reply;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The commands that read keys. They differ only in how they format the record. */
 final class ReadCommands {
-    static final Format GET_FORMAT = new Format(ReadCommands::formatValue, List::getFirst, Shape.VALUE);
-
-    private static final Format MGET_FORMAT =
-            new Format(ReadCommands::formatValue, Reply::ofArray, Shape.ARRAY_OF_VALUES);
-    private static final Format EXISTS_FORMAT =
-            new Format(record -> Reply.ofInteger(record.hasValue() ? 1 : 0), ReadCommands::sumIntegers, Shape.OTHER);
     private static final long TTL_WITHOUT_KEY = -2;
     private static final long NOT_SET = -1;
 
@@ -33,30 +26,22 @@ final class ReadCommands {
 
     List<Command> getCommands() {
         return List.of(
-                defineRead("get", 2, KeyLayout.FIRST, GET_FORMAT),
+                defineSingleKeyRead("get", null),
                 defineSingleKeyRead("getrecord", ReadCommands::formatRecord),
                 defineSingleKeyRead("strlen", record -> Reply.ofInteger(Math.max(0, record.getValueLength()))),
                 defineSingleKeyRead("type", record -> Reply.ofStatus(record.hasValue() ? "string" : "none")),
                 defineSingleKeyRead("ttl", record -> formatTimeToLive(record, 1000)),
                 defineSingleKeyRead("pttl", record -> formatTimeToLive(record, 1)),
-                defineRead("mget", -2, KeyLayout.ALL, MGET_FORMAT),
-                defineRead("exists", -2, KeyLayout.ALL, EXISTS_FORMAT));
+                new Command("mget", -2, Category.READ, KeyLayout.ALL, request -> request.readKeys(true)),
+                new Command("exists", -2, Category.READ, KeyLayout.ALL, request -> request.readKeys(false)));
     }
 
-    private static Command defineSingleKeyRead(String name, Function<RecordBuffer, Reply> formatter) {
-        return defineRead(name, 2, KeyLayout.FIRST, new Format(formatter, List::getFirst, Shape.OTHER));
+    private static Command defineSingleKeyRead(String name, @Nullable Function<RecordBuffer, Reply> formatter) {
+        return new Command(
+                name, 2, Category.READ, KeyLayout.FIRST, request -> SingleKeyCommand.read(request, formatter));
     }
 
-    private static Command defineRead(String name, int arity, KeyLayout keys, Format format) {
-        return new Command(name, arity, Category.READ, keys, request -> request.readKeys(format));
-    }
-
-    private static Reply sumIntegers(List<Reply> replies) {
-        return Reply.ofInteger(
-                replies.stream().mapToLong(reply -> ((Reply.Int) reply).value()).sum());
-    }
-
-    private static Reply formatValue(RecordBuffer record) {
+    static Reply formatValue(RecordBuffer record) {
         if (!record.hasValue()) {
             return Reply.NULL;
         }

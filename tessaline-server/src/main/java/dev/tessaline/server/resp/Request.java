@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * One command of a connection, from its arrival until its reply is written. It is then reused, so a handler must not use a request that
  * it has completed. Confined to one data loop.
  */
-final class Request {
+final class Request implements UnansweredCommand {
     private static final int MAX_QUOTED_BYTES = 128;
     private static final int MAX_REPLY_BYTES = 512 << 20;
     /** An estimate of the heap that a request holds beyond its arguments and its reply. */
@@ -33,8 +33,9 @@ final class Request {
             Reply.ofError("OVERLOADED the reply does not fit in the node's client buffers");
 
     private final Arguments arguments = new Arguments();
-    private final KeyRead keyRead = new KeyRead(this);
-    private final KeyWrite keyWrite = new KeyWrite(this);
+    private final WriteOptions options = new WriteOptions();
+    private final MultiKeyRead keyRead = new MultiKeyRead(this);
+    private final MultiKeyWrite keyWrite = new MultiKeyWrite(this);
 
     @SuppressWarnings("NullAway.Init") // begin() sets it before each use.
     private ClientConnection connection;
@@ -67,8 +68,8 @@ final class Request {
         connection.getAccount().reserve(reservedBytes);
     }
 
-    /** Returns how many requests of the connection precede this one. */
-    long getSequenceNumber() {
+    @Override
+    public long getSequenceNumber() {
         return sequenceNumber;
     }
 
@@ -153,6 +154,10 @@ final class Request {
         return timer != null;
     }
 
+    Metrics.Timer getTimer() {
+        return Objects.requireNonNull(timer);
+    }
+
     Command getCommand() {
         return Objects.requireNonNull(command);
     }
@@ -163,26 +168,31 @@ final class Request {
         getSession().resp3 = useResp3;
     }
 
-    void readKeys(ReadResults.Format format) {
-        keyRead.readKeys(format);
+    /** See {@link MultiKeyRead#readKeys}. */
+    void readKeys(boolean withValues) {
+        keyRead.readKeys(withValues);
         readsKeys = true;
     }
 
-    boolean isKeyRead() {
-        return readsKeys;
+    /** See {@link MultiKeyWrite#writeKeys}. */
+    void writeKeys(boolean deletesKeys) {
+        keyWrite.writeKeys(deletesKeys);
     }
 
-    /** Discards the outcome of a read of keys, and returns the read for another admission. */
-    KeyRead restartRead() {
+    @Override
+    public @Nullable PendingCommand restartRead() {
+        if (!readsKeys) {
+            return null;
+        }
         complete = false;
         keyRead.restart();
         return keyRead;
     }
 
-    /** Returns a write without options. */
-    KeyWrite beginWrite() {
-        keyWrite.getOptions().clear();
-        return keyWrite;
+    /** Returns empty options, into which a write parses its own. */
+    WriteOptions resetOptions() {
+        options.clear();
+        return options;
     }
 
     long getMaxReplyBytes() {
@@ -245,8 +255,7 @@ final class Request {
     /** Completes a request whose reply is small, or no larger than its arguments or its reservation. */
     void complete(Reply result) {
         long sizeBytes = ReplyEncoder.getMaxSizeBytes(result);
-        connection.getAccount().reserve(sizeBytes);
-        connection.getAccount().release(promisedBytes);
+        connection.getAccount().resize(promisedBytes, sizeBytes);
         reservedBytes += sizeBytes - promisedBytes;
         completeWithReserved(result);
     }
@@ -258,39 +267,47 @@ final class Request {
         connection.scheduleProgress();
     }
 
-    boolean isComplete() {
+    @Override
+    public boolean isComplete() {
         return complete;
     }
 
-    void writeReply(ReplyWriter writer, ClientMetrics metrics) {
+    @Override
+    public void writeReply(ReplyWriter writer, ClientMetrics metrics) {
         writer.selectProtocol(resp3);
         if (reply == null) {
             keyRead.writeValues(writer);
             return;
         }
         writer.writeReply(reply);
-        if (reply instanceof Reply.Failure failure) {
-            metrics.countError(failure.code());
-        }
+        metrics.countIfError(reply);
         reply = null;
     }
 
-    /** Records the latency, releases the memory and returns to the pool, once the reply is written. */
-    void recycle(long nowNanos) {
-        DataLoop loop = connection.getAdmission().getLoop();
+    @Override
+    public void recycle(SlowLogCommands slowLog, long nowNanos) {
+        long durationNanos = nowNanos - arrivalNanos;
         if (timer != null) {
-            loop.latencies().recordLatency(timer, nowNanos - arrivalNanos);
+            connection.getAdmission().getLoop().latencies().recordLatency(timer, durationNanos);
+            if (slowLog.tryAcquireEntry(durationNanos, nowNanos)) {
+                slowLog.recordCommand(getSession(), getCommand(), getArguments(), durationNanos);
+            }
         }
         if (readsKeys) {
             keyRead.release();
         }
-        connection.getAccount().release(reservedBytes);
-        arguments.clear();
-        loop.requestPool().release(this);
+        returnToPool(0);
     }
 
-    /** Drops the keys and values of a request whose connection has closed, since pooled operations may still refer to it. */
-    void abandon() {
+    /** Leaves {@code remainingBytes} reserved, for the command that replaces this request. */
+    void returnToPool(long remainingBytes) {
+        connection.getAccount().resize(reservedBytes, remainingBytes);
+        arguments.clear();
+        connection.getAdmission().getLoop().requestPool().release(this);
+    }
+
+    @Override
+    public void abandon() {
         keyRead.release();
         keyRead.beginAttempt();
         keyWrite.beginAttempt();

@@ -1,11 +1,16 @@
 package dev.tessaline.server.resp;
 
+import dev.tessaline.core.store.Key;
 import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.server.resp.Command.Category;
 import dev.tessaline.server.resp.diagnostics.SlowLog;
 import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.Reply;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
@@ -35,15 +40,14 @@ final class SlowLogCommands {
                         new Command("reset", 2, Category.ADMIN, this::runReset))));
     }
 
-    void recordIfSlow(Request request, long nowNanos) {
-        long durationNanos = nowNanos - request.getArrivalNanos();
-        if (durationNanos >= THRESHOLD_NANOS && request.isDataCommand() && tryAcquireEntry(nowNanos)) {
-            recordRequest(request, durationNanos);
+    /**
+     * Returns whether to record a command. The rate is limited, because on an overloaded node every command is slow. A race between loops
+     * merely admits an additional entry.
+     */
+    boolean tryAcquireEntry(long durationNanos, long nowNanos) {
+        if (durationNanos < THRESHOLD_NANOS) {
+            return false;
         }
-    }
-
-    /** On an overloaded node every command is slow. A race between loops merely admits an additional entry. */
-    private boolean tryAcquireEntry(long nowNanos) {
         long creditNanos = Math.min(nowNanos - creditStartNanos, MAX_CREDIT_NANOS);
         if (creditNanos < 0) {
             return false;
@@ -52,17 +56,24 @@ final class SlowLogCommands {
         return true;
     }
 
-    private void recordRequest(Request request, long durationNanos) {
+    /** Records a command of which only the key is left. The log redacts the other arguments anyway. */
+    void recordKeyCommand(ClientSession session, Command command, Key key, int argumentCount, long durationNanos) {
+        List<byte[]> arguments = new ArrayList<>(Collections.nCopies(argumentCount, key.getBytes()));
+        arguments.set(0, command.name().toUpperCase(Locale.ROOT).getBytes(StandardCharsets.US_ASCII));
+        recordCommand(session, command, arguments, durationNanos);
+    }
+
+    void recordCommand(ClientSession session, Command command, List<byte[]> arguments, long durationNanos) {
         TimeBounds now = server.getClusterTime();
         long nowMicros =
                 now.isExact() ? now.earliestMicros() : server.getClock().getWallTimeMicros();
         log.addCommand(
                 new SlowLog.Timing(
                         TimeUnit.MICROSECONDS.toSeconds(nowMicros), TimeUnit.NANOSECONDS.toMicros(durationNanos)),
-                request.getArguments(),
-                request.getCommand().keys()::isKeyIndex,
-                request.getSession().remoteAddress,
-                Objects.requireNonNullElse(request.getSession().name, ""));
+                arguments,
+                command.keys()::isKeyIndex,
+                session.remoteAddress,
+                Objects.requireNonNullElse(session.name, ""));
     }
 
     private void runGet(Request request) {

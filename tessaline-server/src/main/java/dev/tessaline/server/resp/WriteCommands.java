@@ -20,16 +20,8 @@ final class WriteCommands {
                 defineWrite("importrecord", 6, KeyLayout.FIRST, ConditionalWrite::importRecord),
                 defineWrite("restorereport", -4, KeyLayout.FIRST, WriteCommands::runRestoreReport),
                 defineWrite("mset", -3, KeyLayout.PAIRS, WriteCommands::runMultiSet),
-                defineWrite(
-                        "del",
-                        -2,
-                        KeyLayout.ALL,
-                        request -> request.beginWrite().deleteKeys()),
-                defineWrite(
-                        "unlink",
-                        -2,
-                        KeyLayout.ALL,
-                        request -> request.beginWrite().deleteKeys()));
+                defineWrite("del", -2, KeyLayout.ALL, WriteCommands::runDelete),
+                defineWrite("unlink", -2, KeyLayout.ALL, WriteCommands::runDelete));
     }
 
     private static Command defineWrite(String name, int arity, KeyLayout keys, Consumer<Request> handler) {
@@ -37,38 +29,50 @@ final class WriteCommands {
     }
 
     private static void runSet(Request request) {
-        KeyWrite write = request.beginWrite();
-        write.getOptions().parseOptions(request, 3);
-        write.storeValues(1);
+        WriteOptions options = request.resetOptions();
+        options.parseOptions(request, 3);
+        SingleKeyCommand.store(request, 2, options);
     }
 
     private static void runSetWithExpiry(Request request, ExpiryOption option) {
-        KeyWrite write = request.beginWrite();
-        write.getOptions().parseExpiry(request, 2, option);
-        write.storeValues(2);
+        WriteOptions options = request.resetOptions();
+        options.parseExpiry(request, 2, option);
+        SingleKeyCommand.store(request, 3, options);
     }
 
     private static void runSetNewer(Request request) {
-        parseReport(request).storeValues(2);
+        SingleKeyCommand.store(request, 3, parseReport(request));
     }
 
     private static void runRestoreReport(Request request) {
-        WriteOptions options = parseReport(request).getOptions();
+        WriteOptions options = parseReport(request);
         ConditionalWrite.restoreReport(
                 request, new EventTimeWrite(options.getEventTimeMillis(), request.getBytes(3), options.getExpiry()));
     }
 
-    private static KeyWrite parseReport(Request request) {
-        KeyWrite write = request.beginWrite();
-        write.getOptions().parseEventTime(request, 2);
-        write.getOptions().parseOptions(request, 4);
-        return write;
+    private static WriteOptions parseReport(Request request) {
+        WriteOptions options = request.resetOptions();
+        options.parseEventTime(request, 2);
+        options.parseOptions(request, 4);
+        return options;
     }
 
     private static void runMultiSet(Request request) {
         if (request.getArgumentCount() % 2 == 0) {
             throw CommandException.createArityError("mset");
         }
-        request.beginWrite().storeValues(1);
+        if (request.getArgumentCount() == 3) {
+            SingleKeyCommand.store(request, 2, request.resetOptions());
+        } else {
+            request.writeKeys(false);
+        }
+    }
+
+    private static void runDelete(Request request) {
+        if (request.getArgumentCount() == 2) {
+            SingleKeyCommand.delete(request);
+        } else {
+            request.writeKeys(true);
+        }
     }
 }

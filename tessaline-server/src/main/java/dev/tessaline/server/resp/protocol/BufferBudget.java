@@ -148,6 +148,15 @@ public final class BufferBudget {
             }
         }
 
+        /** Changes a reservation, even beyond the budget. */
+        public void resize(long oldByteCount, long newByteCount) {
+            if (newByteCount > oldByteCount) {
+                reserve(newByteCount - oldByteCount);
+            } else {
+                release(oldByteCount - newByteCount);
+            }
+        }
+
         /** Releases memory that passes to another owner in this connection, who reserves it before {@link #returnSurplus}. */
         void releaseLazily(long byteCount) {
             usedBytes -= byteCount;

@@ -45,7 +45,7 @@ public final class ReplyWriter {
         channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(chunkBytes / 2, chunkBytes));
     }
 
-    /** Selects the protocol of the following replies. */
+    /** Selects the protocol of all following replies. */
     public void selectProtocol(boolean useResp3) {
         resp3 = useResp3;
     }

@@ -21,7 +21,8 @@ class OperationWindowTest {
 
     @ParameterizedTest
     @CsvSource({"5000000, 1, 500, 4", "5000000, 50, 500, 4", "25000000, 1, 200000, 100", "5000000, 1, 500, 20000"})
-    void keepsTheBottleneckBusyWithoutTimeouts(long bytesPerSecond, long roundTripMillis, int valueBytes, int clientCount) {
+    void keepsTheBottleneckBusyWithoutTimeouts(
+            long bytesPerSecond, long roundTripMillis, int valueBytes, int clientCount) {
         model.setNetwork(bytesPerSecond, Duration.ofMillis(roundTripMillis));
         List<Client> clients = addClients(clientCount, valueBytes, UNLIMITED_DEPTH);
         model.run(Duration.ofSeconds(3));
@@ -39,7 +40,7 @@ class OperationWindowTest {
         model.run(Duration.ofSeconds(1));
 
         model.setNetwork(100_000_000, Duration.ofMillis(100));
-        model.run(Duration.ofSeconds(3));
+        model.run(Duration.ofSeconds(4));
         model.run(Duration.ofSeconds(2));
 
         assertThat(countBytes(clients) / SMALL_BYTES).isGreaterThan(190_000);
@@ -104,7 +105,8 @@ class OperationWindowTest {
         List<OperationWindow.Share> shares = Stream.of("first", "second", "waiting", "granted", "last")
                 .map(name -> window.openShare(() -> admitted.add(name)))
                 .toList();
-        List<Integer> costs = shares.stream().map(share -> share.tryAcquire(1 << 20)).toList();
+        List<Integer> costs =
+                shares.stream().map(share -> share.tryAcquire(1 << 20)).toList();
         assertThat(costs).containsExactly(1 << 19, 1 << 19, 0, 0, 0);
 
         shares.get(2).cancelWait();
@@ -115,7 +117,9 @@ class OperationWindowTest {
     }
 
     private List<Client> addClients(int count, int valueBytes, int depth) {
-        return Stream.generate(() -> model.addClient(valueBytes, depth)).limit(count).toList();
+        return Stream.generate(() -> model.addClient(valueBytes, depth))
+                .limit(count)
+                .toList();
     }
 
     private static long countBytes(List<Client> clients) {

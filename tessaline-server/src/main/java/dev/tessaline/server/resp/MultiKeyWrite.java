@@ -1,6 +1,7 @@
 package dev.tessaline.server.resp;
 
 import dev.tessaline.core.replication.RequestException;
+import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.resp.protocol.BufferBudget;
 import dev.tessaline.server.resp.protocol.Reply;
 import org.jspecify.annotations.Nullable;
@@ -9,45 +10,24 @@ import org.jspecify.annotations.Nullable;
  * Stores or deletes the keys of one command. A write that may have changed any key fails with UNCERTAIN, because the other error codes
  * promise that nothing was applied.
  */
-final class KeyWrite extends KeyCommand {
+final class MultiKeyWrite extends MultiKeyCommand {
     private static final Reply PARTIAL_WRITE =
             Reply.ofError("UNCERTAIN the write failed for at least one key; each key may or may not be changed");
 
-    private final WriteOptions options = new WriteOptions();
-    /** The distance from the argument index of a key to that of its value, or 0 for a deletion. */
-    private int valueDistance;
-
+    private boolean deletes;
     private int existedCount;
     private boolean possiblyApplied;
 
-    KeyWrite(Request request) {
+    MultiKeyWrite(Request request) {
         super(request);
     }
 
-    /** Returns the options, which the caller parses before {@link #storeValues}. */
-    WriteOptions getOptions() {
-        return options;
-    }
-
-    void storeValues(int newValueDistance) {
-        submitWrite(newValueDistance, options.hasEventTime() ? Redirector.Effect.REPORT : getPlainEffect());
-    }
-
-    void deleteKeys() {
-        submitWrite(0, getPlainEffect());
-    }
-
-    private Redirector.Effect getPlainEffect() {
-        return request.getCommand().keys().countKeys(request.getArgumentCount()) > 1
-                ? Redirector.Effect.MULTI_KEY_WRITE
-                : Redirector.Effect.WRITE;
-    }
-
-    private void submitWrite(int newValueDistance, Redirector.Effect effect) {
-        valueDistance = newValueDistance;
+    /** Deletes each key if {@code deletesKeys}, and otherwise stores the argument that follows it. */
+    void writeKeys(boolean deletesKeys) {
+        deletes = deletesKeys;
         existedCount = 0;
         possiblyApplied = false;
-        submit(effect);
+        submit(Redirector.Effect.MULTI_KEY_WRITE);
     }
 
     /** The reply to a write is smaller than its arguments. */
@@ -58,16 +38,16 @@ final class KeyWrite extends KeyCommand {
 
     @Override
     int estimateValueBytes(int argumentIndex) {
-        return valueDistance == 0 ? 0 : request.getRawArguments().getLength(argumentIndex + valueDistance);
+        return deletes ? 0 : request.getRawArguments().getLength(argumentIndex + 1);
     }
 
     @Override
     void prepareOperation(KeyOperation operation, int argumentIndex) {
-        if (valueDistance == 0) {
+        if (deletes) {
             operation.prepareDelete();
         } else {
-            options.prepareRequest(operation);
-            request.getRawArguments().copyValue(argumentIndex + valueDistance, operation.getRecord());
+            operation.prepareSet(VersionedValue.NO_EXPIRY, false);
+            request.getRawArguments().copyValue(argumentIndex + 1, operation.getRecord());
         }
     }
 
@@ -110,7 +90,7 @@ final class KeyWrite extends KeyCommand {
         if (firstFailure != null) {
             request.complete(possiblyApplied && getKeyCount() > 1 ? PARTIAL_WRITE : firstFailure);
         } else {
-            request.completeWithReserved(valueDistance == 0 ? Reply.ofInteger(existedCount) : Reply.OK);
+            request.completeWithReserved(deletes ? Reply.ofInteger(existedCount) : Reply.OK);
         }
     }
 }

@@ -1,7 +1,6 @@
 package dev.tessaline.server.resp;
 
 import dev.tessaline.core.replication.RequestException;
-import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.server.resp.limits.ValueSizeEstimator;
 import dev.tessaline.server.resp.protocol.BufferBudget;
 import dev.tessaline.server.resp.protocol.BufferBudget.Priority;
@@ -12,19 +11,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads the keys of one command. It reserves the estimated size of its whole reply before it starts, and more if the values turn out
  * larger.
- *
- * <p>Commands that waited for more while they held part of a reply could deadlock. So one that finds no room releases everything and
- * starts again with what it has learned, together with the later reads of its connection. That would reorder it with a later write,
- * so in that case it waits within its deadline instead.
  */
-final class KeyRead extends KeyCommand {
-    /** The oldest command of a connection gets this much even from a full budget. */
-    private static final int GUARANTEED_BYTES = RecordBuffer.MAX_REUSED_VALUE_BYTES + ReadResults.OVERHEAD_BYTES;
+final class MultiKeyRead extends MultiKeyCommand {
     /** An estimate may be far too high, so it claims at most this part of the largest reply. */
     private static final int MAX_ESTIMATE_DIVISOR = 8;
 
     private final ReadResults results = new ReadResults();
-    private ReadResults.Format format = ReadCommands.GET_FORMAT;
+    private boolean returnsValues;
     private long reservedBytes;
     /** The parts of {@code reservedBytes} that finished and running operations use. */
     private long resultBytes;
@@ -37,23 +30,24 @@ final class KeyRead extends KeyCommand {
 
     private int nextReadBytes;
 
-    KeyRead(Request request) {
+    MultiKeyRead(Request request) {
         super(request);
     }
 
-    void readKeys(ReadResults.Format newFormat) {
-        format = newFormat;
+    /** The reply has the values if {@code withValues}, and otherwise their number. */
+    void readKeys(boolean withValues) {
+        returnsValues = withValues;
         requiredBytes = 0;
         knownValueBytes = 0;
         submit(Redirector.Effect.READ);
-        results.prepare(format, getKeyCount());
+        results.prepare(returnsValues, getKeyCount());
     }
 
     /** Discards the results. Each running operation releases its own memory when it ends. */
     void restart() {
         release();
         beginAttempt();
-        results.prepare(format, getKeyCount());
+        results.prepare(returnsValues, getKeyCount());
     }
 
     void writeValues(ReplyWriter writer) {
@@ -105,10 +99,7 @@ final class KeyRead extends KeyCommand {
                 resultBytes + Math.min(expectedBytes, Math.max(maxBytes / MAX_ESTIMATE_DIVISOR, resultBytes));
         long totalBytes = Math.max(neededBytes, Math.min(maxBytes, Math.max(requiredBytes, estimatedBytes)));
         BufferBudget.Account account = getAdmission().getAccount();
-        boolean oldest = isOldest();
-        if (oldest && totalBytes <= GUARANTEED_BYTES) {
-            account.reserve(totalBytes - reservedBytes);
-        } else if (!account.tryReserve(totalBytes - reservedBytes, oldest ? priorityIfOldest : Priority.PIPELINED)) {
+        if (!account.tryReserve(totalBytes - reservedBytes, isOldest() ? priorityIfOldest : Priority.PIPELINED)) {
             if (reservedBytes > 0) {
                 // The doubling bounds the number of attempts.
                 requiredBytes = Math.max(totalBytes, Math.min(resultBytes + expectedBytes, 2 * reservedBytes));

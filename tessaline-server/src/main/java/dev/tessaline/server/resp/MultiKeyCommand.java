@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * A command that runs an independent operation on each of its keys, in order. The first failure stops further operations and becomes
  * the reply. It is reused with its {@link Request}, and confined to that request's loop.
  */
-abstract sealed class KeyCommand implements PendingCommand permits KeyRead, KeyWrite {
+abstract sealed class MultiKeyCommand implements PendingCommand permits MultiKeyRead, MultiKeyWrite {
     final Request request;
     private int keyCount;
     private int startedCount;
@@ -21,7 +21,7 @@ abstract sealed class KeyCommand implements PendingCommand permits KeyRead, KeyW
 
     private @Nullable Reply failure;
 
-    KeyCommand(Request request) {
+    MultiKeyCommand(Request request) {
         this.request = request;
     }
 
@@ -87,7 +87,7 @@ abstract sealed class KeyCommand implements PendingCommand permits KeyRead, KeyW
                 .getShare()
                 .tryAcquire(operation.getRecord().getKeyLength() + estimateValueBytes(argumentIndex));
         if (operation.costBytes == 0) {
-            return admission.getShare().isWaiting() ? Progress.AWAITING_ROOM : Progress.AWAITING_OPERATION;
+            return admission.getWindowWait();
         }
         nextOperation = null;
         operation.keyIndex = startedCount;
