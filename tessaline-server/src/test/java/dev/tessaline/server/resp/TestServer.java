@@ -1,5 +1,6 @@
 package dev.tessaline.server.resp;
 
+import io.netty.handler.ssl.SslContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.ring.NodeAddress;
@@ -41,6 +42,9 @@ public final class TestServer implements AutoCloseable, Clock, PeerReachability 
     private volatile OptionalLong stopTimeNanos = OptionalLong.empty();
     final RespServer server;
     final InetSocketAddress address;
+    /** If set, new connections use TLS. */
+    volatile SslContext sslContext;
+
     volatile Set<NodeAddress> disconnectedPeers = Set.of();
     volatile Set<NodeAddress> refusingPeers = Set.of();
 
@@ -55,7 +59,7 @@ public final class TestServer implements AutoCloseable, Clock, PeerReachability 
                 Metrics.NONE,
                 echoSubcommand,
                 new NodeStatistics(() -> 300, () -> 1000, () -> 7),
-                () -> null);
+                () -> sslContext);
         address = server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     }
 

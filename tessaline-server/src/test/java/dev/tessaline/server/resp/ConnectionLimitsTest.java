@@ -1,0 +1,179 @@
+package dev.tessaline.server.resp;
+
+import static dev.tessaline.server.resp.TestServer.encodeCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.core.health.Problem;
+import dev.tessaline.core.health.ProblemKind;
+import dev.tessaline.core.ring.TestClusterView;
+import dev.tessaline.server.resp.TestServer.Client;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import javax.net.ssl.X509TrustManager;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ConnectionLimitsTest {
+    private static final int MAX_CONNECTION_COUNT = 4;
+    private static final String LARGE_VALUE = "x".repeat(600_000);
+
+    private TestServer server;
+    private Client client;
+
+    @BeforeEach
+    void startServer() throws IOException {
+        server = new TestServer(TestServer.createSettings(MAX_CONNECTION_COUNT, 2 << 20));
+        server.startServing(new TestClusterView(3));
+        client = server.connect();
+        assertThat(client.runInline(encodeCommand("SET", "large", LARGE_VALUE) + "SET small old") + client.readReply())
+                .isEqualTo("+OK+OK");
+    }
+
+    @AfterEach
+    void stopServer() throws IOException {
+        server.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', value = {"GET large|%s", "MGET small large|*[old, %s]"})
+    void readWithoutRoomStartsAgainTogetherWithLaterReads(String command, String expectedFormat) throws Exception {
+        fillBuffers();
+        client.send(command + "\r\nGET other\r\n");
+        // The last request is the read of the other key.
+        server.service.awaitRequests(3 + command.split(" ", -1).length);
+        assertThat(server.connect().runInline("SET other new")).isEqualTo("+OK");
+
+        server.service.releaseBlocked();
+
+        assertThat(client.readReply()).isEqualTo(expectedFormat.formatted(LARGE_VALUE));
+        assertThat(client.readReply()).isEqualTo("new");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', value = {"GET large|%s", "MGET small large|*[old, %s]"})
+    void readWithoutRoomNeverSeesALaterWrite(String command, String expectedFormat) throws Exception {
+        fillBuffers();
+
+        assertThat(client.runInline(command + "\r\nSET large new\r\nGET large")).isEqualTo(expectedFormat.formatted(LARGE_VALUE));
+        assertThat(client.readReply() + client.readReply()).isEqualTo("+OKnew");
+    }
+
+    @Test
+    void resultsForAClosedConnectionReachNoOtherClient() throws Exception {
+        Client closed = server.connect();
+        String closedId = closed.runInline("CLIENT ID").substring(1);
+        closed.send("SET blocked1 secret\r\nGET blocked1\r\nMGET blocked1 blocked1\r\n");
+        server.service.awaitRequests(6);
+        assertThat(client.runInline("CLIENT KILL ID " + closedId)).isEqualTo(":1");
+        assertThat(closed.isClosedByServer()).isTrue();
+        client.send("GET blocked2\r\nMGET blocked2 small\r\n");
+        server.service.awaitRequests(9);
+
+        server.service.releaseBlocked();
+
+        assertThat(client.readReply() + client.readReply() + client.runInline("GET small")).isEqualTo("$-1*[$-1, old]old");
+    }
+
+    @Test
+    void reportsAProblemAtTheConnectionLimit() throws IOException {
+        for (int count = 1; count < MAX_CONNECTION_COUNT; count++) {
+            assertThat(server.server.findProblem("a1")).isEmpty();
+            assertThat(server.connect().runInline("PING")).isEqualTo("+PONG");
+        }
+
+        assertThat(server.server.findProblem("a1")).map(Problem::kind).contains(ProblemKind.CLIENT_LIMIT_REACHED);
+    }
+
+    /** The sixth column of the kernel's table has the kind of timer, of which 2 is keepalive, and its hundredths of a second. */
+    @Test
+    void probesAnIdleConnectionWithinFiveMinutes() throws IOException {
+        // It has no unacknowledged reply, whose timer the table would show instead. Connections are accepted in order.
+        Client idleClient = server.connect();
+        assertThat(server.connect().runInline("PING")).isEqualTo("+PONG");
+        List<String> lines = new ArrayList<>();
+        for (Path table : List.of(Path.of("/proc/net/tcp"), Path.of("/proc/net/tcp6"))) {
+            lines.addAll(Files.exists(table) ? Files.readAllLines(table) : List.of());
+        }
+        String timer = lines.stream()
+                .map(line -> line.trim().split(" +", -1))
+                .filter(columns -> columns[1].endsWith(":%04X".formatted(server.address.getPort()))
+                        && columns[2].endsWith(":%04X".formatted(idleClient.socket.getLocalPort())))
+                .map(columns -> columns[5])
+                .findFirst()
+                .orElseThrow();
+
+        assertThat(timer).startsWith("02:");
+        assertThat(Long.parseLong(timer.substring(3), 16)).isLessThan(30_000);
+    }
+
+    @Test
+    void servesEstablishedConnectionsDuringAHandshake() throws Exception {
+        X509Bundle identity = new CertificateBuilder().subject("CN=node").setIsCertificateAuthority(true).buildSelfSigned();
+        BlockingTrustManager trustManager = new BlockingTrustManager();
+        server.sslContext = SslContextBuilder.forServer(identity.toKeyManagerFactory())
+                .clientAuth(ClientAuth.REQUIRE)
+                .trustManager(trustManager)
+                .build();
+        var clientContext = (JdkSslContext) SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .keyManager(identity.toKeyManagerFactory())
+                .trustManager(identity.getCertificate())
+                .build();
+        try (ExecutorService executor = Executors.newSingleThreadExecutor();
+                var socket = clientContext.context().getSocketFactory().createSocket(server.address.getAddress(), server.address.getPort())) {
+            Future<String> reply = executor.submit(() -> new Client(socket).runInline("GET small"));
+            trustManager.entered.join();
+            try {
+                assertThat(client.runInline("GET small")).isEqualTo("old");
+            } finally {
+                trustManager.released.complete(null);
+            }
+            assertThat(reply.get()).isEqualTo("old");
+        }
+    }
+
+    /** Leaves less room than the large value needs, until the blocked requests are released. */
+    private void fillBuffers() throws Exception {
+        server.connect().send(encodeCommand("SET", "blocked", "x".repeat(1_400_000)));
+        server.service.awaitRequests(3);
+    }
+
+    /** Stands for a slow step of a handshake. */
+    private static final class BlockingTrustManager implements X509TrustManager {
+        final CompletableFuture<Void> entered = new CompletableFuture<>();
+        final CompletableFuture<Void> released = new CompletableFuture<>();
+
+        @Override
+        public void checkClientTrusted(X509Certificate[] chain, String authType) {
+            entered.complete(null);
+            released.join();
+        }
+
+        @Override
+        public void checkServerTrusted(X509Certificate[] chain, String authType) {
+            throw new AssertionError("only a server uses this trust manager");
+        }
+
+        @Override
+        public X509Certificate[] getAcceptedIssuers() {
+            return new X509Certificate[0];
+        }
+    }
+}
