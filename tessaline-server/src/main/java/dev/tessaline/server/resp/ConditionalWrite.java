@@ -32,7 +32,9 @@ final class ConditionalWrite<T> extends ServiceCall<T> {
 
     static void restoreReport(Request request, EventTimeWrite report) {
         ConditionalWrite.<Boolean>submit(
-                request, (service, key, call) -> service.restoreReport(key, report, call), restored -> Reply.ofInteger(restored ? 1 : 0));
+                request,
+                (service, key, call) -> service.restoreReport(key, report, call),
+                restored -> Reply.ofInteger(restored ? 1 : 0));
     }
 
     static void importRecord(Request request) {
@@ -43,9 +45,7 @@ final class ConditionalWrite<T> extends ServiceCall<T> {
                 eventTimeMillis == -1 ? OptionalLong.empty() : OptionalLong.of(eventTimeMillis),
                 Math.max(0, request.getLong(2)));
         ConditionalWrite.<ImportedRecord.Outcome>submit(
-                request,
-                (service, key, call) -> service.importRecord(key, record, call),
-                outcome -> switch (outcome) {
+                request, (service, key, call) -> service.importRecord(key, record, call), outcome -> switch (outcome) {
                     case ImportedRecord.Finished(boolean stored) -> Reply.ofInteger(stored ? 1 : 0);
                     case ImportedRecord.Fenced(long timestampMicros) -> Reply.ofInteger(-timestampMicros);
                 });

@@ -52,7 +52,9 @@ class ConnectionLimitsTest {
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = '|', value = {"GET large|%s", "MGET small large|*[old, %s]"})
+    @CsvSource(
+            delimiter = '|',
+            value = {"GET large|%s", "MGET small large|*[old, %s]"})
     void readWithoutRoomStartsAgainTogetherWithLaterReads(String command, String expectedFormat) throws Exception {
         fillBuffers();
         client.send(command + "\r\nGET other\r\n");
@@ -67,11 +69,14 @@ class ConnectionLimitsTest {
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = '|', value = {"GET large|%s", "MGET small large|*[old, %s]"})
+    @CsvSource(
+            delimiter = '|',
+            value = {"GET large|%s", "MGET small large|*[old, %s]"})
     void readWithoutRoomNeverSeesALaterWrite(String command, String expectedFormat) throws Exception {
         fillBuffers();
 
-        assertThat(client.runInline(command + "\r\nSET large new\r\nGET large")).isEqualTo(expectedFormat.formatted(LARGE_VALUE));
+        assertThat(client.runInline(command + "\r\nSET large new\r\nGET large"))
+                .isEqualTo(expectedFormat.formatted(LARGE_VALUE));
         assertThat(client.readReply() + client.readReply()).isEqualTo("+OKnew");
     }
 
@@ -88,7 +93,8 @@ class ConnectionLimitsTest {
 
         server.service.releaseBlocked();
 
-        assertThat(client.readReply() + client.readReply() + client.runInline("GET small")).isEqualTo("$-1*[$-1, old]old");
+        assertThat(client.readReply() + client.readReply() + client.runInline("GET small"))
+                .isEqualTo("$-1*[$-1, old]old");
     }
 
     @Test
@@ -125,7 +131,10 @@ class ConnectionLimitsTest {
 
     @Test
     void servesEstablishedConnectionsDuringAHandshake() throws Exception {
-        X509Bundle identity = new CertificateBuilder().subject("CN=node").setIsCertificateAuthority(true).buildSelfSigned();
+        X509Bundle identity = new CertificateBuilder()
+                .subject("CN=node")
+                .setIsCertificateAuthority(true)
+                .buildSelfSigned();
         BlockingTrustManager trustManager = new BlockingTrustManager();
         server.sslContext = SslContextBuilder.forServer(identity.toKeyManagerFactory())
                 .clientAuth(ClientAuth.REQUIRE)
@@ -137,7 +146,10 @@ class ConnectionLimitsTest {
                 .trustManager(identity.getCertificate())
                 .build();
         try (ExecutorService executor = Executors.newSingleThreadExecutor();
-                var socket = clientContext.context().getSocketFactory().createSocket(server.address.getAddress(), server.address.getPort())) {
+                var socket = clientContext
+                        .context()
+                        .getSocketFactory()
+                        .createSocket(server.address.getAddress(), server.address.getPort())) {
             Future<String> reply = executor.submit(() -> new Client(socket).runInline("GET small"));
             trustManager.entered.join();
             try {

@@ -1,6 +1,5 @@
 package dev.tessaline.server.resp;
 
-import io.netty.handler.ssl.SslContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.ring.NodeAddress;
@@ -11,6 +10,7 @@ import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.server.resp.protocol.Reply;
 import dev.tessaline.server.transport.EventLoops;
 import dev.tessaline.server.transport.PeerReachability;
+import io.netty.handler.ssl.SslContext;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
