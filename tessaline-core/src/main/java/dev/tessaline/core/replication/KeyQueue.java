@@ -147,6 +147,13 @@ final class KeyQueue {
             refuseRequests(_ -> null);
         }
 
+        /** Fails the first of several running requests, between two rounds. */
+        void refuseFirst(RequestException refusal) {
+            KeyRequest refused = first;
+            first = Objects.requireNonNull(refused.next);
+            refused.onFailure(refusal);
+        }
+
         /** Fails each request for which {@code refusals} has a failure. The others join the next batch. */
         void refuseRequests(Function<KeyRequest, @Nullable RequestException> refusals) {
             KeyRequest successors = firstSuccessor;

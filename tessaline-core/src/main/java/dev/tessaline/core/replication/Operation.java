@@ -92,13 +92,22 @@ abstract class Operation {
         }
     }
 
-    /** Handles a query that ended because the value, of {@code valueBytes}, exceeds what the batch has room for. */
+    /**
+     * Handles a query that ended because the value, of {@code valueBytes}, exceeds what the batch has room for. A request that finds no
+     * room fails alone, since the others may belong to other clients.
+     */
     final void handleLargeValue(int valueBytes) {
-        batch.getFirst().reserveReadBytes(valueBytes, refusal -> {
+        KeyRequest first = batch.getFirst();
+        first.reserveReadBytes(valueBytes, refusal -> {
             if (refusal == null) {
                 repeatQuery();
+            } else if (isPossiblyApplied()) {
+                batch.failAfterStore();
+            } else if (first.next != null && first.next.isRead()) {
+                batch.refuseFirst((RequestException) refusal);
+                handleLargeValue(valueBytes);
             } else {
-                handleQueryRefusal((RequestException) refusal);
+                batch.refuseRequests(request -> request.equals(first) ? (RequestException) refusal : null);
             }
         });
     }

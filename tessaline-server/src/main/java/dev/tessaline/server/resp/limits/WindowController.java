@@ -113,7 +113,7 @@ final class WindowController {
      */
     private void followDemand(long targetBytes, double elapsedNanos) {
         long slowStepBytes =
-                (long) ((double) windowBytes * Math.min(elapsedNanos, MAX_INTERVAL_NANOS) / SLOW_CHANGE_NANOS);
+                (long) ((double) windowBytes * Math.min(elapsedNanos, (double) MAX_INTERVAL_NANOS) / SLOW_CHANGE_NANOS);
         long lowestBytes = Math.max(Math.min(windowBytes, INITIAL_WINDOW_BYTES), windowBytes - slowStepBytes);
         long highestBytes = Math.clamp(targetBytes, windowBytes + slowStepBytes, 2 * windowBytes);
         setWindowBytes(Math.clamp(Math.max(2 * peakUsedBytes, INITIAL_WINDOW_BYTES), lowestBytes, highestBytes));
