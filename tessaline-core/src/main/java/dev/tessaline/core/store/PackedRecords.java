@@ -6,6 +6,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Records in one reusable array, which another thread reads sequentially. A key may occur more than once. Not thread-safe.
@@ -21,10 +22,35 @@ public final class PackedRecords {
     private static final int WRITE_ID_OFFSET = 24;
     private static final int EXPIRY_OFFSET = 32;
     private static final int KEY_OFFSET = 40;
+    private static final int INITIAL_CAPACITY_BYTES = 256;
 
-    private byte[] bytes = new byte[256];
+    private byte[] bytes;
     private int sizeBytes;
     private int count;
+
+    public PackedRecords() {
+        this(INITIAL_CAPACITY_BYTES);
+    }
+
+    private PackedRecords(int capacityBytes) {
+        bytes = new byte[capacityBytes];
+    }
+
+    public static PackedRecords of(List<KeyedValue> records) {
+        int capacityBytes = 0;
+        for (KeyedValue record : records) {
+            capacityBytes +=
+                    KEY_OFFSET + record.key().getBytes().length + record.value().getValueLength();
+        }
+        var packed = new PackedRecords(capacityBytes);
+        var buffer = new RecordBuffer();
+        for (KeyedValue record : records) {
+            buffer.setKey(record.key());
+            buffer.setRecord(record.value());
+            packed.add(buffer);
+        }
+        return packed;
+    }
 
     /** Appends a copy of {@code record}, which is a tombstone or has its value loaded. */
     public void add(RecordBuffer record) {
@@ -69,21 +95,51 @@ public final class PackedRecords {
         count = 0;
     }
 
+    /** Returns the array that holds the records, the first at offset 0. */
+    public byte[] getBytes() {
+        return bytes;
+    }
+
+    /** Returns the offset of the record after the one at {@code offset}, or else {@link #getSizeBytes}. */
+    public int getNextOffset(int offset) {
+        return offset + KEY_OFFSET + getInt(offset + KEY_LENGTH_OFFSET) + Math.max(0, getInt(offset));
+    }
+
+    /** Reads the key and header of the record at {@code offset} into {@code target}, and returns the offset of its value. */
+    public int readHeader(int offset, RecordBuffer target) {
+        int keyLength = getInt(offset + KEY_LENGTH_OFFSET);
+        target.setKey(getLong(offset + TOKEN_OFFSET), bytes, offset + KEY_OFFSET, keyLength);
+        target.setHeader(
+                getLong(offset + TIMESTAMP_OFFSET),
+                getLong(offset + WRITE_ID_OFFSET),
+                getLong(offset + EXPIRY_OFFSET),
+                getInt(offset));
+        return offset + KEY_OFFSET + keyLength;
+    }
+
+    /** Copies the token of each record to the start of {@code tokens}. */
+    public void copyTokens(long[] tokens) {
+        for (int index = 0, offset = 0; index < count; index++, offset = getNextOffset(offset)) {
+            tokens[index] = getLong(offset + TOKEN_OFFSET);
+        }
+    }
+
     /** Returns immutable copies of the records. */
     public List<KeyedValue> toList() {
         List<KeyedValue> records = new ArrayList<>(count);
-        int offset = 0;
-        while (offset < sizeBytes) {
-            int valueLength = (int) INT.get(bytes, offset);
-            int valueOffset = offset + KEY_OFFSET + (int) INT.get(bytes, offset + KEY_LENGTH_OFFSET);
-            var key = new Key(
-                    getLong(offset + TOKEN_OFFSET), Arrays.copyOfRange(bytes, offset + KEY_OFFSET, valueOffset));
-            var version = new Version(getLong(offset + TIMESTAMP_OFFSET), getLong(offset + WRITE_ID_OFFSET));
-            byte[] value = valueLength < 0 ? null : Arrays.copyOfRange(bytes, valueOffset, valueOffset + valueLength);
-            records.add(new KeyedValue(key, new VersionedValue(version, value, getLong(offset + EXPIRY_OFFSET))));
-            offset = valueOffset + Math.max(0, valueLength);
+        var record = new RecordBuffer();
+        for (int offset = 0; offset < sizeBytes; offset = getNextOffset(offset)) {
+            int valueOffset = readHeader(offset, record);
+            if (record.hasValue()) {
+                record.shareValue(Arrays.copyOfRange(bytes, valueOffset, valueOffset + record.getValueLength()));
+            }
+            records.add(new KeyedValue(record.toKey(), Objects.requireNonNull(record.toRecord())));
         }
         return records;
+    }
+
+    private int getInt(int offset) {
+        return (int) INT.get(bytes, offset);
     }
 
     private long getLong(int offset) {

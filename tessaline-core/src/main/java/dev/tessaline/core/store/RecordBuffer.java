@@ -34,6 +34,13 @@ public final class RecordBuffer {
     private byte[] reusedValue = NO_BYTES;
     private byte @Nullable [] sharedValue;
 
+    public static RecordBuffer of(Key key, @Nullable VersionedValue record) {
+        var buffer = new RecordBuffer();
+        buffer.setKey(key);
+        buffer.setRecord(record);
+        return buffer;
+    }
+
     /** Returns the array into whose start the caller copies a key of {@code length} bytes, before it sets the token. */
     public byte[] prepareKey(int length) {
         if (key.length < length) {
@@ -46,6 +53,10 @@ public final class RecordBuffer {
     /** Sets the token from the bytes of the key. */
     public void computeToken() {
         token = KeyTokens.computeToken(key, keyLength);
+    }
+
+    public void setToken(long newToken) {
+        token = newToken;
     }
 
     public void setKey(long newToken, byte[] source, int offset, int length) {
@@ -93,6 +104,20 @@ public final class RecordBuffer {
         valueLength = newValueLength;
         valueLoaded = false;
         dropSharedValue();
+    }
+
+    /** Sets a record whose value is not loaded and counts as empty; null means that the key has none. */
+    public void setHeader(@Nullable RecordHeader header) {
+        if (header == null) {
+            setAbsent();
+        } else {
+            Version version = header.version();
+            setHeader(
+                    version.timestampMicros(),
+                    version.writeId(),
+                    header.expiresAtMillis(),
+                    header.tombstone() ? TOMBSTONE : 0);
+        }
     }
 
     /** Sets the version and the expiry, and keeps the value. */
@@ -147,6 +172,14 @@ public final class RecordBuffer {
         }
     }
 
+    /** Sets the record, whose value counts as not loaded if it has more than {@code maxValueBytes}. */
+    public void setRecord(@Nullable VersionedValue record, int maxValueBytes) {
+        setRecord(record);
+        if (valueLength > maxValueBytes) {
+            setHeader(timestampMicros, writeId, expiresAtMillis, valueLength);
+        }
+    }
+
     public boolean isAbsent() {
         return valueLength == ABSENT;
     }
@@ -158,6 +191,10 @@ public final class RecordBuffer {
     /** Returns whether the record has a value, loaded or not. */
     public boolean hasValue() {
         return valueLength >= 0;
+    }
+
+    public boolean hasValueWithin(int maxValueBytes) {
+        return hasValue() && valueLength <= maxValueBytes;
     }
 
     public boolean isValueLoaded() {
@@ -193,6 +230,16 @@ public final class RecordBuffer {
 
     public Version getVersion() {
         return new Version(timestampMicros, writeId);
+    }
+
+    /** Returns an immutable copy of the key and header, or null if there is no record. */
+    public @Nullable RecordHeader toHeader() {
+        return toHeader(toKey());
+    }
+
+    /** Like {@link #toHeader()}, for a caller that has the immutable key. */
+    public @Nullable RecordHeader toHeader(Key immutableKey) {
+        return isAbsent() ? null : new RecordHeader(immutableKey, getVersion(), isTombstone(), expiresAtMillis);
     }
 
     /** Returns an immutable copy of the record, or null if there is none. A value that is not loaded becomes empty. */

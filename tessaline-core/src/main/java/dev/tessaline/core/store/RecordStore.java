@@ -5,6 +5,7 @@ import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,49 +17,55 @@ import org.jspecify.annotations.Nullable;
  * that was visible when it was requested. Failures are {@link StorageException}s.
  */
 public interface RecordStore {
+    /** The deadline of an operation that may wait for any time. */
+    long NO_DEADLINE = Long.MAX_VALUE;
+
+    static boolean hasPassed(long deadlineNanos, long nowNanos) {
+        return deadlineNanos != NO_DEADLINE && nowNanos - deadlineNanos > 0;
+    }
+
     /** Hints that the keys with the first {@code count} of {@code tokens} are read next, so that their cache misses overlap. */
-    default void prefetch(long[] tokens, int count) {}
+    void prefetch(long[] tokens, int count);
 
     /**
      * Reads the record of the key in {@code record} into it, or returns false if that needs the disk. The value is loaded only
      * if it has at most {@code maxValueBytes}. If that is 0, only the header is requested, and the length of a value may be
      * reported as 0.
      */
-    default boolean tryRead(RecordBuffer record, int maxValueBytes) {
-        return false;
-    }
+    boolean tryRead(RecordBuffer record, int maxValueBytes);
 
     /**
      * Like {@link #tryRead}, but may use the disk. Storage owns {@code record} until {@code completion} runs, in a later task.
      * The read fails if it has not started by {@code deadlineNanos}.
      */
-    default void read(RecordBuffer record, int maxValueBytes, long deadlineNanos, Completion completion) {
-        read(
-                record.toKey(),
-                Callback.<@Nullable VersionedValue>of(
-                        value -> {
-                            record.setRecord(value);
-                            completion.onComplete(null);
-                        },
-                        completion::onComplete));
-    }
+    void read(RecordBuffer record, int maxValueBytes, long deadlineNanos, Completion completion);
 
     /**
      * Merges each of {@code records} with one request to the commit queue, not atomically. Storage owns {@code records} until
      * {@code completion} runs, in a later task and after those of the session's earlier mutations, also if it fails or is
      * empty. The write fails if it has not started by {@code deadlineNanos}.
      */
-    default void write(PackedRecords records, long deadlineNanos, Completion completion) {
-        writeAll(records.toList(), completion);
+    void write(PackedRecords records, long deadlineNanos, Completion completion);
+
+    default void read(Key key, Callback<@Nullable VersionedValue> callback) {
+        RecordBuffer record = RecordBuffer.of(key, null);
+        readNowOrLater(
+                record,
+                VersionedValue.MAX_VALUE_BYTES,
+                () -> callback.onSuccess(record.toRecord()),
+                callback::onFailure);
     }
 
-    void read(Key key, Callback<@Nullable VersionedValue> callback);
-
     /** Reads a record without its value. */
-    void readHeader(Key key, Callback<@Nullable RecordHeader> callback);
+    default void readHeader(Key key, Callback<@Nullable RecordHeader> callback) {
+        RecordBuffer record = RecordBuffer.of(key, null);
+        readNowOrLater(record, 0, () -> callback.onSuccess(record.toHeader(key)), callback::onFailure);
+    }
 
     /** Applies {@link VersionedValue#mergeInto}. Success means that {@code value} or a later value is durable. */
-    void write(Key key, VersionedValue value, Completion completion);
+    default void write(Key key, VersionedValue value, Completion completion) {
+        writeAll(List.of(new KeyedValue(key, value)), completion);
+    }
 
     /**
      * Merges each record as {@link #write} does, not atomically. It completes only after all earlier mutations of this
@@ -107,4 +114,19 @@ public interface RecordStore {
      * The result is null if the bounded log no longer reaches the cursor, or the cursor is not of this store's history.
      */
     void readChanges(ChangeCursor cursor, RangeSet ranges, int maxCount, Callback<@Nullable ChangePage> callback);
+
+    private void readNowOrLater(
+            RecordBuffer record, int maxValueBytes, Runnable onSuccess, Consumer<Exception> onFailure) {
+        if (tryRead(record, maxValueBytes)) {
+            onSuccess.run();
+            return;
+        }
+        read(record, maxValueBytes, NO_DEADLINE, failure -> {
+            if (failure == null) {
+                onSuccess.run();
+            } else {
+                onFailure.accept(failure);
+            }
+        });
+    }
 }

@@ -9,4 +9,8 @@ public final class StorageException extends Exception {
     public StorageException(String message, Throwable cause) {
         super(message, cause);
     }
+
+    public static StorageException createDeadlineError() {
+        return new StorageException("the deadline passed while the operation waited for the disk");
+    }
 }

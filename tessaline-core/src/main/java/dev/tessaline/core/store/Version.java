@@ -42,6 +42,18 @@ public record Version(long timestampMicros, long writeId) implements Comparable<
         return canInheritReportHistory() && earlier.hasReportHistory();
     }
 
+    /** Returns this version with the report history of {@code earlier}, which it supersedes. */
+    public Version inheritReportHistory(Version earlier) {
+        return inheritsReportHistory(earlier) ? withInheritedHistory() : this;
+    }
+
+    /** Returns true only if a record of this version supersedes any of {@code earlier} and inherits nothing, as is usual. */
+    public boolean replacesUnchanged(Version earlier) {
+        return !earlier.isPendingErasure()
+                && timestampMicros > earlier.timestampMicros
+                && !inheritsReportHistory(earlier);
+    }
+
     Version withInheritedHistory() {
         return new Version(timestampMicros, WriteKind.MERGED_WITH_REPORT.createWriteId(writeId));
     }

@@ -50,7 +50,7 @@ public record VersionedValue(Version version, byte @Nullable [] value, long expi
     /** Returns this record with the report history of {@code earlier}, the version of a record that it supersedes. */
     public VersionedValue inheritReportHistory(Version earlier) {
         return version.inheritsReportHistory(earlier)
-                ? new VersionedValue(version.withInheritedHistory(), value, expiresAtMillis)
+                ? new VersionedValue(version.inheritReportHistory(earlier), value, expiresAtMillis)
                 : this;
     }
 

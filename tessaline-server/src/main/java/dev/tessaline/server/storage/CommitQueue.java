@@ -1,6 +1,8 @@
 package dev.tessaline.server.storage;
 
 import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.store.RecordStore;
+import dev.tessaline.core.store.StorageException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -19,14 +21,27 @@ final class CommitQueue {
     /**
      * A mutation and where to report its outcome.
      *
+     * @param bulkKeyCount the number of keys if this is background work, and otherwise 0
      * @param loop identifies the submitter, whose requests keep their order
      */
-    record Request(Mutation mutation, long sizeBytes, Executor loop, Completion completion) {
-        /** Returns the number of keys if there are several, and otherwise 0. */
-        int getBulkKeyCount() {
-            return mutation instanceof Mutation.OfRecords records && records.getKeyCount() > 1
-                    ? records.getKeyCount()
-                    : 0;
+    record Request(
+            Mutation mutation,
+            long sizeBytes,
+            int bulkKeyCount,
+            long deadlineNanos,
+            Executor loop,
+            Completion completion) {
+        Request(Mutation mutation, long sizeBytes, Executor loop, Completion completion) {
+            this(mutation, sizeBytes, 0, RecordStore.NO_DEADLINE, loop, completion);
+        }
+
+        /** Returns a request that only reports the missed deadline, in the order of this one. */
+        Request expire() {
+            return new Request(
+                    new Mutation.Merge(List.of()),
+                    0,
+                    loop,
+                    _ -> completion.onComplete(StorageException.createDeadlineError()));
         }
     }
 
@@ -89,7 +104,7 @@ final class CommitQueue {
 
     /**
      * Removes the oldest request that is not suspended, if any, and the later ones that can share its sync without overtaking
-     * one of their loop.
+     * one of their loop. Those whose deadline has passed lose their records.
      */
     List<Request> takeGroup() {
         for (Request request = incoming.poll(); request != null; request = incoming.poll()) {
@@ -98,17 +113,18 @@ final class CommitQueue {
         List<Request> group = new ArrayList<>();
         List<Request> deferred = new ArrayList<>();
         Set<Executor> blockedLoops = new HashSet<>(suspendedLoops);
+        long nowNanos = System.nanoTime();
         long groupBytes = 0;
         int bulkKeyCount = 0;
         // Visiting the whole backlog for each group would slow the commit thread most when it is behind.
         while (groupBytes < MAX_GROUP_BYTES && !waiting.isEmpty()) {
             Request request = waiting.remove();
-            if ((bulkKeyCount < MAX_BULK_KEY_COUNT || request.getBulkKeyCount() == 0)
+            if ((bulkKeyCount < MAX_BULK_KEY_COUNT || request.bulkKeyCount() == 0)
                     && (group.isEmpty() || canShareSync(group.getFirst().mutation(), request.mutation()))
                     && !blockedLoops.contains(request.loop())) {
-                group.add(request);
+                group.add(RecordStore.hasPassed(request.deadlineNanos(), nowNanos) ? request.expire() : request);
                 groupBytes += request.sizeBytes();
-                bulkKeyCount += request.getBulkKeyCount();
+                bulkKeyCount += request.bulkKeyCount();
             } else {
                 deferred.add(request);
                 blockedLoops.add(request.loop());

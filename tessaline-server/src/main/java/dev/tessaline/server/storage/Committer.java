@@ -41,7 +41,7 @@ final class Committer implements AutoCloseable {
      */
     private static final long PACED_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    private static final int MIN_PACED_GROUP_SIZE = 32;
+    private static final int MIN_PACED_KEY_COUNT = 32;
 
     private final RecordDatabase records;
     private final RecordWriter recordWriter;
@@ -156,12 +156,21 @@ final class Committer implements AutoCloseable {
             commitInBackground(group);
             return;
         }
+        int keyCount = countKeys(group);
         complete(group, tryCommit(group));
         long elapsedNanos = System.nanoTime() - startNanos;
         commitTimer.recordNanos(elapsedNanos);
-        if (group.size() >= MIN_PACED_GROUP_SIZE && !queue.hasBacklog()) {
+        if (keyCount >= MIN_PACED_KEY_COUNT && !queue.hasBacklog()) {
             LockSupport.parkNanos(this, PACED_INTERVAL_NANOS - elapsedNanos);
         }
+    }
+
+    private static int countKeys(List<CommitQueue.Request> group) {
+        int keyCount = 0;
+        for (CommitQueue.Request request : group) {
+            keyCount += request.mutation() instanceof Mutation.OfRecords mutation ? mutation.getKeyCount() : 0;
+        }
+        return keyCount;
     }
 
     private void commitInBackground(List<CommitQueue.Request> group) {

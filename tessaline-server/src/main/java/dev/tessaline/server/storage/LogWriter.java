@@ -1,16 +1,16 @@
 package dev.tessaline.server.storage;
 
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.store.RecordBuffer;
+import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.directory.DiskFullException;
 import dev.tessaline.server.storage.directory.DiskSpace;
-import dev.tessaline.server.storage.format.LogChange;
 import dev.tessaline.server.storage.format.LogEntry;
 import dev.tessaline.server.storage.log.FrameHeader;
 import dev.tessaline.server.storage.log.RingLog;
-import dev.tessaline.server.storage.memory.StorageSettings;
 import dev.tessaline.server.storage.records.Checkpoint;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -21,10 +21,8 @@ import java.util.concurrent.locks.ReentrantLock;
  * early enough that an append waits for one only when the cold store is slower than the incoming writes.
  */
 final class LogWriter {
-    private static final int MAX_SHARED_FRAME_BYTES = 4 << 20;
-
-    /** A checkpoint is due when less than this fraction of the log is free. */
-    private static final int RESERVE_DIVISOR = 16;
+    /** The headers of one frame may take this fraction of the memory for headers. */
+    private static final int FRAME_HEADER_DIVISOR = 16;
 
     /** Records leave this fraction of the log to range erasures, which must succeed while a full disk stops the checkpoints. */
     private static final int ERASURE_HEADROOM_DIVISOR = 256;
@@ -36,8 +34,9 @@ final class LogWriter {
     private final DiskSpace space;
     private final Executor checkpointThread;
     private final MemoryPopulator populator;
-    private final long stepBytes;
-    private final long maxUsedBytes;
+    private final LogSizer sizer;
+    private final FrameBuilder frame;
+    private final long maxHeaderBytes;
     private final int erasureHeadroomBytes;
     private final ReentrantLock appendLock = new ReentrantLock();
     private volatile CompletableFuture<Optional<IOException>> checkpoint =
@@ -45,41 +44,83 @@ final class LogWriter {
     private volatile boolean reserveHalfUsed;
     private boolean frameRequired;
 
-    LogWriter(RecordDatabase records, DiskSpace space, Executor checkpointThread) {
-        this.space = space;
-        this.records = records;
-        this.checkpointThread = checkpointThread;
-        log = records.hot().getLog();
-        populator = new MemoryPopulator(records, checkpointThread);
-        long usableBytes = log.getUsableBytes();
-        stepBytes = StorageSettings.computeCheckpointBytes(usableBytes);
-        erasureHeadroomBytes = (int) Math.min(usableBytes / ERASURE_HEADROOM_DIVISOR, MAX_ERASURE_HEADROOM_BYTES);
-        maxUsedBytes = usableBytes - Math.max(stepBytes, usableBytes / RESERVE_DIVISOR);
+    /** Adds entries to the writer. */
+    @FunctionalInterface
+    interface EntrySource {
+        void addEntries() throws IOException;
     }
 
-    /** Makes {@code changes} durable and then visible, in order, in as few frames as possible. */
-    void append(List<LogChange> changes) throws IOException {
+    LogWriter(RecordDatabase records, DataDirectory directory, Executor checkpointThread) {
+        this.records = records;
+        this.checkpointThread = checkpointThread;
+        space = directory.getSpace();
+        log = records.hot().getLog();
+        populator = new MemoryPopulator(records, checkpointThread);
+        sizer = new LogSizer(records, directory);
+        maxHeaderBytes = records.settings().getMaxHeaderBytes();
+        frame = new FrameBuilder(log, maxHeaderBytes / FRAME_HEADER_DIVISOR);
+        erasureHeadroomBytes =
+                (int) Math.min(records.settings().getLogBytes() / ERASURE_HEADROOM_DIVISOR, MAX_ERASURE_HEADROOM_BYTES);
+    }
+
+    /**
+     * Makes the entries of {@code source} durable and then visible, in order, in as few frames as possible. They are either all
+     * range erasures or none. Only {@code source} may call the methods that use the frame.
+     */
+    void append(EntrySource source) throws IOException {
         appendLock.lock();
         try {
-            int start = 0;
-            int payloadBytes = 0;
-            for (int index = 0; index < changes.size(); index++) {
-                int sizeBytes = LogEntry.computeSizeBytes(changes.get(index));
-                if (index > start && payloadBytes + sizeBytes > MAX_SHARED_FRAME_BYTES) {
-                    appendFrame(changes.subList(start, index), payloadBytes);
-                    start = index;
-                    payloadBytes = 0;
-                }
-                payloadBytes += sizeBytes;
-            }
+            frame.clear();
+            source.addEntries();
             // A failed frame may be on disk. It must be overwritten before any later mutation succeeds, even one that
             // changes nothing; otherwise a restart could replay a failed erasure over an acknowledged write.
-            if (payloadBytes > 0 || frameRequired) {
-                appendFrame(changes.subList(start, changes.size()), payloadBytes);
+            if (frame.getPayloadBytes() > 0 || frameRequired) {
+                appendFrame();
             }
         } finally {
             appendLock.unlock();
         }
+    }
+
+    FrameBuilder getFrame() {
+        return frame;
+    }
+
+    /** The parameters are those of {@link LogEntry#write}. */
+    void addEntry(RecordBuffer record, byte[] valueSource, int valueOffset, boolean replacesSideRows)
+            throws IOException {
+        if (!frame.hasSpace(record.getKeyLength(), record.getValueLength())) {
+            appendFrame();
+        }
+        frame.addEntry(record, valueSource, valueOffset, replacesSideRows);
+    }
+
+    void addRangeErasure(TokenRange range) throws IOException {
+        if (!frame.hasSpace(0, 0)) {
+            appendFrame();
+        }
+        frame.addRangeErasure(range);
+    }
+
+    /** Makes the entries that were added so far durable and visible. */
+    void appendFrame() throws IOException {
+        if (frame.hasKeys()) {
+            space.checkNotFull();
+        }
+        sizer.adjustSize();
+        waitForSpace();
+        reserveHalfUsed = sizer.getReserveUsage() > 0.5;
+        records.cold().getPacer().setUnlimited(reserveHalfUsed);
+        if (sizer.isCheckpointDue() && !space.isFull()) {
+            startCheckpoint();
+        }
+        populator.populateAhead();
+        frameRequired = true;
+        FrameHeader header = log.append(frame.getPayloadBytes());
+        frameRequired = false;
+        records.hot().publishFrame(header, frame.getPayloadOffset());
+        records.hot().sweepIndex();
+        frame.clear();
     }
 
     /** Makes the next append write a frame even if it has no changes. */
@@ -95,7 +136,7 @@ final class LogWriter {
         }
         if (appendLock.tryLock()) {
             try {
-                log.truncateIfEmpty();
+                log.truncateIfEmpty(records.settings().getLogBytes());
             } finally {
                 appendLock.unlock();
             }
@@ -107,35 +148,17 @@ final class LogWriter {
         return reserveHalfUsed && !checkpoint.isDone();
     }
 
-    private void appendFrame(List<LogChange> changes, int payloadBytes) throws IOException {
-        boolean hasRecords = !changes.isEmpty() && changes.getFirst() instanceof LogChange.OfKey;
-        if (hasRecords) {
-            space.checkNotFull();
-        }
-        while (!log.hasSpace(payloadBytes, hasRecords ? erasureHeadroomBytes : 0)) {
+    private void waitForSpace() throws IOException {
+        int headroomBytes = frame.hasKeys() ? erasureHeadroomBytes : 0;
+        long headerLimitBytes = maxHeaderBytes + (frame.hasKeys() ? 0 : 2 * maxHeaderBytes / FRAME_HEADER_DIVISOR);
+        while (!log.hasSpace(frame.getPayloadBytes(), headroomBytes)
+                || records.hot().getHeaders().getUsedBytes() > headerLimitBytes) {
             startCheckpoint();
             records.cold().getPacer().setUnlimited(true);
             if (checkpoint.join().orElse(null) instanceof DiskFullException failure) {
                 throw failure;
             }
         }
-        long usedBytes = log.getUsedBytes(log.getTail());
-        reserveHalfUsed = usedBytes > (maxUsedBytes + log.getUsableBytes()) / 2;
-        records.cold().getPacer().setUnlimited(reserveHalfUsed);
-        if (usedBytes > maxUsedBytes && !space.isFull()) {
-            startCheckpoint();
-        }
-        long offset = log.getOffset(log.getTail()) + FrameHeader.BYTES;
-        populator.populateAhead(offset);
-        for (LogChange change : changes) {
-            LogEntry.write(log.getMemory(), offset, change);
-            offset += LogEntry.computeSizeBytes(change);
-        }
-        frameRequired = true;
-        FrameHeader frame = log.append(payloadBytes);
-        frameRequired = false;
-        records.hot().publishFrame(frame);
-        records.hot().sweepIndex();
     }
 
     /** Starts a checkpoint unless one is running. If the last one failed, but not for space, it throws that failure instead, once. */
@@ -161,6 +184,6 @@ final class LogWriter {
     }
 
     private void advanceHead() throws IOException {
-        new Checkpoint(records).advanceTo(log.getHead() + stepBytes);
+        new Checkpoint(records).advanceTo(sizer.chooseCheckpointTarget());
     }
 }

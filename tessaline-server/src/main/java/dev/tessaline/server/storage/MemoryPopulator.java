@@ -2,8 +2,8 @@ package dev.tessaline.server.storage;
 
 import static dev.tessaline.server.storage.memory.NativeMemory.HUGE_PAGE_BYTES;
 
-import dev.tessaline.server.storage.log.RingLog;
 import dev.tessaline.server.storage.memory.NativeMemory;
+import dev.tessaline.server.storage.memory.PagePool;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.Executor;
@@ -15,6 +15,7 @@ import java.util.concurrent.Executor;
 final class MemoryPopulator {
     private static final long MAX_AHEAD_BYTES = 64L << 20;
 
+    private final PagePool pool;
     private final MemorySegment logMemory;
     private final MemorySegment cacheMemory;
     private final Executor backgroundThread;
@@ -26,13 +27,14 @@ final class MemoryPopulator {
     private long populatedCacheBytes;
 
     MemoryPopulator(RecordDatabase records, Executor backgroundThread) {
-        RingLog log = records.hot().getLog();
-        logMemory = log.getMemory().asSlice(0, log.getUsableBytes());
+        pool = records.hot().getPool();
+        logMemory = pool.getMemory();
         cacheMemory = records.cold().getCacheMemory();
         this.backgroundThread = backgroundThread;
     }
 
-    void populateAhead(long logOffset) {
+    void populateAhead() {
+        long logOffset = pool.getTouchedBytes();
         long end = Math.min(logMemory.byteSize(), logOffset + Math.min(logOffset, MAX_AHEAD_BYTES));
         for (; requestedLogBytes < end; requestedLogBytes += HUGE_PAGE_BYTES) {
             long pageOffset = requestedLogBytes;

@@ -1,9 +1,9 @@
 package dev.tessaline.server.storage;
 
 import dev.tessaline.core.ring.RangeSet;
-import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.MetadataBatch;
+import dev.tessaline.core.store.PackedRecords;
 import dev.tessaline.core.store.RecordHeader;
 import java.util.List;
 
@@ -13,38 +13,24 @@ sealed interface Mutation {
     sealed interface OfRecords extends Mutation {
         int getKeyCount();
 
-        Key getKey(int index);
-
         /** Returns the heap size of the keys and values. */
         long getSizeBytes();
-
-        OfRecords slice(int fromIndex, int toIndex);
     }
 
     /** Merges each record into the present one. */
-    record Merge(List<KeyedValue> records) implements OfRecords {
-        @Override
-        public int getKeyCount() {
-            return records.size();
+    record Merge(PackedRecords records) implements OfRecords {
+        Merge(List<KeyedValue> records) {
+            this(PackedRecords.of(records));
         }
 
         @Override
-        public Key getKey(int index) {
-            return records.get(index).key();
+        public int getKeyCount() {
+            return records.getCount();
         }
 
         @Override
         public long getSizeBytes() {
-            long sizeBytes = 0;
-            for (KeyedValue record : records) {
-                sizeBytes += record.getSizeBytes();
-            }
-            return sizeBytes;
-        }
-
-        @Override
-        public OfRecords slice(int fromIndex, int toIndex) {
-            return new Merge(records.subList(fromIndex, toIndex));
+            return records.getSizeBytes();
         }
     }
 
@@ -56,22 +42,10 @@ sealed interface Mutation {
         }
 
         @Override
-        public Key getKey(int index) {
-            return headers.get(index).key();
-        }
-
-        @Override
         public long getSizeBytes() {
-            long sizeBytes = 0;
-            for (RecordHeader header : headers) {
-                sizeBytes += header.key().getBytes().length;
-            }
-            return sizeBytes;
-        }
-
-        @Override
-        public OfRecords slice(int fromIndex, int toIndex) {
-            return new Purge(headers.subList(fromIndex, toIndex));
+            return headers.stream()
+                    .mapToLong(header -> header.key().getBytes().length)
+                    .sum();
         }
     }
 

@@ -1,7 +1,7 @@
 package dev.tessaline.server.storage;
 
 import dev.tessaline.core.ring.RangeSet;
-import dev.tessaline.server.storage.format.LogChange;
+import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
 import java.util.List;
@@ -18,16 +18,18 @@ final class RecordWriter implements AutoCloseable {
     private final ScheduledExecutorService checkpointThread = StorageThreads.createScheduler("storage-checkpoint");
     private final ThreadPoolExecutor compactionThread = StorageThreads.createPool("storage-compact", 1);
     private final ThreadPoolExecutor readThreads = StorageThreads.createPool("storage-version", READ_THREAD_COUNT);
-    private final RecordDatabase records;
+
     private final LogWriter logWriter;
     private final StateLoader stateLoader;
+    private final ChangeBuffer changes;
 
     RecordWriter(RecordDatabase records, StorageHealth health) {
-        this.records = records;
+
         // A compaction that is dropped only delays the return of space.
         compactionThread.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
-        logWriter = new LogWriter(records, health.getSpace(), checkpointThread);
+        logWriter = new LogWriter(records, health.getDirectory(), checkpointThread);
         stateLoader = new StateLoader(records, readThreads);
+        changes = new ChangeBuffer(records, logWriter, stateLoader);
         var _ = checkpointThread.scheduleWithFixedDelay(
                 new SpaceReclaimer(records, logWriter, health, compactionThread),
                 RECLAIM_INTERVAL_SECONDS,
@@ -37,14 +39,15 @@ final class RecordWriter implements AutoCloseable {
 
     /** Applies {@code mutations} in order. Only those that change a record reach the log, so replay compares nothing. */
     void commit(List<Mutation.OfRecords> mutations) throws IOException {
-        var changes = new ChangeBuffer(records, logWriter, stateLoader.loadStates(mutations));
-        for (Mutation.OfRecords mutation : mutations) {
-            switch (mutation) {
-                case Mutation.Merge merge -> changes.addMerges(merge.records());
-                case Mutation.Purge purge -> purge.headers().forEach(changes::addPurge);
+        stateLoader.preloadStates(mutations);
+        logWriter.append(() -> {
+            for (Mutation.OfRecords mutation : mutations) {
+                switch (mutation) {
+                    case Mutation.Merge merge -> changes.addMerges(merge.records());
+                    case Mutation.Purge purge -> changes.addPurges(purge.headers());
+                }
             }
-        }
-        changes.appendToLog();
+        });
     }
 
     /** Any thread may call this method. */
@@ -59,9 +62,11 @@ final class RecordWriter implements AutoCloseable {
     /** Appends a frame even if {@code ranges} is empty. */
     void deleteRanges(RangeSet ranges) throws IOException {
         logWriter.requireFrame();
-        logWriter.append(ranges.getRanges().stream()
-                .<LogChange>map(LogChange.OfRange::new)
-                .toList());
+        logWriter.append(() -> {
+            for (TokenRange range : ranges.getRanges()) {
+                logWriter.addRangeErasure(range);
+            }
+        });
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Page;
 import dev.tessaline.server.storage.cold.ScanKind;
+import dev.tessaline.server.storage.log.LogReader;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
 import java.time.Duration;
@@ -48,8 +49,11 @@ final class Scrubber implements Runnable {
 
     private void verifyLogStep() throws IOException {
         long end = records.getPosition();
-        long next = records.hot().getLog().verifyFrames(logPosition, end, STEP_BYTES);
-        logPosition = next < end ? next : 0;
+        long start = Math.max(logPosition, records.hot().getLog().getHead());
+        try (LogReader reader = records.hot().getLog().openReader(STEP_BYTES)) {
+            long next = reader.verifyFrames(start, Math.min(end, start + STEP_BYTES));
+            logPosition = next < end ? next : 0;
+        }
     }
 
     private void verifyTablesStep() throws IOException {

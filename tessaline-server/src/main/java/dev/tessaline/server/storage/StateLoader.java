@@ -3,124 +3,148 @@ package dev.tessaline.server.storage;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.PackedRecords;
+import dev.tessaline.core.store.RecordBuffer;
+import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.server.storage.format.KeyState;
+import dev.tessaline.server.storage.format.RowCodec;
+import dev.tessaline.server.storage.hot.HotStore;
+import dev.tessaline.server.storage.hot.Prefetcher;
+import dev.tessaline.server.storage.records.ParallelReads;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
-/** Finds the present state of the keys that a group of mutations touches. Used by the commit thread. */
+/** Finds the present record of each key that a group of mutations touches. Confined to the commit thread. */
 final class StateLoader {
     /** From this many keys of one mutation on, one seek that may show them all absent is worth trying. */
     private static final int MIN_RANGE_CHECK_KEY_COUNT = 32;
 
-    /** Waking a thread costs about as much as this many reads from the page cache. */
-    private static final int KEYS_PER_TASK = 16;
-
+    private final Prefetcher prefetcher;
     private final RecordDatabase records;
+    private final HotStore hot;
     private final Executor readThreads;
+    private final RecordBuffer record = new RecordBuffer();
+
+    /** The states that the cold store had for keys of the group that were not in the log. Each is used at most once. */
+    private Map<Key, KeyState> coldStates = Map.of();
+
+    private long[] tokens = new long[CommitQueue.MAX_BULK_KEY_COUNT];
 
     StateLoader(RecordDatabase records, Executor readThreads) {
         this.records = records;
         this.readThreads = readThreads;
+        hot = records.hot();
+        prefetcher = hot.createPrefetcher();
     }
 
-    /** Returns a mutable map with the state of every key in {@code mutations}. */
-    Map<Key, KeyState> loadStates(List<Mutation.OfRecords> mutations) throws IOException {
-        long[] tokens = collectTokens(mutations);
-        records.hot().prefetchEntries(tokens);
-        Map<Key, KeyState> states = HashMap.newHashMap(tokens.length);
+    /** Overlaps the cache misses and the disk reads that {@link #readState} would need for {@code mutations}. */
+    void preloadStates(List<Mutation.OfRecords> mutations) throws IOException {
+        coldStates = Map.of();
         List<Key> coldKeys = new ArrayList<>();
         for (Mutation.OfRecords mutation : mutations) {
             int firstIndex = coldKeys.size();
-            for (int index = 0; index < mutation.getKeyCount(); index++) {
-                Key key = mutation.getKey(index);
-                KeyState state = findStateInMemory(mutation, index);
-                // A checkpoint can move a key between two lookups, and SUPERSEDED would hold only for the later one.
-                states.putIfAbsent(key, Objects.requireNonNullElse(state, KeyState.ABSENT));
-                if (state == null) {
-                    coldKeys.add(key);
-                }
+            switch (mutation) {
+                case Mutation.Merge merge -> collectColdKeys(merge.records(), coldKeys);
+                case Mutation.Purge purge ->
+                    purge.headers().stream()
+                            .map(RecordHeader::key)
+                            .filter(key -> isCold(key.getToken()) && !isCached(key))
+                            .forEach(coldKeys::add);
+            }
+            if (coldKeys.size() > firstIndex && coldStates.isEmpty()) {
+                coldStates = new ConcurrentHashMap<>();
             }
             if (coldKeys.size() - firstIndex >= MIN_RANGE_CHECK_KEY_COUNT) {
-                clearIfAllAbsent(coldKeys.subList(firstIndex, coldKeys.size()));
+                resolveIfAllAbsent(coldKeys.subList(firstIndex, coldKeys.size()));
             }
         }
         if (!coldKeys.isEmpty()) {
-            states.putAll(readInParallel(coldKeys));
+            Map<Key, KeyState> states = coldStates;
+            ParallelReads.readEach(
+                    coldKeys,
+                    readThreads,
+                    key -> states.put(key, records.cold().getReader().readState(key)));
         }
-        return states;
     }
 
-    private @Nullable KeyState findStateInMemory(Mutation.OfRecords mutation, int index) {
-        KeyState state = records.readStateFromLog(mutation.getKey(index));
-        if (state == null) {
-            state = records.cold().getReader().getCachedState(mutation.getKey(index));
+    /**
+     * Reads the header of the stored record with the key of {@code incoming} into {@code present}. A cold record counts as
+     * absent if {@code incoming} has a record that is known to replace it.
+     *
+     * @return whether the cold store may hold side rows for the key
+     */
+    boolean readState(RecordBuffer incoming, RecordBuffer present) throws IOException {
+        long address = hot.readHeader(incoming, present);
+        if (address != HotStore.NOT_FOUND) {
+            // A checkpoint may be copying this entry, so the cold store may have the side rows of it or of its
+            // predecessors.
+            return RowCodec.needsSideRows(present)
+                    || hot.getHeaders().replacesSideRows(address)
+                    || !hot.getHeaders().isRetained(address);
         }
-        if (state == null
-                && mutation instanceof Mutation.Merge merge
-                && records.cold()
-                        .isReplacedBy(merge.records().get(index).value().version())) {
-            return KeyState.SUPERSEDED;
-        }
-        return state;
+        KeyState state = readColdState(incoming);
+        present.setHeader(state.header());
+        return state.sideRows();
     }
 
-    private static long[] collectTokens(List<Mutation.OfRecords> mutations) {
-        LongStream.Builder tokens = LongStream.builder();
-        for (Mutation.OfRecords mutation : mutations) {
-            for (int index = 0; index < mutation.getKeyCount(); index++) {
-                tokens.add(mutation.getKey(index).getToken());
+    private KeyState readColdState(RecordBuffer incoming) throws IOException {
+        // Once the group has written the key, a checkpoint can make the preloaded state outdated.
+        KeyState state = coldStates.isEmpty() ? null : coldStates.remove(incoming.toKey());
+        if (state != null) {
+            return state;
+        }
+        if (!records.mayBeCold(incoming.getToken()) || replacesColdRecord(incoming)) {
+            return KeyState.ABSENT;
+        }
+        Key key = incoming.toKey();
+        state = records.cold().getReader().getCachedState(key);
+        return state != null ? state : records.cold().getReader().readState(key);
+    }
+
+    private void collectColdKeys(PackedRecords packed, List<Key> coldKeys) {
+        if (tokens.length < packed.getCount()) {
+            tokens = new long[2 * packed.getCount()];
+        }
+        packed.copyTokens(tokens);
+        prefetcher.prefetchHeaders(tokens, packed.getCount());
+        if (!records.cold().mayHoldRecords()) {
+            return;
+        }
+        for (int index = 0, offset = 0; index < packed.getCount(); index++, offset = packed.getNextOffset(offset)) {
+            if (isCold(tokens[index])) {
+                var _ = packed.readHeader(offset, record);
+                if (!replacesColdRecord(record) && !isCached(record.toKey())) {
+                    coldKeys.add(record.toKey());
+                }
             }
         }
-        return tokens.build().toArray();
+    }
+
+    private boolean isCold(long token) {
+        return !hot.mayContain(token) && records.mayBeCold(token);
+    }
+
+    private boolean isCached(Key key) {
+        return records.cold().getReader().getCachedState(key) != null;
+    }
+
+    private boolean replacesColdRecord(RecordBuffer incoming) {
+        return !incoming.isAbsent() && records.cold().isReplacedBy(incoming.getVersion());
     }
 
     /** A streamed range arrives in key order at a node that has none of it. */
-    private void clearIfAllAbsent(List<Key> keys) throws IOException {
+    private void resolveIfAllAbsent(List<Key> keys) throws IOException {
         var range = new TokenRange(
                 Collections.min(keys).getToken(), Collections.max(keys).getToken());
         if (records.cold().isEmpty(RangeSet.of(range))) {
+            keys.forEach(key -> coldStates.put(key, KeyState.ABSENT));
             keys.clear();
-        }
-    }
-
-    private Map<Key, KeyState> readInParallel(List<Key> keys) throws IOException {
-        Map<Key, KeyState> states = new ConcurrentHashMap<>(keys.size());
-        List<CompletableFuture<Optional<IOException>>> tasks = new ArrayList<>();
-        for (int start = 0; start < keys.size(); start += KEYS_PER_TASK) {
-            int end = Math.min(keys.size(), start + KEYS_PER_TASK);
-            List<Key> share = keys.subList(start, end);
-            tasks.add(CompletableFuture.supplyAsync(
-                    () -> readStates(share, states), end < keys.size() ? readThreads : Runnable::run));
-        }
-        for (CompletableFuture<Optional<IOException>> task : tasks) {
-            Optional<IOException> failure = task.join();
-            if (failure.isPresent()) {
-                throw failure.get();
-            }
-        }
-        return states;
-    }
-
-    private Optional<IOException> readStates(List<Key> keys, Map<Key, KeyState> states) {
-        try {
-            for (Key key : keys) {
-                states.put(key, records.cold().getReader().readState(key));
-            }
-            return Optional.empty();
-        } catch (IOException e) {
-            return Optional.of(e);
         }
     }
 }

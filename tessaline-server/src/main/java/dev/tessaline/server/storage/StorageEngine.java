@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 /** An open data directory. Thread-safe. */
 public final class StorageEngine implements Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(StorageEngine.class);
-    private static final int POINT_READ_THREAD_COUNT = 8;
+    private static final int SCAN_VALUE_THREAD_COUNT = 8;
     private static final int SCAN_THREAD_COUNT = 4;
     private static final long MAINTENANCE_INTERVAL_SECONDS = 10;
     private static final long DISK_CHECK_INTERVAL_SECONDS = 1;
@@ -65,8 +65,9 @@ public final class StorageEngine implements Closeable {
                 health,
                 committer,
                 new TableLoaders(databases.records(), loadDirectory, health, committer.getCheckpointThread()),
-                new BackgroundReader("storage-read", POINT_READ_THREAD_COUNT, health),
-                new BackgroundReader("storage-scan", SCAN_THREAD_COUNT, health));
+                new PointReader(databases.records(), health),
+                new BackgroundReader("storage-scan", SCAN_THREAD_COUNT, health),
+                StorageThreads.createHelperPool("storage-scan-value", SCAN_VALUE_THREAD_COUNT));
         registerGauges(metrics, databases.records());
         var _ = maintenanceThread.scheduleWithFixedDelay(
                 this::refreshMarker, 0, MAINTENANCE_INTERVAL_SECONDS, TimeUnit.SECONDS);
@@ -139,6 +140,7 @@ public final class StorageEngine implements Closeable {
             backend.loaders().close();
             backend.pointReader().close();
             backend.scanReader().close();
+            backend.scanValueThreads().close();
             maintenanceThread.close();
             refreshMarker();
         }
@@ -172,8 +174,7 @@ public final class StorageEngine implements Closeable {
         ColdStore cold = databases.records().cold();
         long compactionBytes = cold.estimateCompactionBytes();
         // RocksDB retries a compaction that does not fit, which would fill the disk again every few seconds.
-        long pendingBytes = StorageSettings.computeCheckpointBytes(settings.getLogBytes())
-                + Math.min(compactionBytes, cold.getPendingCompactionBytes());
+        long pendingBytes = settings.getCheckpointBytes() + Math.min(compactionBytes, cold.getPendingCompactionBytes());
         directory.getSpace().refreshState(pendingBytes, compactionBytes);
         backend.committer().retryFailedDisk();
     }

@@ -24,6 +24,10 @@ final class StorageHealth {
         this.onCorruption = onCorruption;
     }
 
+    DataDirectory getDirectory() {
+        return directory;
+    }
+
     DiskSpace getSpace() {
         return directory.getSpace();
     }

@@ -11,15 +11,16 @@ import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.core.store.MetadataStore;
+import dev.tessaline.core.store.PackedRecords;
 import dev.tessaline.core.store.Page;
+import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.RecordLoader;
 import dev.tessaline.core.store.RecordStore;
 import dev.tessaline.core.store.StorageException;
-import dev.tessaline.core.store.VersionedValue;
-import dev.tessaline.server.storage.cold.Lookup;
 import dev.tessaline.server.storage.cold.ScanKind;
-import dev.tessaline.server.storage.format.KeyState;
+import dev.tessaline.server.storage.hot.ChangeReader;
+import dev.tessaline.server.storage.hot.Prefetcher;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,6 +28,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One event loop's access to storage. No method but {@link #load} blocks. Confined to that loop. */
@@ -37,12 +40,14 @@ final class StorageSession implements RecordStore, MetadataStore {
             StorageHealth health,
             Committer committer,
             TableLoaders loaders,
-            BackgroundReader pointReader,
-            BackgroundReader scanReader) {}
+            PointReader pointReader,
+            BackgroundReader scanReader,
+            ThreadPoolExecutor scanValueThreads) {}
 
     /** An estimate of the heap that a queued request and its callback hold beyond the key and value. */
     private static final int REQUEST_OVERHEAD_BYTES = 256;
 
+    private final Prefetcher prefetcher;
     private final Executor loop;
     private final Backend backend;
     private final RecordDatabase records;
@@ -51,47 +56,40 @@ final class StorageSession implements RecordStore, MetadataStore {
         this.loop = loop;
         this.backend = backend;
         this.records = backend.databases().records();
+        prefetcher = records.hot().createPrefetcher();
     }
 
     @Override
-    public void read(Key key, Callback<@Nullable VersionedValue> callback) {
-        Lookup<VersionedValue> lookup = isUsable() ? records.tryRead(key) : null;
-        if (lookup != null) {
-            callback.onSuccess(lookup.result());
-        } else {
-            backend.pointReader().<@Nullable VersionedValue>submit(loop, () -> records.read(key), callback);
-        }
+    public void prefetch(long[] tokens, int count) {
+        prefetcher.prefetchHeaders(tokens, count);
     }
 
     @Override
-    public void readHeader(Key key, Callback<@Nullable RecordHeader> callback) {
-        KeyState state = isUsable() ? records.tryReadState(key) : null;
-        if (state != null) {
-            callback.onSuccess(state.header());
-        } else {
-            backend.pointReader()
-                    .<@Nullable RecordHeader>submit(
-                            loop, () -> records.readState(key).header(), callback);
-        }
+    public boolean tryRead(RecordBuffer record, int maxValueBytes) {
+        return isUsable() && records.tryRead(record, maxValueBytes);
     }
 
     @Override
-    public void write(Key key, VersionedValue value, Completion completion) {
-        if (backend.committer().isFull()) {
-            loop.execute(() -> completion.onComplete(createQueueFullError()));
+    public void read(RecordBuffer record, int maxValueBytes, long deadlineNanos, Completion completion) {
+        record.setAbsent();
+        backend.pointReader().submit(new PointReader.Request(record, maxValueBytes, deadlineNanos, loop, completion));
+    }
+
+    @Override
+    public void write(PackedRecords values, long deadlineNanos, Completion completion) {
+        if (values.getCount() > 0 && backend.committer().isFull()) {
+            refuseWrite(completion);
         } else {
-            var record = new KeyedValue(key, value);
-            submit(new Mutation.Merge(List.of(record)), record.getSizeBytes(), completion);
+            submit(new Mutation.Merge(values), 0, deadlineNanos, completion);
         }
     }
 
     @Override
     public void writeAll(List<KeyedValue> values, Completion completion) {
         if (!values.isEmpty() && backend.committer().isFull()) {
-            // Even a refusal must wait for the session's earlier mutations.
-            writeAll(List.of(), _ -> completion.onComplete(createQueueFullError()));
+            refuseWrite(completion);
         } else {
-            submitInSlices(new Mutation.Merge(List.copyOf(values)), completion);
+            submitInSlices(values, Mutation.Merge::new, completion);
         }
     }
 
@@ -107,7 +105,11 @@ final class StorageSession implements RecordStore, MetadataStore {
 
     @Override
     public void scan(TokenRange range, @Nullable Key afterKey, int maxBytes, Callback<Page<KeyedValue>> callback) {
-        backend.scanReader().submit(loop, () -> records.scan(ScanKind.RECORDS, range, afterKey, maxBytes), callback);
+        backend.scanReader()
+                .submit(
+                        loop,
+                        () -> records.scanRecords(range, afterKey, maxBytes, backend.scanValueThreads()),
+                        callback);
     }
 
     @Override
@@ -130,12 +132,12 @@ final class StorageSession implements RecordStore, MetadataStore {
 
     @Override
     public void deleteRanges(RangeSet ranges, Completion completion) {
-        submit(new Mutation.DeleteRanges(ranges), 0, completion);
+        submit(new Mutation.DeleteRanges(ranges), completion);
     }
 
     @Override
     public void purge(List<RecordHeader> headers, Completion completion) {
-        submitInSlices(new Mutation.Purge(List.copyOf(headers)), completion);
+        submitInSlices(List.copyOf(headers), Mutation.Purge::new, completion);
     }
 
     @Override
@@ -160,7 +162,7 @@ final class StorageSession implements RecordStore, MetadataStore {
         } else {
             backend.scanReader()
                     .<@Nullable ChangePage>submit(
-                            loop, () -> records.hot().readChanges(start, ranges, maxCount), callback);
+                            loop, () -> new ChangeReader(records.hot()).readChanges(start, ranges, maxCount), callback);
         }
     }
 
@@ -185,7 +187,7 @@ final class StorageSession implements RecordStore, MetadataStore {
 
     @Override
     public void write(MetadataBatch batch, Completion onDurable) {
-        submit(new Mutation.WriteMetadata(batch), 0, onDurable);
+        submit(new Mutation.WriteMetadata(batch), onDurable);
     }
 
     private boolean isUsable() {
@@ -193,30 +195,41 @@ final class StorageSession implements RecordStore, MetadataStore {
     }
 
     /** Splits a bulk mutation, so that the writes of clients wait for one slice at most. Reports the first failure. */
-    private void submitInSlices(Mutation.OfRecords mutation, Completion completion) {
+    private <T> void submitInSlices(
+            List<T> items, Function<List<T>, Mutation.OfRecords> mutationFactory, Completion completion) {
         List<Exception> failures = new ArrayList<>();
+        int itemCount = items.size();
         int start = 0;
         do {
-            int end = Math.min(mutation.getKeyCount(), start + CommitQueue.MAX_BULK_KEY_COUNT);
-            Mutation.OfRecords slice = mutation.slice(start, end);
-            submit(slice, slice.getSizeBytes(), failure -> {
+            int end = Math.min(itemCount, start + CommitQueue.MAX_BULK_KEY_COUNT);
+            Mutation.OfRecords slice = mutationFactory.apply(items.subList(start, end));
+            submit(slice, itemCount > 1 ? slice.getKeyCount() : 0, NO_DEADLINE, failure -> {
                 if (failure != null) {
                     failures.add(failure);
                 }
-                if (end == mutation.getKeyCount()) {
+                if (end == itemCount) {
                     completion.onComplete(failures.isEmpty() ? null : failures.getFirst());
                 }
             });
             start = end;
-        } while (start < mutation.getKeyCount());
+        } while (start < itemCount);
     }
 
-    private void submit(Mutation mutation, long sizeBytes, Completion completion) {
+    private void submit(Mutation mutation, Completion completion) {
+        backend.committer().submit(new CommitQueue.Request(mutation, REQUEST_OVERHEAD_BYTES, loop, completion));
+    }
+
+    private void submit(Mutation.OfRecords mutation, int bulkKeyCount, long deadlineNanos, Completion completion) {
+        long sizeBytes = mutation.getSizeBytes() + REQUEST_OVERHEAD_BYTES;
         backend.committer()
-                .submit(new CommitQueue.Request(mutation, sizeBytes + REQUEST_OVERHEAD_BYTES, loop, completion));
+                .submit(new CommitQueue.Request(mutation, sizeBytes, bulkKeyCount, deadlineNanos, loop, completion));
     }
 
-    private static StorageException createQueueFullError() {
-        return new StorageException("the write queue is full: the disk is slower than the incoming writes");
+    /** Even a refusal must wait for the session's earlier mutations. */
+    private void refuseWrite(Completion completion) {
+        writeAll(
+                List.of(),
+                _ -> completion.onComplete(
+                        new StorageException("the write queue is full: the disk is slower than the incoming writes")));
     }
 }

@@ -27,6 +27,13 @@ final class StorageThreads {
         return pool;
     }
 
+    /** Like {@link #createPool}, but the caller runs the tasks that the queue cannot take. */
+    static ThreadPoolExecutor createHelperPool(String name, int threadCount) {
+        ThreadPoolExecutor pool = createPool(name, threadCount);
+        pool.setRejectedExecutionHandler((task, _) -> task.run());
+        return pool;
+    }
+
     static ScheduledExecutorService createScheduler(String name) {
         return Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().daemon().name(name).factory());

@@ -5,14 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.VersionedValue;
-import dev.tessaline.server.storage.cold.Lookup;
 import dev.tessaline.server.storage.cold.RocksDatabase;
 import dev.tessaline.server.storage.directory.DataDirectory;
-import dev.tessaline.server.storage.format.LogChange;
+import dev.tessaline.server.storage.log.LogReader;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +24,8 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads without locks while the log wraps every few commits. */
 class ConcurrentReadTest {
@@ -41,10 +42,14 @@ class ConcurrentReadTest {
     @TempDir
     Path directory;
 
-    @Test
-    void readersSeeNoStaleMissingOrTornValue() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readersSeeNoStaleMissingOrTornValue(boolean resizableLog) throws Exception {
         try (var store = new TestStore(directory);
                 ExecutorService readers = Executors.newCachedThreadPool()) {
+            if (resizableLog) {
+                store.activateLatestFormat();
+            }
             store.writeAll(keys.stream()
                     .map(key -> new KeyedValue(key, TestStore.createValue(0, VALUE_BYTES)))
                     .toList());
@@ -70,27 +75,20 @@ class ConcurrentReadTest {
         try (DataDirectory files = DataDirectory.open(directory)) {
             RocksDatabase.loadNativeLibrary(files.getRoot());
             try (RecordDatabase records = RecordDatabase.open(files, TestStore.SMALL)) {
-                var writer = new LogWriter(records, files.getSpace(), Runnable::run);
-                appendValue(writer, key, 0);
-                var wrapped = new AtomicBoolean();
+                var writer = new LogWriter(records, files, Runnable::run);
+                TestStore.appendRecord(writer, key, TestStore.createValue(0, 50_000));
+                RecordBuffer record = RecordBuffer.of(key, null);
+                long address = records.hot().readHeader(record, record);
 
-                Lookup<VersionedValue> lookup = records.hot().read(key, (entry, _) -> {
-                    if (!wrapped.getAndSet(true)) {
-                        IntStream.rangeClosed(1, 15).forEach(timestamp -> appendValue(writer, key, timestamp));
-                    }
-                    return new Lookup<>(entry.decodeValue());
-                });
+                for (int timestamp = 1; timestamp <= 30; timestamp++) {
+                    TestStore.appendRecord(writer, key, TestStore.createValue(timestamp, 50_000));
+                }
 
-                assertThat(lookup.result().version().timestampMicros()).isEqualTo(15);
+                try (LogReader reader = records.hot().getLog().openReader(0)) {
+                    assertThat(records.hot().loadValue(address, record, reader)).isFalse();
+                }
+                assertThat(records.read(key)).isEqualTo(TestStore.createValue(30, 50_000));
             }
-        }
-    }
-
-    private static void appendValue(LogWriter writer, Key key, int timestamp) {
-        try {
-            writer.append(List.of(new LogChange.OfKey(key, TestStore.createValue(timestamp, 100_000), true)));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 

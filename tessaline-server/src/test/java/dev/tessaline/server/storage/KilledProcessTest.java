@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -38,7 +39,20 @@ class KilledProcessTest {
     }
 
     @Test
+    @Tag("slow")
+    void losesNoAcknowledgedMutationWhileTheLogChangesItsSize() throws Exception {
+        try (var store = new TestStore(directory)) {
+            store.activateLatestFormat();
+        }
+        killAndCheckWriters();
+    }
+
+    @Test
     void losesNoAcknowledgedMutation() throws Exception {
+        killAndCheckWriters();
+    }
+
+    private void killAndCheckWriters() throws Exception {
         var model = new StoreModel(SEED);
         var random = new SplittableRandom(SEED);
         int appliedCount = 0;

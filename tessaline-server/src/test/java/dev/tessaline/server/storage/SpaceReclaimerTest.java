@@ -8,7 +8,6 @@ import dev.tessaline.core.store.ChangeCursor;
 import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.server.storage.directory.DataDirectory;
-import dev.tessaline.server.storage.format.LogChange;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -83,10 +82,10 @@ class SpaceReclaimerTest {
         }
         try (DataDirectory files = DataDirectory.open(directory);
                 RecordDatabase records = RecordDatabase.open(files, TestStore.SMALL)) {
-            var writer = new LogWriter(records, files.getSpace(), Runnable::run);
+            var writer = new LogWriter(records, files, Runnable::run);
             writer.truncate();
-            writer.append(List.of(
-                    new LogChange.OfKey(values.getLast().key(), values.getLast().value(), false)));
+            TestStore.appendRecord(
+                    writer, values.getLast().key(), values.getLast().value());
         }
         try (var store = new TestStore(directory)) {
             assertThat(store.scanAll()).containsExactlyInAnyOrderElementsOf(values);
@@ -96,7 +95,7 @@ class SpaceReclaimerTest {
     private static SpaceReclaimer createReclaimer(DataDirectory files, RecordDatabase records) {
         return new SpaceReclaimer(
                 records,
-                new LogWriter(records, files.getSpace(), Runnable::run),
+                new LogWriter(records, files, Runnable::run),
                 new StorageHealth(files, _ -> {}),
                 Runnable::run);
     }

@@ -1,17 +1,15 @@
 package dev.tessaline.server.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.server.storage.directory.DataDirectory;
-import dev.tessaline.server.storage.format.KeyState;
 import dev.tessaline.server.storage.records.Checkpoint;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.AbstractList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,37 +28,16 @@ class StateLoaderTest {
         }
         try (DataDirectory files = DataDirectory.open(directory);
                 RecordDatabase records = RecordDatabase.open(files, TestStore.SMALL)) {
-            List<Mutation.OfRecords> group = List.of(
-                    new Mutation.Merge(List.of(createRecord(1))),
-                    new Mutation.Merge(createCheckpointingList(records, createRecord(9))));
+            var loader = new StateLoader(records, Runnable::run);
+            loader.preloadStates(List.of(new Mutation.Merge(List.of(createRecord(1), createRecord(9)))));
+            new Checkpoint(records).advanceTo(Long.MAX_VALUE);
 
-            KeyState state =
-                    new StateLoader(records, Runnable::run).loadStates(group).get(KEY);
+            var present = new RecordBuffer();
+            loader.readState(RecordBuffer.of(KEY, createRecord(1).value()), present);
 
             assertThat(records.hot().getLog().getHead()).isEqualTo(records.getPosition());
-            assertThat(state).extracting(KeyState::header).isEqualTo(stored.getHeader());
+            assertThat(present.toHeader(KEY)).isEqualTo(stored.getHeader());
         }
-    }
-
-    /** The loader reads each record once to prefetch it, so the second read directly precedes the record's lookup. */
-    private static List<KeyedValue> createCheckpointingList(RecordDatabase records, KeyedValue record) {
-        return new AbstractList<>() {
-            private int readCount;
-
-            @Override
-            public KeyedValue get(int index) {
-                if (++readCount == 2) {
-                    assertThatCode(() -> new Checkpoint(records).advanceTo(Long.MAX_VALUE))
-                            .doesNotThrowAnyException();
-                }
-                return record;
-            }
-
-            @Override
-            public int size() {
-                return 1;
-            }
-        };
     }
 
     private static KeyedValue createRecord(long timestamp) {

@@ -1,168 +1,239 @@
 package dev.tessaline.server.storage;
 
+import com.sun.management.ThreadMXBean;
 import dev.tessaline.core.ring.TokenRange;
-import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.PackedRecords;
 import dev.tessaline.core.store.Page;
-import dev.tessaline.core.store.Version;
+import dev.tessaline.core.store.RecordBuffer;
+import dev.tessaline.core.store.RecordLoader;
+import dev.tessaline.core.store.RecordStore;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.storage.memory.StorageSettings;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Measures the engine alone; docs/storage.md has the command. Arguments: directory, memory in MiB, and phases, which run
- * in order: {@code load:KEYS}, {@code write:KEYS:RATE:SECONDS}, {@code read:KEYS:SECONDS}, {@code ingest:COUNT:BYTES},
- * {@code scan}, and {@code fleet:KEYS:RATE:SECONDS}, which adds to each write the reads that one of three replicas gets.
+ * Measures the engine alone; docs/storage.md has the command. Arguments: directory, memory in MiB, and phases, which run in order:
+ *
+ * <ul>
+ *   <li>{@code load:KEYS} and {@code write:KEYS:RATE:SECONDS} write keys in turn;
+ *   <li>{@code fleet:KEYS:RATE:SECONDS} adds to each write the reads that one of three replicas gets;
+ *   <li>{@code read:KEYS:SECONDS} reads uniformly, and {@code scan} reads every record;
+ *   <li>{@code stream:KEYS} loads other keys as a joining node does, and {@code overwrite:KEYS} writes each of those in a scattered order;
+ *   <li>{@code idle:SECONDS} waits, and {@code halt} ends the process without closing the engine.
+ * </ul>
  */
 final class StorageBenchmark {
-    private static final String KEY_PREFIX = System.getProperty("keyPrefix", "vehicle:");
-    private static final int VALUE_BYTES = Integer.getInteger("valueBytes", 560);
     private static final int CHUNK_BYTES = 1 << 20;
-    private static final int STREAM_COUNT = 8;
-    private static final int MAX_WRITES_IN_FLIGHT = Integer.getInteger("writesInFlight", 8192);
+    private static final int RANGE_BYTES = 64 << 20;
+    private static final int BATCH_SIZE = Math.clamp(CHUNK_BYTES / BenchmarkRecords.VALUE_BYTES, 1, 64);
+    private static final int MAX_BATCHES_IN_FLIGHT = 32;
+    private static final int MAX_READS_IN_FLIGHT = 1024;
+    private static final long SCATTERING_PRIME = 2_654_435_761L;
 
+    private final Path directory;
     private final TestStore store;
-    private final byte[] valueBytes = TestStore.createValue(0, VALUE_BYTES).value();
+    private final BenchmarkRecords records = new BenchmarkRecords();
     private final SplittableRandom random = new SplittableRandom();
-    private final LongAdder backgroundReadCount = new LongAdder();
+    private final BlockingQueue<PackedRecords> freeBatches = new ArrayBlockingQueue<>(MAX_BATCHES_IN_FLIGHT);
+    private final Semaphore readPermits = new Semaphore(MAX_READS_IN_FLIGHT);
+    private final RecordBuffer[] readBuffers =
+            Stream.generate(RecordBuffer::new).limit(BATCH_SIZE).toArray(RecordBuffer[]::new);
+    private final long[] tokens = new long[BATCH_SIZE];
+    private long diskReadCount;
     private long writeCount;
 
-    private StorageBenchmark(TestStore store) {
+    private StorageBenchmark(Path directory, TestStore store) {
+        this.directory = directory;
         this.store = store;
+        Stream.generate(PackedRecords::new).limit(MAX_BATCHES_IN_FLIGHT).forEach(freeBatches::add);
     }
 
-    public static void main(String[] arguments) throws IOException {
+    public static void main(String[] arguments) throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
-        try (var store =
-                new TestStore(Path.of(arguments[0]), new StorageSettings(Long.parseLong(arguments[1]) << 20))) {
+        Path directory = Path.of(arguments[0]);
+        try (var store = new TestStore(directory, new StorageSettings(Long.parseLong(arguments[1]) << 20))) {
             System.out.printf("open: %.2f s%n", (System.nanoTime() - startNanos) / 1e9);
-            Stream.of(arguments).skip(2).forEach(new StorageBenchmark(store)::measurePhase);
+            store.activateLatestFormat();
+            var benchmark = new StorageBenchmark(directory, store);
+            for (int index = 2; index < arguments.length; index++) {
+                benchmark.measurePhase(arguments[index]);
+            }
         }
     }
 
-    private void measurePhase(String phase) {
-        String[] fields = phase.split(":", -1);
-        int[] numbers = Stream.of(fields).skip(1).mapToInt(Integer::parseInt).toArray();
+    private void measurePhase(String phase) throws IOException, InterruptedException {
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long startNanos = System.nanoTime();
         long startCpuNanos = getCpuNanos();
-        long count = switch (fields[0]) {
-            case "load" -> writeInTurn(numbers[0], Integer.MAX_VALUE, numbers[0], false);
-            case "write", "fleet" ->
-                writeInTurn(numbers[0], numbers[1], numbers[1] * numbers[2], fields[0].equals("fleet"));
-            case "read" -> readUniformly(numbers[0], numbers[1]);
-            case "ingest" -> ingestSorted(numbers[0], numbers[1]);
-            case "scan" -> scanAll();
-            default -> throw new IllegalArgumentException("unknown phase " + phase);
-        };
+        long startAllocatedBytes = threads.getTotalThreadAllocatedBytes();
+        long startWrittenBytes = readProcessCounter("io", "write_bytes");
+        diskReadCount = 0;
+        double count = runPhase(phase.split(":", -1));
+        readPermits.acquire(MAX_READS_IN_FLIGHT);
+        readPermits.release(MAX_READS_IN_FLIGHT);
         double seconds = (System.nanoTime() - startNanos) / 1e9;
-        double cpuMicros = (getCpuNanos() - startCpuNanos) / 1e3 / count;
         System.out.printf(
-                "%s: %.1f s, %,.0f records/s, %.2f us CPU each%n", phase, seconds, count / seconds, cpuMicros);
+                "%s: %.1f s, %,.0f records/s; each %.2f us CPU, %.0f B allocated, %.3f disk reads; %d MB written, %d MB on disk, %d MB of log, %d MB resident%n",
+                phase,
+                seconds,
+                count / seconds,
+                (getCpuNanos() - startCpuNanos) / 1e3 / count,
+                (threads.getTotalThreadAllocatedBytes() - startAllocatedBytes) / count,
+                diskReadCount / count,
+                (readProcessCounter("io", "write_bytes") - startWrittenBytes) / 1_000_000,
+                TestFiles.getSizeBytes(directory) / 1_000_000,
+                Files.size(directory.resolve("records/ring.log")) / 1_000_000,
+                readProcessCounter("status", "VmHWM") * 1024 / 1_000_000);
     }
 
-    private long writeInTurn(int keyCount, int rate, int count, boolean withReads) {
-        var permits = new Semaphore(MAX_WRITES_IN_FLIGHT);
-        int[] countsByMillis = new int[1000];
-        long startNanos = System.nanoTime();
+    /** Returns the number of records. */
+    private long runPhase(String[] fields) throws InterruptedException {
+        long[] numbers = Stream.of(fields).skip(1).mapToLong(Long::parseLong).toArray();
+        Consumer<RecordBuffer> keysInTurn = record -> records.setVehicleKey(record, writeCount % numbers[0]);
+        return switch (fields[0]) {
+            case "load" -> writeRecords(numbers[0], Long.MAX_VALUE, keysInTurn, () -> {});
+            case "write" -> writeRecords(numbers[1] * numbers[2], numbers[1], keysInTurn, () -> {});
+            case "fleet" ->
+                writeRecords(numbers[1] * numbers[2], numbers[1], keysInTurn, () -> readAsReplica(numbers[0]));
+            case "overwrite" ->
+                writeRecords(
+                        numbers[0],
+                        Long.MAX_VALUE,
+                        record -> records.setSortedKey(record, writeCount * SCATTERING_PRIME % numbers[0], numbers[0]),
+                        () -> {});
+            case "read" -> readUniformly(numbers[0], numbers[1]);
+            case "stream" -> streamSorted(numbers[0]);
+            case "scan" -> scanAll();
+            case "idle" -> {
+                Thread.sleep(Duration.ofSeconds(numbers[0]));
+                yield 1;
+            }
+            case "halt" -> {
+                Runtime.getRuntime().halt(0);
+                yield 1;
+            }
+            default -> throw new IllegalArgumentException("unknown phase " + fields[0]);
+        };
+    }
 
-        for (long index = 0; index < count; index++) {
-            long dueNanos = startNanos + index * 1_000_000_000 / rate;
+    private long writeRecords(long count, long rate, Consumer<RecordBuffer> keySetter, Runnable beforeBatch)
+            throws InterruptedException {
+        int[] countsByMillis = new int[1000];
+        var record = new RecordBuffer();
+        long startNanos = System.nanoTime();
+        for (long index = 0; index < count; index += BATCH_SIZE) {
+            long dueNanos = rate == Long.MAX_VALUE ? System.nanoTime() : startNanos + index * 1_000_000_000 / rate;
             while (dueNanos - System.nanoTime() > 0) {
-                LockSupport.parkNanos(250_000);
+                LockSupport.parkNanos(500_000);
             }
-            permits.acquireUninterruptibly();
-            if (withReads && index % 3 > 0) {
-                readAsReplica(keyCount);
+            beforeBatch.run();
+            PackedRecords batch = freeBatches.take();
+            batch.clear();
+            for (long timestampMicros = System.currentTimeMillis() * 1000;
+                    batch.getCount() < Math.min(BATCH_SIZE, count - index);
+                    writeCount++) {
+                keySetter.accept(record);
+                records.addRecord(batch, record, timestampMicros);
             }
-            var value = new VersionedValue(
-                    new Version(System.currentTimeMillis() * 1000, index), valueBytes, VersionedValue.NO_EXPIRY);
-            store.session.write(createKey(writeCount++ % keyCount), value, failure -> {
+            store.session.write(batch, RecordStore.NO_DEADLINE, failure -> {
+                exitOnFailure(failure);
                 countsByMillis[(int) Math.min(999, (System.nanoTime() - dueNanos) / 1_000_000)]++;
-                release(permits, failure);
+                freeBatches.add(batch);
             });
         }
-        permits.acquireUninterruptibly(MAX_WRITES_IN_FLIGHT);
+        store.writeAll(List.of());
         Arrays.parallelPrefix(countsByMillis, Integer::sum);
         System.out.printf(
-                "(%.3f background reads per write, p99 < %d ms) ",
-                (double) backgroundReadCount.sumThenReset() / count,
+                "(p99 < %d ms) ",
                 1
                         + IntStream.of(countsByMillis)
-                                .filter(sum -> sum < count * 0.99)
+                                .filter(sum -> sum < countsByMillis[999] * 0.99)
                                 .count());
         return count;
     }
 
-    private void readAsReplica(int keyCount) {
-        store.session.readHeader(createKey(writeCount % keyCount), createCheck(header -> !header.tombstone()));
-        store.session.readHeader(chooseSkewedKey(keyCount), createCheck(header -> !header.tombstone()));
-        store.session.read(chooseSkewedKey(keyCount), createCheck(value -> Arrays.equals(value.value(), valueBytes)));
+    /** A replica coordinates a third of the keys, and answers the version queries for another third. */
+    private void readAsReplica(long keyCount) {
+        if (writeCount / BATCH_SIZE % 3 > 0) {
+            readBatch(index -> (writeCount + index) % keyCount, 0);
+            readBatch(_ -> chooseSkewedKey(keyCount, 1), 0);
+            readBatch(_ -> chooseSkewedKey(keyCount, 0), VersionedValue.MAX_VALUE_BYTES);
+        }
     }
 
-    /** Approximates a Zipf distribution of exponent 1, and scatters the ranks with a prime. */
-    private Key chooseSkewedKey(int keyCount) {
-        return createKey(((long) Math.pow(keyCount, random.nextDouble())) * 2_654_435_761L % keyCount);
+    /** Approximates a Zipf distribution of exponent 1 over every third rank, and scatters the ranks. */
+    private long chooseSkewedKey(long keyCount, int remainder) {
+        return ((long) Math.pow((double) keyCount, random.nextDouble()) / 3 * 3 + remainder)
+                * SCATTERING_PRIME
+                % keyCount;
     }
 
-    private <T> Callback<T> createCheck(Predicate<T> isCorrect) {
-        Thread caller = Thread.currentThread();
-        return Callback.of(
-                result -> {
-                    backgroundReadCount.add(Thread.currentThread().equals(caller) ? 0 : 1);
-                    if (result == null || !isCorrect.test(result)) {
-                        exitWithFailure(new IllegalStateException("a read returned " + result));
-                    }
-                },
-                StorageBenchmark::exitWithFailure);
-    }
-
-    private long readUniformly(int keyCount, int seconds) {
+    private long readUniformly(long keyCount, long seconds) {
         long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(seconds);
         long count = 0;
-        for (; count % 1024 != 0 || System.nanoTime() - deadlineNanos < 0; count++) {
-            var result = new CompletableFuture<VersionedValue>();
-            store.session.read(
-                    createKey(random.nextInt(keyCount)), Callback.of(result::complete, result::completeExceptionally));
-            if (!Arrays.equals(result.join().value(), valueBytes)) {
-                throw new IllegalStateException("a read returned the wrong value");
-            }
+        for (; System.nanoTime() - deadlineNanos < 0; count += BATCH_SIZE) {
+            readBatch(_ -> random.nextLong(keyCount), VersionedValue.MAX_VALUE_BYTES);
         }
         return count;
     }
 
-    /** Writes chunks in key order, from several interleaved streams, as a joining node receives them. */
-    private long ingestSorted(int count, int sizeBytes) {
-        var permits = new Semaphore(STREAM_COUNT);
-        VersionedValue value = TestStore.createValue(1, sizeBytes);
-        int chunkLength = Math.max(1, CHUNK_BYTES / sizeBytes);
-        int chunksPerStream = count / chunkLength / STREAM_COUNT;
-        long tokenStep = Long.divideUnsigned(-1, count) | 1;
-        for (int chunk = 0; chunk < chunksPerStream * STREAM_COUNT; chunk++) {
-            int first = (chunk % STREAM_COUNT * chunksPerStream + chunk / STREAM_COUNT) * chunkLength;
-            List<KeyedValue> records = IntStream.range(first, first + chunkLength)
-                    .mapToObj(index -> new Key(
-                            Long.MIN_VALUE + index * tokenStep, ("cold:" + index).getBytes(StandardCharsets.UTF_8)))
-                    .map(key -> new KeyedValue(key, value))
-                    .toList();
-            permits.acquireUninterruptibly();
-            store.session.writeAll(records, failure -> release(permits, failure));
+    private void readBatch(IntToLongFunction keyChooser, int maxValueBytes) {
+        for (int index = 0; index < BATCH_SIZE; index++) {
+            records.setVehicleKey(readBuffers[index], keyChooser.applyAsLong(index));
+            tokens[index] = readBuffers[index].getToken();
         }
-        permits.acquireUninterruptibly(STREAM_COUNT);
-        return (long) chunksPerStream * STREAM_COUNT * chunkLength;
+        store.session.prefetch(tokens, BATCH_SIZE);
+        for (RecordBuffer record : readBuffers) {
+            if (store.session.tryRead(record, maxValueBytes)) {
+                exitOnFailure(records.findMismatch(record, maxValueBytes));
+                continue;
+            }
+            diskReadCount++;
+            readPermits.acquireUninterruptibly();
+            RecordBuffer copy = RecordBuffer.of(record.toKey(), null);
+            store.session.read(copy, maxValueBytes, RecordStore.NO_DEADLINE, failure -> {
+                exitOnFailure(failure != null ? failure : records.findMismatch(copy, maxValueBytes));
+                readPermits.release();
+            });
+        }
+    }
+
+    private long streamSorted(long count) {
+        long chunkLength = Math.max(1, CHUNK_BYTES / BenchmarkRecords.VALUE_BYTES);
+        long rangeLength = chunkLength * (RANGE_BYTES / CHUNK_BYTES);
+        var record = new RecordBuffer();
+        var chunk = new PackedRecords();
+        for (long index = 0; index < count; ) {
+            RecordLoader loader = store.session.openLoader(TokenRange.ALL);
+            for (long rangeEnd = Math.min(count, index + rangeLength); index < rangeEnd; chunk.clear()) {
+                for (; index < rangeEnd && chunk.getCount() < chunkLength; index++) {
+                    records.setSortedKey(record, index, count);
+                    records.addRecord(chunk, record, 1);
+                }
+                TestStore.mutate(done -> loader.append(chunk.toList(), done));
+            }
+            TestStore.mutate(loader::commit);
+            loader.close();
+        }
+        return count;
     }
 
     private long scanAll() {
@@ -173,24 +244,26 @@ final class StorageBenchmark {
             Key afterKey =
                     page.items().isEmpty() ? null : page.items().getLast().key();
             page = TestStore.query(callback -> store.session.scan(TokenRange.ALL, afterKey, CHUNK_BYTES, callback));
+            for (KeyedValue item : page.items()) {
+                exitOnFailure(records.findMismatch(
+                        RecordBuffer.of(item.key(), item.value()), VersionedValue.MAX_VALUE_BYTES));
+            }
         }
         return count;
     }
 
-    private static void release(Semaphore permits, Exception failure) {
+    private static void exitOnFailure(Exception failure) {
         if (failure != null) {
-            exitWithFailure(failure);
+            System.err.println("an operation failed: " + failure);
+            Runtime.getRuntime().halt(1);
         }
-        permits.release();
     }
 
-    private static void exitWithFailure(Exception failure) {
-        System.err.println("an operation failed: " + failure);
-        Runtime.getRuntime().halt(1);
-    }
-
-    private static Key createKey(long index) {
-        return Key.of(KEY_PREFIX + (1_000_000_000 + index));
+    private static long readProcessCounter(String fileName, String counterName) throws IOException {
+        return Files.readAllLines(Path.of("/proc/self", fileName)).stream()
+                .filter(line -> line.startsWith(counterName))
+                .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+                .sum();
     }
 
     private static long getCpuNanos() {

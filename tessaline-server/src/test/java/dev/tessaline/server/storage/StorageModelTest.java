@@ -13,7 +13,6 @@ import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.store.WriteKind;
 import dev.tessaline.server.storage.directory.DataDirectory;
-import dev.tessaline.server.storage.format.LogChange;
 import dev.tessaline.server.storage.memory.StorageSettings;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
@@ -27,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -61,10 +61,24 @@ class StorageModelTest {
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("getSeeds")
     void matchesTheModel(long seed) throws IOException {
+        runSteps(seed, false);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("getSeeds")
+    @Tag("slow")
+    void matchesTheModelWhileTheLogChangesItsSize(long seed) throws IOException {
+        runSteps(seed, true);
+    }
+
+    private void runSteps(long seed, boolean resizableLog) throws IOException {
         random = new SplittableRandom(seed);
         model = new StoreModel((random.nextLong() << 1) + seed % 2);
         store = new TestStore(directory, settings);
         cursor = store.session.getChangeCursor();
+        if (resizableLog) {
+            store.activateLatestFormat();
+        }
         for (int step = 0; step < STEP_COUNT; step++) {
             switch (random.nextInt(40)) {
                 case 0 -> restart(new StorageSettings(StorageSettings.MIN_MEMORY_BYTES + random.nextInt(200_000)));
@@ -129,8 +143,7 @@ class StorageModelTest {
         VersionedValue value = TestStore.createValue(random.nextLong(1L << 40, 1L << 50), random.nextInt(16, 20_000));
         try (DataDirectory files = DataDirectory.open(directory);
                 RecordDatabase records = RecordDatabase.open(files, settings)) {
-            new LogWriter(records, files.getSpace(), Runnable::run)
-                    .append(List.of(new LogChange.OfKey(model.chooseKey(random), value, true)));
+            TestStore.appendRecord(new LogWriter(records, files, Runnable::run), model.chooseKey(random), value);
         }
         byte[] after = Files.readAllBytes(logFile);
         byte[] old = Arrays.copyOf(before, after.length);

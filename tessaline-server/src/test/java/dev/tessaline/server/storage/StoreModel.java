@@ -38,7 +38,7 @@ final class StoreModel {
 
     static void submit(RecordStore store, Mutation mutation, Completion completion) {
         switch (mutation) {
-            case Mutation.Merge merge -> store.writeAll(merge.records(), completion);
+            case Mutation.Merge merge -> store.write(merge.records(), RecordStore.NO_DEADLINE, completion);
             case Mutation.Purge purge -> store.purge(purge.headers(), completion);
             case Mutation.DeleteRanges deletion -> store.deleteRanges(deletion.ranges(), completion);
             case Mutation.WriteMetadata _ -> throw new IllegalArgumentException("the model has no metadata");
@@ -69,7 +69,7 @@ final class StoreModel {
     List<RecordHeader> apply(Mutation mutation) {
         List<RecordHeader> changes = new ArrayList<>();
         if (mutation instanceof Mutation.Merge merge) {
-            for (KeyedValue record : merge.records()) {
+            for (KeyedValue record : merge.records().toList()) {
                 VersionedValue merged = record.value().mergeInto(records.get(record.key()));
                 if (!merged.equals(records.put(record.key(), merged))) {
                     changes.add(new KeyedValue(record.key(), merged).getHeader());

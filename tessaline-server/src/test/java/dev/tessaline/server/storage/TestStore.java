@@ -2,6 +2,7 @@ package dev.tessaline.server.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Callback;
@@ -17,6 +18,7 @@ import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.core.store.MetadataStore;
 import dev.tessaline.core.store.Page;
+import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.RecordLoader;
 import dev.tessaline.core.store.RecordStore;
@@ -33,6 +35,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -61,16 +64,16 @@ final class TestStore implements Closeable {
 
     TestStore(Path directory, StorageSettings settings, Function<Path, DiskProof> proofOpener) throws IOException {
         engine = StorageEngine.open(directory, settings, proofOpener, Metrics.NONE, corruption::complete);
-        EventLoop loop = createDirectLoop();
+        EventLoop loop = createLoop(Runnable::run);
         session = engine.openSession(loop);
         metadata = engine.openMetadata(loop);
     }
 
-    static EventLoop createDirectLoop() {
+    static EventLoop createLoop(Executor executor) {
         return new EventLoop() {
             @Override
             public void execute(Runnable task) {
-                task.run();
+                executor.execute(task);
             }
 
             @Override
@@ -91,6 +94,12 @@ final class TestStore implements Closeable {
         return IntStream.range(firstIndex, firstIndex + count)
                 .mapToObj(index -> new KeyedValue(Key.of("key:" + index), createValue(index + 1, sizeBytes)))
                 .toList();
+    }
+
+    /** Appends a frame with one entry, without a merge. */
+    static void appendRecord(LogWriter writer, Key key, VersionedValue value) throws IOException {
+        RecordBuffer record = RecordBuffer.of(key, value);
+        writer.append(() -> writer.addEntry(record, record.getValueBytes(), 0, true));
     }
 
     static CompletableFuture<Object> start(Consumer<Completion> mutation) {
@@ -151,6 +160,13 @@ final class TestStore implements Closeable {
     void writeMetadata(String key, long value) {
         var batch = new MetadataBatch();
         batch.put(key, writer -> writer.writeLong(value));
+        mutate(completion -> metadata.write(batch, completion));
+    }
+
+    /** Allows the log to grow. */
+    void activateLatestFormat() {
+        var batch = new MetadataBatch();
+        batch.setFeatureLevel(FeatureLevel.LEVEL_3);
         mutate(completion -> metadata.write(batch, completion));
     }
 

@@ -11,7 +11,9 @@ import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.core.store.MetadataStore;
+import dev.tessaline.core.store.PackedRecords;
 import dev.tessaline.core.store.Page;
+import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.RecordLoader;
 import dev.tessaline.core.store.RecordStore;
@@ -73,8 +75,9 @@ public final class DiskSession implements RecordStore, MetadataStore {
     }
 
     @Override
-    public void write(Key key, VersionedValue value, Completion completion) {
-        writeAll(List.of(new KeyedValue(key, value)), completion);
+    public void write(PackedRecords records, long deadlineNanos, Completion completion) {
+        // The records are decoded at the sync, so a caller that reuses them before the completion stores wrong ones.
+        mutations.submitMutation(() -> records.toList().forEach(disk::mergeRecord), deadlineNanos, completion);
     }
 
     @Override
@@ -106,22 +109,29 @@ public final class DiskSession implements RecordStore, MetadataStore {
     }
 
     @Override
-    public void read(Key key, Callback<@Nullable VersionedValue> callback) {
-        disk.countReads(1);
-        if (random.nextDouble() < INLINE_READ_PROBABILITY) {
-            callback.onSuccess(disk.getImage().getValue(key));
-        } else {
-            this.<@Nullable VersionedValue>readLater(() -> disk.getImage().getValue(key), callback);
+    public void prefetch(long[] tokens, int count) {}
+
+    @Override
+    public boolean tryRead(RecordBuffer record, int maxValueBytes) {
+        if (random.nextDouble() >= INLINE_READ_PROBABILITY) {
+            record.setAbsent();
+            return false;
         }
+        readRecord(record, maxValueBytes);
+        return true;
     }
 
     @Override
-    public void readHeader(Key key, Callback<@Nullable RecordHeader> callback) {
-        read(
-                key,
-                Callback.<@Nullable VersionedValue>of(
-                        value -> callback.onSuccess(value == null ? null : new KeyedValue(key, value).getHeader()),
-                        callback::onFailure));
+    public void read(RecordBuffer record, int maxValueBytes, long deadlineNanos, Completion completion) {
+        this.<@Nullable StorageException>readLater(
+                () -> {
+                    if (mutations.hasPassed(deadlineNanos)) {
+                        return StorageException.createDeadlineError();
+                    }
+                    readRecord(record, maxValueBytes);
+                    return null;
+                },
+                Callback.<@Nullable StorageException>of(completion::onComplete, completion::onComplete));
     }
 
     @Override
@@ -174,6 +184,14 @@ public final class DiskSession implements RecordStore, MetadataStore {
 
     void removeLoadingRange(TokenRange range) {
         loadingRanges = loadingRanges.subtract(RangeSet.of(range));
+    }
+
+    private void readRecord(RecordBuffer record, int maxValueBytes) {
+        disk.countReads(1);
+        record.setRecord(disk.getImage().getValue(record.toKey()), maxValueBytes);
+        if (maxValueBytes == 0) {
+            record.setHeader(record.toHeader());
+        }
     }
 
     private void checkNotLoading(RangeSet ranges) {

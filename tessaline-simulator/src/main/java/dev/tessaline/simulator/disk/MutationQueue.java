@@ -2,10 +2,12 @@ package dev.tessaline.simulator.disk;
 
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.EventLoop;
+import dev.tessaline.core.store.RecordStore;
 import dev.tessaline.core.store.StorageException;
 import dev.tessaline.simulator.time.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** The unsynced mutations of one session. Each sync commits those that were submitted before it started. */
@@ -15,22 +17,40 @@ final class MutationQueue {
     private final SimulatedDisk disk;
     private final Scheduler scheduler;
     private final EventLoop loop;
+    private final LongSupplier nanoClock;
     private final RandomGenerator random;
     private final Queue<Mutation> unsynced = new ArrayDeque<>();
     private boolean closed;
 
-    private record Mutation(Runnable effect, Completion completion) {}
+    private record Mutation(Runnable effect, long deadlineNanos, Completion completion) {
+        Mutation expire() {
+            return new Mutation(
+                    () -> {},
+                    RecordStore.NO_DEADLINE,
+                    _ -> completion.onComplete(StorageException.createDeadlineError()));
+        }
+    }
 
-    MutationQueue(SimulatedDisk disk, Scheduler scheduler, EventLoop loop, RandomGenerator random) {
+    MutationQueue(
+            SimulatedDisk disk, Scheduler scheduler, EventLoop loop, LongSupplier nanoClock, RandomGenerator random) {
         this.disk = disk;
         this.scheduler = scheduler;
         this.loop = loop;
+        this.nanoClock = nanoClock;
         this.random = random;
     }
 
+    boolean hasPassed(long deadlineNanos) {
+        return RecordStore.hasPassed(deadlineNanos, nanoClock.getAsLong());
+    }
+
     void submitMutation(Runnable effect, Completion completion) {
+        submitMutation(effect, RecordStore.NO_DEADLINE, completion);
+    }
+
+    void submitMutation(Runnable effect, long deadlineNanos, Completion completion) {
         if (!closed) {
-            unsynced.add(new Mutation(effect, completion));
+            unsynced.add(new Mutation(effect, deadlineNanos, completion));
             if (unsynced.size() == 1) {
                 startSync();
             }
@@ -58,6 +78,10 @@ final class MutationQueue {
 
     private void startSync() {
         int mutationCount = unsynced.size();
+        for (int index = 0; index < mutationCount; index++) {
+            Mutation mutation = unsynced.remove();
+            unsynced.add(hasPassed(mutation.deadlineNanos) ? mutation.expire() : mutation);
+        }
         scheduler.schedule(disk.drawLatency(), () -> finishSync(mutationCount));
     }
 

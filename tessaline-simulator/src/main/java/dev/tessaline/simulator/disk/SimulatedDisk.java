@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +51,7 @@ public final class SimulatedDisk {
     }
 
     /** Opens the stores of one event loop. The first session after a crash starts a change log epoch. */
-    public DiskSession openSession(VirtualEventLoop loop) {
+    public DiskSession openSession(VirtualEventLoop loop, LongSupplier nanoClock) {
         if (sessions.isEmpty()) {
             if (freshness == DiskFreshness.PROVED
                     && scheduler.getTime().minus(proofRenewalTime).compareTo(DiskFreshness.PROOF_LIFETIME) > 0) {
@@ -58,7 +59,7 @@ public final class SimulatedDisk {
             }
             image.getChangeLog().startEpoch(random.nextLong());
         }
-        sessions.add(new DiskSession(this, loop, new MutationQueue(this, scheduler, loop, random), random));
+        sessions.add(new DiskSession(this, loop, new MutationQueue(this, scheduler, loop, nanoClock, random), random));
         return sessions.getLast();
     }
 

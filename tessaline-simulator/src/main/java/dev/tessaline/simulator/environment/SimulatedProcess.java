@@ -41,7 +41,7 @@ public final class SimulatedProcess implements Clock, EventLog {
                 new Environment(eventLoop, this, simulation.createRandom(), this, host.getMetrics()),
                 new SimulatedTransport(simulation.getNetwork(), this, loopIndex),
                 new MessageDispatcher(localProcess),
-                host.getDisk().openSession(eventLoop));
+                host.getDisk().openSession(eventLoop, this::getTimeNanos));
     }
 
     public SimulatedHost getHost() {

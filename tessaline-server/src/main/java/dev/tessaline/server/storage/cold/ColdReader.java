@@ -2,10 +2,12 @@ package dev.tessaline.server.storage.cold;
 
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.storage.format.KeyState;
 import dev.tessaline.server.storage.format.RowCodec;
 import java.io.IOException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Holder;
 
@@ -24,50 +26,39 @@ public final class ColdReader {
         return cache.getState(key);
     }
 
-    /** Reads a record if that needs no disk access, and otherwise returns null. */
-    public @Nullable Lookup<VersionedValue> tryRead(Key key) {
-        VersionedValue cached = cache.getValue(key);
-        if (cached != null) {
-            return new Lookup<>(cached);
+    /** Implements {@link RecordStore#tryRead} for a key that is not in the log. */
+    public boolean tryRead(RecordBuffer record, int maxValueBytes) {
+        Key key = record.toKey();
+        VersionedValue value = maxValueBytes == 0 ? null : cache.getValue(key);
+        if (value != null) {
+            record.setRecord(value, maxValueBytes);
+            return true;
+        }
+        long generation = cache.getGeneration();
+        KeyState state = cache.getState(key);
+        if (state != null) {
+            record.setHeader(state.header());
+            return maxValueBytes == 0 || !record.hasValue();
         }
         // The block cache holds few rows, so RocksDB is asked mainly in the hope that its filters exclude the key.
-        long generation = cache.getGeneration();
-        Lookup<byte[]> lookup = cache.getState(key) == null ? tryReadRow(key) : null;
-        if (lookup == null) {
-            return null;
-        }
-        byte[] row = lookup.result();
-        if (row == null) {
-            return new Lookup<>(null);
-        }
-        return RowCodec.hasSeparateValue(row)
-                ? null
-                : new Lookup<VersionedValue>(offerValue(key, RowCodec.decodeValue(key, row), generation));
-    }
-
-    /** Reads the state of a key if that needs no disk access, and otherwise returns null. */
-    public @Nullable KeyState tryReadState(Key key) {
-        KeyState cached = cache.getState(key);
-        if (cached != null) {
-            return cached;
-        }
-        long generation = cache.getGeneration();
         Lookup<byte[]> lookup = tryReadRow(key);
-        return lookup == null ? null : offerState(RowCodec.decodeState(key, lookup.result()), generation);
+        return lookup != null && tryDecodeRow(key, lookup.result(), record, maxValueBytes, generation);
     }
 
-    public @Nullable VersionedValue read(Key key) throws IOException {
+    /** Like {@link #tryRead}, but waits for the disk. */
+    public void read(RecordBuffer record, int maxValueBytes) throws IOException {
+        Key key = record.toKey();
         long generation = cache.getGeneration();
-        VersionedValue value = database.<@Nullable VersionedValue>read((rocks, families) -> {
-            byte[] row = rocks.get(RowCodec.encodeKey(key));
-            if (row == null || !RowCodec.hasSeparateValue(row)) {
-                return row == null ? null : RowCodec.decodeValue(key, row);
-            }
-            try (var snapshot = new ColdSnapshot(rocks, families)) {
-                return snapshot.read(key);
+        database.run((rocks, families) -> {
+            if (!tryDecodeRow(key, rocks.get(RowCodec.encodeKey(key)), record, maxValueBytes, generation)) {
+                try (var snapshot = new ColdSnapshot(rocks, families)) {
+                    snapshot.read(record, maxValueBytes);
+                }
+                if (record.isValueLoaded()) {
+                    offerValue(key, Objects.requireNonNull(record.toRecord()), generation);
+                }
             }
         });
-        return offerValue(key, value, generation);
     }
 
     public KeyState readState(Key key) throws IOException {
@@ -81,12 +72,26 @@ public final class ColdReader {
         return state;
     }
 
-    private @Nullable VersionedValue offerValue(Key key, @Nullable VersionedValue value, long generation) {
-        if (value != null) {
-            var state = new KeyState(new KeyedValue(key, value).getHeader(), RowCodec.needsSideRows(value));
-            cache.offer(state, value, generation);
+    private void offerValue(Key key, VersionedValue value, long generation) {
+        var state = new KeyState(new KeyedValue(key, value).getHeader(), RowCodec.needsSideRows(value));
+        cache.offer(state, value, generation);
+    }
+
+    /** Returns false if the read also needs the separate value of {@code row}, or its length. */
+    private boolean tryDecodeRow(
+            Key key, byte @Nullable [] row, RecordBuffer record, int maxValueBytes, long generation) {
+        if (row == null || maxValueBytes == 0) {
+            record.setHeader(
+                    offerState(RowCodec.decodeState(key, row), generation).header());
+            return true;
         }
-        return value;
+        if (RowCodec.hasSeparateValue(row)) {
+            return false;
+        }
+        VersionedValue value = RowCodec.decodeValue(key, row);
+        offerValue(key, value, generation);
+        record.setRecord(value, maxValueBytes);
+        return true;
     }
 
     private @Nullable Lookup<byte[]> tryReadRow(Key key) {

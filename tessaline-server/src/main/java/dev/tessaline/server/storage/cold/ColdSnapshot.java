@@ -4,11 +4,14 @@ import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.Page;
+import dev.tessaline.core.store.RecordBuffer;
+import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.storage.format.ColdFamily;
 import dev.tessaline.server.storage.format.RowCodec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ReadOptions;
@@ -48,14 +51,27 @@ public final class ColdSnapshot implements AutoCloseable {
         options = new ReadOptions().setSnapshot(snapshot).setFillCache(false);
     }
 
-    @Nullable
-    VersionedValue read(Key key) throws RocksDBException {
-        byte[] row = rocks.get(options, RowCodec.encodeKey(key));
+    /** Reads the record of the key in {@code record}. A value above {@code maxValueBytes} never enters the heap. */
+    void read(RecordBuffer record, int maxValueBytes) throws RocksDBException {
+        Key key = record.toKey();
+        byte[] rowKey = RowCodec.encodeKey(key);
+        byte[] row = rocks.get(options, rowKey);
         if (row == null || !RowCodec.hasSeparateValue(row)) {
-            return row == null ? null : RowCodec.decodeValue(key, row);
+            record.setRecord(row == null ? null : RowCodec.decodeValue(key, row), maxValueBytes);
+            return;
         }
-        return decodeLargeValue(
-                key, rocks.get(ColdFamily.LARGE_VALUES.getHandle(families), options, RowCodec.encodeKey(key)));
+        ColumnFamilyHandle family = ColdFamily.LARGE_VALUES.getHandle(families);
+        OptionalInt storedLength = RowCodec.decodeSeparateLength(row);
+        int length = storedLength.isPresent() || maxValueBytes >= VersionedValue.MAX_VALUE_BYTES
+                ? storedLength.orElse(0)
+                : rocks.get(family, options, rowKey, new byte[0]) - RowCodec.HEADER_BYTES;
+        if (length > maxValueBytes) {
+            RecordHeader header = RowCodec.decodeHeader(key, row);
+            record.setHeader(
+                    header.version().timestampMicros(), header.version().writeId(), header.expiresAtMillis(), length);
+        } else {
+            record.setRecord(decodeLargeValue(key, rocks.get(family, options, rowKey)));
+        }
     }
 
     /** Decodes the side row of a record whose value is large. */

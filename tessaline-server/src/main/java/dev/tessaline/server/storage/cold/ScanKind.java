@@ -2,9 +2,9 @@ package dev.tessaline.server.storage.cold;
 
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.server.storage.format.ColdFamily;
-import dev.tessaline.server.storage.format.LogEntry;
 import dev.tessaline.server.storage.format.RowCodec;
 import java.util.Objects;
 import java.util.function.Function;
@@ -23,7 +23,7 @@ public record ScanKind<T>(
     @FunctionalInterface
     public interface EntryDecoder<T> {
         @Nullable
-        T decode(LogEntry entry, Key key);
+        T decode(RecordBuffer record, Key key);
     }
 
     /** Decodes a row of the cold store. */
@@ -34,7 +34,7 @@ public record ScanKind<T>(
 
     public static final ScanKind<KeyedValue> RECORDS = new ScanKind<KeyedValue>(
             ColdFamily.RECORDS,
-            (entry, key) -> entry.isRecord() ? new KeyedValue(key, Objects.requireNonNull(entry.decodeValue())) : null,
+            (record, key) -> record.isAbsent() ? null : new KeyedValue(key, Objects.requireNonNull(record.toRecord())),
             (cursor, key, row, rowLength) -> new KeyedValue(
                     key,
                     RowCodec.hasSeparateValue(row)
@@ -42,7 +42,7 @@ public record ScanKind<T>(
                             : RowCodec.decodeValue(key, row, rowLength)),
             KeyedValue::key,
             KeyedValue::getSizeBytes);
-    public static final ScanKind<RecordHeader> HEADERS = createHeaderKind(ColdFamily.RECORDS, LogEntry::decodeHeader);
+    public static final ScanKind<RecordHeader> HEADERS = createHeaderKind(ColdFamily.RECORDS, RecordBuffer::toHeader);
     public static final ScanKind<RecordHeader> KEYS = new ScanKind<RecordHeader>(
             HEADERS.family,
             HEADERS.entryDecoder,
@@ -51,11 +51,16 @@ public record ScanKind<T>(
             header -> header.key().getScanWeight());
 
     public static final ScanKind<RecordHeader> PURGE_CANDIDATES = createHeaderKind(
-            ColdFamily.PURGE_CANDIDATES, (entry, key) -> entry.isPurgeCandidate() ? entry.decodeHeader(key) : null);
+            ColdFamily.PURGE_CANDIDATES,
+            (record, key) -> RowCodec.isPurgeCandidate(record) ? record.toHeader(key) : null);
 
     /** For the cold store only. */
     static final ScanKind<RecordHeader> LARGE_HEADERS =
-            createHeaderKind(ColdFamily.LARGE_VALUES, LogEntry::decodeHeader);
+            createHeaderKind(ColdFamily.LARGE_VALUES, RecordBuffer::toHeader);
+
+    public boolean needsValues() {
+        return equals(RECORDS);
+    }
 
     public boolean isPurgeCandidatesOnly() {
         return family == ColdFamily.PURGE_CANDIDATES;

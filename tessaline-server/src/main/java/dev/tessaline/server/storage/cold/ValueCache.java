@@ -4,11 +4,13 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 
 import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.VersionedValue;
-import dev.tessaline.server.storage.format.LogChange;
 import dev.tessaline.server.storage.format.LogEntry;
 import dev.tessaline.server.storage.memory.TokenHash;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,19 +51,26 @@ final class ValueCache {
         if (cell == NOT_FOUND) {
             return null;
         }
-        VersionedValue value = readEntry(cell).decodeValue();
+        long offset = getEntryOffset(cell);
+        var record = new RecordBuffer();
+        LogEntry.readHeader(ring, offset, record);
+        if (record.hasValue()) {
+            record.shareValue(
+                    ring.asSlice(offset + LogEntry.KEY_OFFSET + key.getBytes().length, record.getValueLength())
+                            .toArray(ValueLayout.JAVA_BYTE));
+        }
+        VersionedValue value = Objects.requireNonNull(record.toRecord());
         if (tail - getPosition(cell) > ringBytes / 2) {
-            append(cell, new LogChange.OfKey(key, value, false));
+            append(cell, key, value);
         }
         return value;
     }
 
     void offer(Key key, VersionedValue value) {
-        var change = new LogChange.OfKey(key, value, false);
-        if (LogEntry.computeSizeBytes(change) <= ringBytes / MAX_ENTRY_DIVISOR
+        if (LogEntry.computeSizeBytes(key.getBytes().length, value.getValueLength()) <= ringBytes / MAX_ENTRY_DIVISOR
                 && recordMiss(key)
                 && findCell(key) == NOT_FOUND) {
-            append(findOldestCell(key), change);
+            append(findOldestCell(key), key, value);
         }
     }
 
@@ -94,18 +103,15 @@ final class ValueCache {
         return false;
     }
 
-    private void append(long cell, LogChange.OfKey change) {
-        int sizeBytes = LogEntry.computeSizeBytes(change);
+    private void append(long cell, Key key, VersionedValue value) {
+        int sizeBytes = LogEntry.computeSizeBytes(key.getBytes().length, value.getValueLength());
         long remainingBytes = ringBytes - tail % ringBytes;
         if (sizeBytes > remainingBytes) {
             tail += remainingBytes;
         }
-        LogEntry.write(ring, tail % ringBytes, change);
-        index.set(
-                JAVA_LONG,
-                cell,
-                (tail << TokenHash.TAG_BIT_COUNT)
-                        + TokenHash.getTag(change.key().getToken()));
+        RecordBuffer record = RecordBuffer.of(key, value);
+        LogEntry.write(ring, tail % ringBytes, record, record.getValueBytes(), 0, false);
+        index.set(JAVA_LONG, cell, (tail << TokenHash.TAG_BIT_COUNT) + TokenHash.getTag(key.getToken()));
         tail += sizeBytes;
         if (tail > MAX_POSITION) {
             index.fill((byte) 0);
@@ -118,7 +124,7 @@ final class ValueCache {
         for (long cell = bucket; cell < bucket + MISSES_OFFSET; cell += Long.BYTES) {
             if ((index.get(JAVA_LONG, cell) & TokenHash.TAG_MASK) == TokenHash.getTag(key.getToken())
                     && getPosition(cell) >= tail - ringBytes
-                    && readEntry(cell).hasKey(key)) {
+                    && LogEntry.hasKey(ring, getEntryOffset(cell), key.getBytes(), key.getBytes().length)) {
                 return cell;
             }
         }
@@ -134,8 +140,8 @@ final class ValueCache {
         return oldest;
     }
 
-    private LogEntry readEntry(long cell) {
-        return LogEntry.read(ring, getPosition(cell) % ringBytes);
+    private long getEntryOffset(long cell) {
+        return getPosition(cell) % ringBytes;
     }
 
     private long getPosition(long cell) {

@@ -27,6 +27,7 @@ public final class DataDirectory implements Closeable {
     private final Path root;
     private final FileChannel lockChannel;
     private final DiskSpace space;
+    private volatile int formatIndex;
 
     private DataDirectory(Path root, FileChannel lockChannel) {
         this.root = root;
@@ -93,9 +94,15 @@ public final class DataDirectory implements Closeable {
 
     /** Marks the directory as of the format of {@code level} or a later one. It must precede any write in that format. */
     public void upgradeFormat(FeatureLevel level) throws IOException {
-        if (FORMATS.indexOf(readFormat()) < level.getNumber()) {
+        if (formatIndex < level.getNumber()) {
             writeFormat(level);
+            formatIndex = level.getNumber();
         }
+    }
+
+    /** Returns whether the format allows the frames of the log to state different capacities. */
+    public boolean hasResizableLog() {
+        return formatIndex >= FeatureLevel.LEVEL_3.getNumber();
     }
 
     /** Returns an empty directory for table files that are being written. */
@@ -162,6 +169,7 @@ public final class DataDirectory implements Closeable {
             throw new IOException("%s names the format '%s', but this version reads '%s'; run the version that wrote it"
                     .formatted(file, format, FORMATS.getLast()));
         }
+        formatIndex = FORMATS.indexOf(format);
     }
 
     private String readFormat() throws IOException {

@@ -45,6 +45,7 @@ public final class DiskSpace {
     private final SpaceReserve reserve;
     private volatile boolean full;
     private volatile long measuredFreeBytes = Long.MAX_VALUE;
+    private volatile boolean ample;
 
     /** What the reserve has given up since the disk became full, which does not count as free. */
     private long releasedBytes;
@@ -61,6 +62,11 @@ public final class DiskSpace {
     /** Returns the free space at the last {@link #refreshState}. */
     public long getFreeBytes() {
         return measuredFreeBytes;
+    }
+
+    /** Returns whether so much space was free at the last measurement that the log may grow. */
+    public boolean isAmple() {
+        return ample && !full;
     }
 
     public void checkNotFull() throws DiskFullException {
@@ -107,6 +113,7 @@ public final class DiskSpace {
     public synchronized void refreshState(long pendingBytes, long compactionBytes) {
         long freeBytes = readFreeBytes();
         measuredFreeBytes = freeBytes;
+        ample = freeBytes > AMPLE_FREE_BYTES + 2 * compactionBytes;
         if (freeBytes < MIN_FREE_BYTES) {
             markFull();
         }
@@ -131,9 +138,7 @@ public final class DiskSpace {
 
     private void resizeReserve(long freeBytes, long compactionBytes) throws IOException {
         long sizeBytes = reserve.getSizeBytes();
-        long targetBytes = freeBytes > AMPLE_FREE_BYTES + 2 * compactionBytes
-                ? SMALL_RESERVE_BYTES
-                : Math.max(MIN_LARGE_RESERVE_BYTES, compactionBytes);
+        long targetBytes = ample ? SMALL_RESERVE_BYTES : Math.max(MIN_LARGE_RESERVE_BYTES, compactionBytes);
         if (sizeBytes > 2 * targetBytes) {
             reserve.release(sizeBytes - targetBytes);
         } else {

@@ -12,7 +12,4 @@ import org.jspecify.annotations.Nullable;
 public record KeyState(@Nullable RecordHeader header, boolean sideRows) {
     /** A {@code TableLoad} may yet add side rows for the key. */
     public static final KeyState ABSENT = new KeyState(null, true);
-
-    /** Stands in for a cold record, if any, that was not read because the write is known to supersede it. */
-    public static final KeyState SUPERSEDED = new KeyState(null, true);
 }

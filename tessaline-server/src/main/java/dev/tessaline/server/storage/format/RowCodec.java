@@ -2,11 +2,13 @@ package dev.tessaline.server.storage.format;
 
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -17,9 +19,11 @@ import org.rocksdb.RocksDBException;
  * key:   token with its sign bit inverted (8) | key bytes
  * value: flags (1) | timestampMicros (8) | writeId (8) | expiresAtMillis (8) | value bytes
  * </pre>
+ *
+ * If the value is separate, the row may have its length (4) instead, which earlier releases ignore.
  */
 public final class RowCodec {
-    private static final int HEADER_BYTES = 25;
+    public static final int HEADER_BYTES = 25;
     private static final byte TOMBSTONE_FLAG = 1;
     private static final byte LARGE_FLAG = 2;
     private static final int MIN_LARGE_VALUE_BYTES = 4096;
@@ -38,7 +42,11 @@ public final class RowCodec {
 
     public static void encodeRows(VersionedValue value, RowConsumer consumer) throws RocksDBException {
         if (isLarge(value.getValueLength())) {
-            consumer.acceptRow(ColdFamily.RECORDS, encodeHeader(value));
+            consumer.acceptRow(
+                    ColdFamily.RECORDS,
+                    encodeHeader(value, Integer.BYTES)
+                            .putInt(value.getValueLength())
+                            .array());
             consumer.acceptRow(ColdFamily.LARGE_VALUES, encodeValue(value));
         } else {
             consumer.acceptRow(ColdFamily.RECORDS, encodeValue(value));
@@ -56,6 +64,14 @@ public final class RowCodec {
         return tombstone || expiresAtMillis != VersionedValue.NO_EXPIRY;
     }
 
+    public static boolean isPurgeCandidate(RecordBuffer record) {
+        return isPurgeCandidate(record.isTombstone(), record.getExpiresAtMillis());
+    }
+
+    public static boolean needsSideRows(RecordBuffer record) {
+        return isLarge(record.getValueLength()) || isPurgeCandidate(record);
+    }
+
     public static boolean needsSideRows(VersionedValue value) {
         return isLarge(value.getValueLength()) || isPurgeCandidate(value.isTombstone(), value.expiresAtMillis());
     }
@@ -63,6 +79,13 @@ public final class RowCodec {
     /** Returns whether the value of a record's row is in {@link ColdFamily#LARGE_VALUES}. */
     public static boolean hasSeparateValue(byte[] row) {
         return (row[0] & LARGE_FLAG) != 0;
+    }
+
+    /** Returns the length of the separate value of {@code row}, unless a release before 0.5.0 wrote that row. */
+    public static OptionalInt decodeSeparateLength(byte[] row) {
+        return row.length > HEADER_BYTES
+                ? OptionalInt.of(ByteBuffer.wrap(row).getInt(HEADER_BYTES))
+                : OptionalInt.empty();
     }
 
     public static KeyState decodeState(Key key, byte @Nullable [] row) {

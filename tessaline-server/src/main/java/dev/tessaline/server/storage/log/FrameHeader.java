@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * @param salt a random number that all frames of a log share, so that no stored value can pass for a frame
- * @param capacityBytes the size of the ring
+ * @param capacityBytes the size of the lap, unless a later frame of it states another
  */
 public record FrameHeader(long position, long salt, long capacityBytes, int payloadBytes, int payloadChecksum) {
     public static final int BYTES = 32;
@@ -60,6 +60,10 @@ public record FrameHeader(long position, long salt, long capacityBytes, int payl
 
     public long getPayloadEnd() {
         return position + BYTES + payloadBytes;
+    }
+
+    boolean hasPayload(MemorySegment payload) {
+        return payloadChecksum == computeChecksum(payload, 0, payloadBytes);
     }
 
     void write(MemorySegment memory, long offset) {

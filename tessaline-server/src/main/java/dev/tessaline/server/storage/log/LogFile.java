@@ -6,18 +6,14 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.tessaline.server.storage.directory.DurableFiles;
 import dev.tessaline.server.storage.directory.ResourceScope;
-import dev.tessaline.server.storage.memory.NativeMemory;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,10 +25,7 @@ public final class LogFile implements Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(LogFile.class);
 
     /** A sync that grows the file also commits the file system's journal, so the file grows in steps of many writes. */
-    private static final long GROWTH_BYTES = 256L << 10;
-
-    /** A longer read would hold up the syncs of other processes on the same disk. */
-    private static final long READ_CHUNK_BYTES = NativeMemory.HUGE_PAGE_BYTES;
+    static final long GROWTH_BYTES = 256L << 10;
 
     private final Path path;
     private final FileChannel channel;
@@ -71,28 +64,30 @@ public final class LogFile implements Closeable {
         return sizeBytes;
     }
 
-    /** Reads the start of the file, as far as it fits, into {@code memory}. */
-    void readInto(MemorySegment memory) throws IOException {
-        long end = Math.min(sizeBytes, memory.byteSize());
+    /** Fills {@code blocks} from the aligned {@code offset}, with zeros after the end of the file. For any thread. */
+    void readInto(MemorySegment blocks, long offset) throws IOException {
+        ByteBuffer buffer = blocks.asByteBuffer();
         try {
-            IntStream.range(0, (int) Math.ceilDiv(end, READ_CHUNK_BYTES))
-                    .parallel()
-                    .forEach(index ->
-                            read(memory, index * READ_CHUNK_BYTES, Math.min(end, (index + 1) * READ_CHUNK_BYTES)));
-        } catch (UncheckedIOException e) {
+            boolean ended = false;
+            while (buffer.hasRemaining() && !ended) {
+                ended = channel.read(buffer, offset + buffer.position()) < 0
+                        || (directIo && buffer.position() % BLOCK_BYTES != 0);
+            }
+        } catch (IOException e) {
             throw new IOException("cannot read %s: %s".formatted(path, e.getMessage()), e);
         }
+        blocks.asSlice(buffer.position()).fill((byte) 0);
     }
 
-    /** Durably writes at least the bytes from {@code start} to {@code end} of {@code memory}, at the same offsets. */
-    void write(MemorySegment memory, long start, long end) throws IOException {
-        long alignedStart = start & -BLOCK_BYTES;
-        long alignedEnd = Math.min(alignUp(end, end > sizeBytes ? GROWTH_BYTES : BLOCK_BYTES), memory.byteSize());
-        ByteBuffer buffer =
-                memory.asSlice(alignedStart, alignedEnd - alignedStart).asByteBuffer();
+    /** Durably writes the first {@code length} bytes of {@code blocks} at the aligned {@code offset}, and zeros up to at most {@code maxEnd}. */
+    void write(MemorySegment blocks, long length, long offset, long maxEnd) throws IOException {
+        long end = offset + length;
+        long alignedEnd = Math.min(alignUp(end, end > sizeBytes ? GROWTH_BYTES : BLOCK_BYTES), maxEnd);
+        blocks.asSlice(length, alignedEnd - end).fill((byte) 0);
+        ByteBuffer buffer = blocks.asSlice(0, alignedEnd - offset).asByteBuffer();
         try {
             while (buffer.hasRemaining()) {
-                channel.write(buffer, alignedStart + buffer.position());
+                channel.write(buffer, offset + buffer.position());
             }
         } catch (IOException e) {
             throw new IOException("cannot write %s: %s".formatted(path, e.getMessage()), e);
@@ -100,47 +95,14 @@ public final class LogFile implements Closeable {
         sizeBytes = Math.max(sizeBytes, alignedEnd);
     }
 
-    /** Returns whether the file has the bytes from {@code start} to {@code end} of {@code memory}. For any thread. */
-    boolean matches(MemorySegment memory, long start, long end) throws IOException {
-        long alignedStart = start & -BLOCK_BYTES;
-        try (Arena arena = Arena.ofConfined()) {
-            MemorySegment stored = arena.allocate(alignUp(end, BLOCK_BYTES) - alignedStart, BLOCK_BYTES);
-            return tryRead(stored.asByteBuffer(), alignedStart, end)
-                    && MemorySegment.mismatch(memory, start, end, stored, start - alignedStart, end - alignedStart) < 0;
-        }
-    }
-
-    void truncate() throws IOException {
-        sizeBytes = 0;
-        channel.truncate(0);
+    void truncate(long newSizeBytes) throws IOException {
+        sizeBytes = newSizeBytes;
+        channel.truncate(newSizeBytes);
     }
 
     @Override
     public void close() throws IOException {
         channel.close();
-    }
-
-    private void read(MemorySegment memory, long start, long end) {
-        NativeMemory.populatePage(memory, start);
-        ByteBuffer buffer =
-                memory.asSlice(start, alignUp(end, BLOCK_BYTES) - start).asByteBuffer();
-        try {
-            if (!tryRead(buffer, start, end)) {
-                throw new IOException("the file ends before offset " + end);
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    /** Returns false if the file ends before {@code end}. */
-    private boolean tryRead(ByteBuffer buffer, long start, long end) throws IOException {
-        while (buffer.position() < end - start) {
-            if (channel.read(buffer, start + buffer.position()) < 0) {
-                return false;
-            }
-        }
-        return true;
     }
 
     private static @Nullable FileChannel tryOpenDirectChannel(Path path) throws IOException {

@@ -1,48 +1,57 @@
 package dev.tessaline.server.storage.log;
 
-import dev.tessaline.server.storage.memory.NativeMemory;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
- * What all frames of a {@link RingLog} share.
+ * Maps the positions of the two latest laps of a {@link RingLog} to offsets in its file.
  *
- * @param origin a position at offset 0
+ * @param origin the position at offset 0 in the present lap
+ * @param previousOrigin the position at offset 0 in the lap before
+ * @param capacityBytes the size of the present lap
  */
-record RingLayout(long origin, long salt, long capacityBytes) {
-    /** Returns the layout of {@code file}, or nothing if it has no frame from the position {@code head} on. */
-    static Optional<RingLayout> read(LogFile file, long head) throws IOException {
-        try (Arena arena = Arena.ofShared()) {
-            MemorySegment block = arena.allocate(LogFile.BLOCK_BYTES, LogFile.BLOCK_BYTES);
-            file.readInto(block);
-            FrameHeader first = FrameHeader.read(block, 0);
-            return first != null ? Optional.of(of(first, 0)) : searchFile(file, head, arena);
-        }
+record RingLayout(long origin, long previousOrigin, long salt, long capacityBytes) {
+    /** Returns the layout of a lap that is as large as the one before. */
+    static RingLayout create(long origin, long salt, long capacityBytes) {
+        return new RingLayout(origin, origin - capacityBytes, salt, capacityBytes);
+    }
+
+    /** Returns the layout at the start of the file, or nothing if it has no frame there and none from {@code head} on. */
+    static Optional<RingLayout> read(FileScanner scanner, long fileBytes, long head) throws IOException {
+        MemorySegment bytes = MemorySegment.ofArray(new byte[FrameHeader.BYTES]);
+        scanner.readInto(bytes, 0);
+        FrameHeader first = FrameHeader.read(bytes, 0);
+        return first != null ? Optional.of(of(first, 0)) : searchFile(scanner, fileBytes, head);
+    }
+
+    /** The offset of an older position is arbitrary, but not negative. */
+    long getOffset(long position) {
+        return position >= origin ? position - origin : Math.max(0, position - previousOrigin);
+    }
+
+    RingLayout withCapacity(long newCapacityBytes) {
+        return new RingLayout(origin, previousOrigin, salt, newCapacityBytes);
+    }
+
+    RingLayout startLap(long position) {
+        return new RingLayout(position, origin, salt, capacityBytes);
     }
 
     /** If the write that began a lap was torn, the frame at the head has the layout. If that frame is lost too, any later one. */
-    private static Optional<RingLayout> searchFile(LogFile file, long head, Arena arena) throws IOException {
-        MemorySegment memory = NativeMemory.allocate(LogFile.alignUp(file.getSizeBytes(), LogFile.BLOCK_BYTES), arena);
-        file.readInto(memory);
-        Optional<RingLayout> layout = Optional.empty();
-        long lowestPosition = head + memory.byteSize();
-        for (long offset = 0;
-                offset + FrameHeader.BYTES <= memory.byteSize() && lowestPosition != head;
-                offset += Long.BYTES) {
-            long position = FrameHeader.readPosition(memory, offset);
-            FrameHeader header =
-                    position >= head && position < lowestPosition ? FrameHeader.read(memory, offset) : null;
-            if (header != null) {
-                lowestPosition = position;
-                layout = Optional.of(of(header, offset));
-            }
-        }
-        return layout;
+    private static Optional<RingLayout> searchFile(FileScanner scanner, long fileBytes, long head) throws IOException {
+        NavigableMap<Long, RingLayout> lowest = new TreeMap<>();
+        scanner.searchHeaders(
+                0, fileBytes, (position, _) -> position >= head && position < head + fileBytes, (header, offset) -> {
+                    lowest.putIfAbsent(header.position(), of(header, offset));
+                    lowest.tailMap(lowest.firstKey(), false).clear();
+                });
+        return lowest.values().stream().findFirst();
     }
 
     private static RingLayout of(FrameHeader header, long offset) {
-        return new RingLayout(header.position() - offset, header.salt(), header.capacityBytes());
+        return create(header.position() - offset, header.salt(), header.capacityBytes());
     }
 }

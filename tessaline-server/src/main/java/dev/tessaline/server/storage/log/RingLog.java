@@ -1,5 +1,7 @@
 package dev.tessaline.server.storage.log;
 
+import static dev.tessaline.server.storage.log.LogFile.BLOCK_BYTES;
+
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.storage.directory.CorruptionException;
@@ -16,51 +18,80 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A circular log of frames, with the same bytes in a file and in memory.
+ * A circular log of frames in a file.
  *
- * <p>A position counts bytes since the log began and is never reused; its offset in the ring is its distance from the
- * origin, modulo the capacity. A frame never wraps: once the largest frame would not fit, the next starts at offset 0.
- * The frames from the head to the tail are valid. Their headers supply the {@link RingLayout} at the next opening, and
- * the caller supplies the head.
+ * <p>A position counts bytes since the log began and is never reused; its offset in the file is its distance from the start
+ * of its lap. A frame never wraps: once the largest frame would not fit, the next starts a lap at offset 0. The frames from
+ * the head to the tail are valid. Their headers supply the {@link RingLayout} at the next opening, and the caller supplies
+ * the head.
+ *
+ * <p>Each frame states the capacity, which decides whether it ends its lap. The capacity changes only while the head is in
+ * the present lap, and not before that lap's first frame. So the frame at offset 0 states the size of the previous lap.
  *
  * <p>Only one frame is written at a time. An invalid frame is therefore a torn write if it is the last, and corruption
  * if a later one exists.
  *
- * <p>One thread at a time appends, and the checkpoint thread advances the head. Other threads read the memory without a
- * lock, and then use {@link #isRetained} to learn whether it may have been overwritten meanwhile.
+ * <p>One thread at a time appends, and the checkpoint thread advances the head. Any thread may use a {@link LogReader}.
  */
 public final class RingLog implements Closeable {
     static final int MAX_PAYLOAD_BYTES = VersionedValue.MAX_VALUE_BYTES + 2 * Key.MAX_BYTES;
 
     /** The end of the ring, in which frames may end but not start. */
-    private static final long OVERHANG_BYTES = MAX_PAYLOAD_BYTES + 2L * LogFile.BLOCK_BYTES;
+    private static final long OVERHANG_BYTES = MAX_PAYLOAD_BYTES + 2L * BLOCK_BYTES;
 
     private final Arena arena = Arena.ofShared();
     private final LogFile file;
-    private final MemorySegment memory;
-    private final long capacityBytes;
-    private final long salt;
-    private volatile long origin;
+
+    /** The blocks of one write: the earlier bytes of its first block, the frame, and zeros. */
+    private final MemorySegment frameBuffer;
+
+    private final MemorySegment tailBlock = MemorySegment.ofArray(new byte[BLOCK_BYTES]);
+    private volatile RingLayout layout;
     private volatile long head;
     private long tail;
     private LongConsumer syncListener = _ -> {};
 
-    /** Loads the file and finds its tail. {@code usableBytes} applies only if the file is empty. */
+    /** Opens the file; the caller must then call {@link #replayFrames}. {@code usableBytes} applies only if it is empty. */
     public RingLog(Path path, long head, long usableBytes) throws IOException {
         this.head = head;
+        tail = head;
         try (var resources = new ResourceScope()) {
             resources.add(arena::close);
             file = resources.add(new LogFile(path));
-            RingLayout layout = RingLayout.read(file, head)
-                    .orElseGet(() -> new RingLayout(head, new SecureRandom().nextLong(), computeCapacity(usableBytes)));
-            origin = layout.origin();
-            salt = layout.salt();
-            capacityBytes = layout.capacityBytes();
-            memory = NativeMemory.allocate(capacityBytes, arena);
-            file.readInto(memory);
-            tail = findTail();
-            checkNoFrameFollowsTail();
+            frameBuffer = NativeMemory.allocate(OVERHANG_BYTES + LogFile.GROWTH_BYTES, arena);
+            try (var scanner = new FileScanner(file)) {
+                layout = RingLayout.read(scanner, file.getSizeBytes(), head)
+                        .orElseGet(() ->
+                                RingLayout.create(head, new SecureRandom().nextLong(), computeCapacity(usableBytes)));
+            }
             resources.release();
+        }
+    }
+
+    /** Receives a durable frame, whose payload is at {@code payloadOffset} of {@link #getFrameBuffer}. */
+    @FunctionalInterface
+    public interface FrameVisitor {
+        /** Returns whether to continue. */
+        boolean visit(FrameHeader frame, long payloadOffset);
+    }
+
+    /** Visits the frames from the head, and finds the tail. Returns false if {@code visitor} stopped that. */
+    public boolean replayFrames(FrameVisitor visitor) throws IOException {
+        try (var scanner = new FileScanner(file)) {
+            for (FrameHeader frame = loadFrame(scanner); frame != null; frame = loadFrame(scanner)) {
+                layout = layout.withCapacity(frame.capacityBytes());
+                advanceTail(frame);
+                if (!visitor.visit(frame, 0)) {
+                    return false;
+                }
+            }
+            checkNoFrameFollowsTail(scanner);
+            if (getOffset(tail) > getUsableBytes()) {
+                // The log is empty, so no frame tells whether its lap had grown or ended.
+                layout = layout.startLap(tail);
+            }
+            scanner.readInto(tailBlock, getOffset(tail) & -BLOCK_BYTES);
+            return true;
         }
     }
 
@@ -69,12 +100,22 @@ public final class RingLog implements Closeable {
         return file.isDirectIo();
     }
 
-    public MemorySegment getMemory() {
-        return memory;
+    /** Returns a reader of the frames that are durable now, which loads at least {@code readAheadBytes} at a time. */
+    public LogReader openReader(int readAheadBytes) {
+        return new LogReader(this, file, readAheadBytes);
+    }
+
+    public MemorySegment getFrameBuffer() {
+        return frameBuffer;
+    }
+
+    /** Returns where the payload of the next frame belongs in {@link #getFrameBuffer}. For the appending thread. */
+    public long getPayloadOffset() {
+        return getOffset(tail) % BLOCK_BYTES + FrameHeader.BYTES;
     }
 
     public long getOffset(long position) {
-        return Math.floorMod(position - origin, capacityBytes);
+        return layout.getOffset(position);
     }
 
     public long getHead() {
@@ -87,11 +128,7 @@ public final class RingLog implements Closeable {
     }
 
     public long getUsableBytes() {
-        return capacityBytes - OVERHANG_BYTES;
-    }
-
-    public boolean hasUsableBytes(long usableBytes) {
-        return capacityBytes == computeCapacity(usableBytes);
+        return layout.capacityBytes() - OVERHANG_BYTES;
     }
 
     /** Returns about how much of the usable space lies between the head and {@code position}. */
@@ -100,47 +137,50 @@ public final class RingLog implements Closeable {
         return usedBytes > getOffset(position) ? usedBytes - OVERHANG_BYTES : usedBytes;
     }
 
-    /** Returns whether what this thread has read so far, at {@code position} or later, was intact. */
-    public boolean isRetained(long position) {
-        VarHandle.loadLoadFence();
-        return position >= head;
-    }
-
     /** Allows the frames before {@code position} to be overwritten. */
     public void advanceHead(long position) {
         head = position;
     }
 
-    /** Returns the header of the frame that starts at {@code position}, or null if there is none. */
-    public @Nullable FrameHeader readHeader(long position) {
-        long offset = getOffset(position);
-        FrameHeader header = offset <= getUsableBytes() ? FrameHeader.read(memory, offset) : null;
-        return header != null && header.position() == position && header.salt() == salt && isRetained(position)
-                ? header
-                : null;
-    }
-
-    public long getNextPosition(FrameHeader frame) {
-        return skipOverhang(frame.getPayloadEnd());
-    }
-
     /** Returns whether a frame fits, and unless the log is empty, whether further frames of {@code headroomBytes} would. */
     public boolean hasSpace(int payloadBytes, int headroomBytes) {
+        long capacityBytes = layout.capacityBytes();
         long end = tail + FrameHeader.BYTES + payloadBytes;
         long requiredEnd = headroomBytes == 0 || head == tail
                 ? end
-                : Math.max(skipOverhang(end), skipOverhang(end + headroomBytes)) + headroomBytes;
-        return requiredEnd + LogFile.BLOCK_BYTES - head <= capacityBytes;
+                : skipOverhang(layout.origin(), capacityBytes, end + headroomBytes) + headroomBytes;
+        return requiredEnd + BLOCK_BYTES - head <= capacityBytes;
     }
 
-    /** Makes the frame at the tail durable. The caller has checked {@link #hasSpace} and put the payload in memory. */
+    /** Returns whether {@link #setUsableBytes} may be called. For the appending thread. */
+    public boolean isResizable() {
+        return head >= layout.origin() && tail > layout.origin();
+    }
+
+    /** Moves the end of the present lap, but not before the tail. The next frame makes that durable. */
+    public void setUsableBytes(long usableBytes) {
+        layout = layout.withCapacity(computeCapacity(Math.max(usableBytes, getOffset(tail))));
+    }
+
+    /** Removes up to {@code maxBytes} of the file that lie beyond the end of the lap. For the appending thread. */
+    public void trimFile(long maxBytes) throws IOException {
+        if (file.getSizeBytes() > layout.capacityBytes()) {
+            file.truncate(Math.max(layout.capacityBytes(), file.getSizeBytes() - maxBytes));
+        }
+    }
+
+    /** Makes the frame at the tail durable. The caller has checked {@link #hasSpace} and put the payload in the buffer. */
     public FrameHeader append(int payloadBytes) throws IOException {
-        long offset = getOffset(tail);
-        int checksum = FrameHeader.computeChecksum(memory, offset + FrameHeader.BYTES, payloadBytes);
-        var frame = new FrameHeader(tail, salt, capacityBytes, payloadBytes, checksum);
-        frame.write(memory, offset);
-        file.write(memory, offset, offset + FrameHeader.BYTES + payloadBytes);
-        tail = getNextPosition(frame);
+        long payloadOffset = getPayloadOffset();
+        long start = payloadOffset - FrameHeader.BYTES;
+        long end = payloadOffset + payloadBytes;
+        int checksum = FrameHeader.computeChecksum(frameBuffer, payloadOffset, payloadBytes);
+        var frame = new FrameHeader(tail, layout.salt(), layout.capacityBytes(), payloadBytes, checksum);
+        MemorySegment.copy(tailBlock, 0, frameBuffer, 0, start);
+        frame.write(frameBuffer, start);
+        file.write(frameBuffer, end, getOffset(tail) - start, layout.capacityBytes());
+        MemorySegment.copy(frameBuffer, end & -BLOCK_BYTES, tailBlock, 0, end % BLOCK_BYTES);
+        advanceTail(frame);
         syncListener.accept(tail);
         return frame;
     }
@@ -150,35 +190,11 @@ public final class RingLog implements Closeable {
         syncListener = listener;
     }
 
-    /**
-     * Compares about {@code maxBytes} of the frames between two durable positions with the file, and returns the position
-     * after them. For any thread.
-     */
-    public long verifyFrames(long from, long to, int maxBytes) throws IOException {
-        long start = Math.max(from, head);
-        long offset = getOffset(start);
-        long end = start;
-        long next = start;
-        while (next == end && next < Math.min(to, start + maxBytes)) {
-            FrameHeader frame = readHeader(next);
-            if (frame == null) {
-                return next;
-            }
-            end = frame.getPayloadEnd();
-            next = getNextPosition(frame);
-        }
-        if (end > start && !file.matches(memory, offset, offset + end - start) && isRetained(start)) {
-            throw new CorruptionException(
-                    file.getPath(), "the frames from offset %d have changed on disk".formatted(offset));
-        }
-        return next;
-    }
-
-    /** Returns the disk space of the log if it holds no frame. For the appending thread. */
-    public void truncateIfEmpty() throws IOException {
+    /** If the log holds no frame, returns its disk space and gives it {@code usableBytes}. For the appending thread. */
+    public void truncateIfEmpty(long usableBytes) throws IOException {
         if (head == tail) {
-            origin = tail;
-            file.truncate();
+            layout = layout.startLap(tail).withCapacity(computeCapacity(usableBytes));
+            file.truncate(0);
         }
     }
 
@@ -189,49 +205,72 @@ public final class RingLog implements Closeable {
         }
     }
 
+    /** Returns whether what this thread has read so far, at {@code position} or later, was intact. */
+    boolean isRetained(long position) {
+        VarHandle.loadLoadFence();
+        return position >= head;
+    }
+
+    /** Returns the header at the start of {@code bytes}, or null unless it is that of the frame at {@code position}. */
+    @Nullable
+    FrameHeader decodeHeader(MemorySegment bytes, long position) {
+        FrameHeader header = FrameHeader.read(bytes, 0);
+        return header != null && header.position() == position && header.salt() == layout.salt() ? header : null;
+    }
+
+    long getNextPosition(FrameHeader frame) {
+        return skipOverhang(
+                frame.position() - getOffset(frame.position()), frame.capacityBytes(), frame.getPayloadEnd());
+    }
+
     private static long computeCapacity(long usableBytes) {
-        return LogFile.alignUp(usableBytes, LogFile.BLOCK_BYTES) + OVERHANG_BYTES;
+        return LogFile.alignUp(usableBytes, BLOCK_BYTES) + OVERHANG_BYTES;
     }
 
-    /** Returns the first position from {@code position} on at which a frame may start. */
-    private long skipOverhang(long position) {
-        long offset = getOffset(position);
-        return position + (offset > getUsableBytes() ? capacityBytes - offset : 0);
+    /** Returns the first position from {@code position} on that is not in the overhang of the lap at {@code origin}. */
+    private static long skipOverhang(long origin, long capacityBytes, long position) {
+        return position - origin > capacityBytes - OVERHANG_BYTES
+                ? Math.max(position, origin + capacityBytes)
+                : position;
     }
 
-    private long findTail() {
-        long position = head;
-        for (FrameHeader frame = readHeader(position); frame != null; frame = readHeader(position)) {
-            long payloadOffset = getOffset(frame.getPayloadStart());
-            if (frame.payloadChecksum() != FrameHeader.computeChecksum(memory, payloadOffset, frame.payloadBytes())) {
-                break;
-            }
-            position = getNextPosition(frame);
-        }
-        return position;
-    }
-
-    private void checkNoFrameFollowsTail() throws CorruptionException {
-        long tailOffset = getOffset(tail);
-        long freeEnd = tailOffset + capacityBytes - (tail - head);
-        if (origin > tail
-                || containsLaterFrame(tailOffset, freeEnd)
-                || containsLaterFrame(0, freeEnd - capacityBytes)) {
-            throw new CorruptionException(
-                    file.getPath(), "the frame at offset %d is invalid, but later frames exist".formatted(tailOffset));
+    private void advanceTail(FrameHeader frame) {
+        tail = getNextPosition(frame);
+        if (tail == layout.origin() + layout.capacityBytes()) {
+            layout = layout.startLap(tail);
         }
     }
 
-    private boolean containsLaterFrame(long startOffset, long endOffset) {
-        long limit = Math.min(endOffset, Math.min(file.getSizeBytes(), getUsableBytes() + 1));
-        for (long offset = startOffset; offset < limit; offset += Long.BYTES) {
-            if (FrameHeader.readSalt(memory, offset) == salt) {
-                FrameHeader header = FrameHeader.read(memory, offset);
-                if (header != null && header.position() > tail) {
-                    return true;
-                }
-            }
+    /** Loads the payload of the frame at the tail into the start of the buffer. Returns null unless that frame is valid. */
+    private @Nullable FrameHeader loadFrame(FileScanner scanner) throws IOException {
+        scanner.readInto(frameBuffer.asSlice(0, FrameHeader.BYTES), getOffset(tail));
+        FrameHeader frame = decodeHeader(frameBuffer, tail);
+        if (frame == null) {
+            return null;
         }
-        return false;
+        MemorySegment payload = frameBuffer.asSlice(0, frame.payloadBytes());
+        scanner.readInto(payload, getOffset(tail) + FrameHeader.BYTES);
+        return frame.hasPayload(payload) ? frame : null;
+    }
+
+    private void checkNoFrameFollowsTail(FileScanner scanner) throws IOException {
+        long salt = layout.salt();
+        FileScanner.HeaderFilter isLater = (position, headerSalt) -> headerSalt == salt && position > tail;
+        FileScanner.HeaderVisitor reportCorruption = (_, _) -> {
+            throw createLaterFrameError();
+        };
+        if (layout.origin() > tail) {
+            throw createLaterFrameError();
+        } else if (head < layout.origin()) {
+            scanner.searchHeaders(getOffset(tail), getOffset(head), isLater, reportCorruption);
+        } else {
+            scanner.searchHeaders(getOffset(tail), Long.MAX_VALUE, isLater, reportCorruption);
+            scanner.searchHeaders(0, getOffset(head), isLater, reportCorruption);
+        }
+    }
+
+    private CorruptionException createLaterFrameError() {
+        return new CorruptionException(
+                file.getPath(), "the frame at offset %d is invalid, but later frames exist".formatted(getOffset(tail)));
     }
 }

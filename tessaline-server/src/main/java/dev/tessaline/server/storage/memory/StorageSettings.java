@@ -12,6 +12,7 @@ public record StorageSettings(long memoryBytes) {
     /** A start reads the whole log, so this bounds the time of a restart. */
     private static final long MAX_LOG_BYTES = 8L << 30;
 
+    private static final long LOG_ALIGNMENT_BYTES = 4096;
     private static final long MAX_MEMTABLE_BYTES = 64L << 20;
 
     public StorageSettings {
@@ -21,13 +22,28 @@ public record StorageSettings(long memoryBytes) {
         }
     }
 
+    /** Returns the smallest size of the log, at which all its values are in memory. */
     public long getLogBytes() {
-        return Math.min(memoryBytes / 10 * 7, MAX_LOG_BYTES);
+        return Math.min(Math.ceilDiv(memoryBytes / 10 * 7, LOG_ALIGNMENT_BYTES) * LOG_ALIGNMENT_BYTES, MAX_LOG_BYTES);
+    }
+
+    public long getMaxLogBytes() {
+        return Math.min(6 * getLogBytes(), MAX_LOG_BYTES);
+    }
+
+    /** Returns the memory for the headers and values of the log. */
+    public long getPoolBytes() {
+        return getLogBytes() / 6 * 7;
+    }
+
+    /** Returns the size of the log's headers from which writes wait for a checkpoint. It also bounds the index on the heap. */
+    public long getMaxHeaderBytes() {
+        return getPoolBytes() / 2;
     }
 
     /** Returns how much of the log a checkpoint frees: 1/32, or more of a small log, since each costs several syncs. */
-    public static long computeCheckpointBytes(long logBytes) {
-        return Math.clamp(16L << 20, logBytes / 32, logBytes / 8);
+    public long getCheckpointBytes() {
+        return Math.clamp(16L << 20, getLogBytes() / 32, getLogBytes() / 8);
     }
 
     /** Returns the size of one memtable, which a checkpoint does not fill unless the log is very small or very large. */
@@ -61,6 +77,6 @@ public record StorageSettings(long memoryBytes) {
     }
 
     private long getCacheBytes() {
-        return Math.max(memoryBytes / 8, memoryBytes - getLogBytes() - getMemtableBytes());
+        return Math.max(memoryBytes / 8, memoryBytes - getPoolBytes() - getMemtableBytes());
     }
 }

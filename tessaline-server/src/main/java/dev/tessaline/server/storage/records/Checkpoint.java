@@ -1,94 +1,103 @@
 package dev.tessaline.server.storage.records;
 
+import dev.tessaline.core.store.RecordBuffer;
+import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.storage.cold.ColdStore;
 import dev.tessaline.server.storage.format.LogChange;
 import dev.tessaline.server.storage.format.LogEntry;
-import dev.tessaline.server.storage.log.FrameHeader;
-import dev.tessaline.server.storage.log.RingLog;
+import dev.tessaline.server.storage.hot.HeaderLog;
+import dev.tessaline.server.storage.hot.HotStore;
+import dev.tessaline.server.storage.log.LogReader;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.LongStream;
 
 /**
  * One advance of the log's head: it copies the entries that are still the latest of their keys to the cold store. It
- * copies them in token order, in which a memtable takes and flushes them without cache misses.
+ * copies runs of them in key order, in which a memtable takes them with few cache misses. Of an overwritten entry it reads
+ * only the header in memory.
  */
 public final class Checkpoint {
     private static final long BATCH_BYTES = 256L << 10;
-
-    /** A sort key is the top of an entry's token above this many bits of its distance from the start of the run. */
-    private static final int DISTANCE_BIT_COUNT = 28;
-
-    private static final long DISTANCE_MASK = (1L << DISTANCE_BIT_COUNT) - 1;
-    private static final long MAX_RUN_BYTES = DISTANCE_MASK / 2;
+    private static final long RUN_BYTES = 4L << 20;
+    private static final int READ_AHEAD_BYTES = 256 << 10;
 
     private final RecordDatabase records;
     private final HotStore hot;
+    private final HeaderLog headers;
     private final ColdStore cold;
-    private final RingLog log;
-    private final List<LogChange> batch = new ArrayList<>();
-    private long batchBytes;
+    private final RecordBuffer record = new RecordBuffer();
+    private final List<LogChange.OfKey> run = new ArrayList<>();
+    private long runBytes;
 
     public Checkpoint(RecordDatabase records) {
         this.records = records;
         hot = records.hot();
+        headers = hot.getHeaders();
         cold = records.cold();
-        log = hot.getLog();
     }
 
     /** Moves the head to the first frame at or after {@code target}, or else to the end. A failure leaves it unchanged. */
     public void advanceTo(long target) throws IOException {
-        long end = Math.min(target, hot.getPosition());
+        long position = hot.getPosition();
+        long endAddress = headers.getTail();
+        long end = Math.min(target, position);
         hot.beginCheckpoint(end);
         // Range erasures go first: whatever is still the latest of its key was written after them.
         records.applyErasures();
-        long position = log.getHead();
-        while (position < end) {
-            position = copyRun(position, Math.min(end, position + MAX_RUN_BYTES));
+        long address = headers.getHead();
+        try (LogReader reader = hot.getLog().openReader(READ_AHEAD_BYTES)) {
+            for (; address < endAddress; address = headers.getNextAddress(address)) {
+                if (headers.isFrameStart(address) && headers.getFramePosition(address) >= end) {
+                    position = headers.getFramePosition(address);
+                    break;
+                }
+                if (hot.isLatest(address)) {
+                    copyEntry(address, reader);
+                }
+            }
         }
-        writeBatch(position);
+        writeRun(position);
         // Invariant: the cold store is durable, and no longer hidden by erasures, before the log forgets anything.
         cold.flush();
-        log.advanceHead(position);
+        hot.advanceHead(address, position);
     }
 
-    /**
-     * Copies the frames that start before {@code end}, and returns the position after them.
-     */
-    private long copyRun(long start, long end) throws IOException {
-        LongStream.Builder sortKeys = LongStream.builder();
-        long next = start;
-        while (next < end) {
-            FrameHeader frame = Objects.requireNonNull(log.readHeader(next));
-            hot.prefetchFrame(frame);
-            hot.prefetchIndex(frame);
-            hot.visitEntries(frame, (position, entry) -> {
-                if (!entry.isRangeErasure() && hot.isLatest(position, entry)) {
-                    sortKeys.add((entry.getToken() & ~DISTANCE_MASK) | (position - start));
-                }
-            });
-            next = log.getNextPosition(frame);
+    private void copyEntry(long address, LogReader reader) throws IOException {
+        headers.readEntry(address, record);
+        if (record.hasValue() && !hot.loadValue(address, record, reader)) {
+            throw new IllegalStateException("the head passed address %d during a checkpoint".formatted(address));
         }
-        for (long sortKey : sortKeys.build().sorted().toArray()) {
-            copyEntry(hot.readEntry(start + (sortKey & DISTANCE_MASK)));
-        }
-        return next;
-    }
-
-    private void copyEntry(LogEntry entry) throws IOException {
-        batch.add(entry.decodeChange());
-        batchBytes += entry.getSizeBytes();
-        if (batchBytes >= BATCH_BYTES) {
-            writeBatch(log.getHead());
+        var change = new LogChange.OfKey(record.toKey(), record.toRecord(), headers.replacesSideRows(address));
+        run.add(change);
+        runBytes += computeSizeBytes(change);
+        if (runBytes >= RUN_BYTES) {
+            writeRun(hot.getLog().getHead());
         }
     }
 
-    private void writeBatch(long checkpoint) throws IOException {
+    private void writeRun(long checkpoint) throws IOException {
+        run.sort(Comparator.comparing(LogChange.OfKey::key));
         cold.requireLogPosition(hot.getDurablePosition());
+        List<LogChange> batch = new ArrayList<>();
+        long batchBytes = 0;
+        for (LogChange.OfKey change : run) {
+            batch.add(change);
+            batchBytes += computeSizeBytes(change);
+            if (batchBytes >= BATCH_BYTES) {
+                cold.write(batch, hot.getLog().getHead());
+                batch.clear();
+                batchBytes = 0;
+            }
+        }
         cold.write(batch, checkpoint);
-        batch.clear();
-        batchBytes = 0;
+        run.clear();
+        runBytes = 0;
+    }
+
+    private static int computeSizeBytes(LogChange.OfKey change) {
+        VersionedValue value = change.value();
+        return LogEntry.computeSizeBytes(change.key().getBytes().length, value == null ? 0 : value.getValueLength());
     }
 }

@@ -4,12 +4,16 @@ import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.Page;
+import dev.tessaline.core.store.RecordBuffer;
+import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.storage.cold.ColdCursor;
 import dev.tessaline.server.storage.cold.ScanKind;
+import dev.tessaline.server.storage.format.RowCodec;
+import dev.tessaline.server.storage.hot.HotStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -17,15 +21,21 @@ import org.rocksdb.RocksDBException;
  * Reads one page of a scan from both the log and the cold store, in passes. A pass lists tokens of the log, then takes a
  * snapshot of the cold store, and decodes only the records that the page takes. In this order, a record that a checkpoint
  * moves meanwhile is in the list or in the snapshot. If a listed record may have left the log, a new pass begins.
+ *
+ * <p>Values that are only in the file of the log are read last, in parallel.
  */
 final class MergingScan<T> {
     /** Each pass costs a seek in every level of the cold store, and each listed token a little of the index. */
     private static final int TOKENS_PER_PASS = 1024;
 
+    /** A row whose item, at {@code itemIndex}, is a placeholder of the right size. */
+    private record UnloadedRow(int itemIndex, HotStore.Row row) {}
+
     private final RecordDatabase records;
     private final ScanKind<T> kind;
     private final TokenRange range;
     private final List<T> items = new ArrayList<>();
+    private final List<UnloadedRow> unloadedRows = new ArrayList<>();
     private @Nullable Key lastKey;
     private @Nullable Key coldKey;
     private long remainingWeight;
@@ -38,7 +48,7 @@ final class MergingScan<T> {
         remainingWeight = Math.max(1, maxWeight);
     }
 
-    Page<T> readPage() throws IOException {
+    Page<T> readPage(Executor readThreads) throws IOException {
         boolean complete = lastKey != null && lastKey.getToken() > range.last();
         long first = range.first();
         while (!complete && remainingWeight > 0) {
@@ -50,22 +60,23 @@ final class MergingScan<T> {
                 complete = run.range().last() == range.last();
                 first = run.range().last() + 1;
             }
+            loadValues(readThreads);
         }
         return new Page<>(items, complete);
     }
 
     /** Returns whether the pass reached the end of {@code run}. */
     private boolean runPass(HotStore.TokenRun run) throws IOException {
-        long head = records.hot().getLog().getHead();
+        long head = records.hot().getHeaders().getHead();
         RangeSet coldRanges = RangeSet.of(run.range())
                 .subtract(records.hot().getErasedRanges().getUnion());
         return records.cold().readSnapshot(snapshot -> {
             try (var cursor = new ColdCursor<>(snapshot, kind, coldRanges, lastKey)) {
                 coldKey = cursor.readNextKey();
                 while (run.tokens().hasNext()) {
-                    List<HotStore.Row<T>> rows =
-                            records.hot().readRows(kind, run.tokens().nextLong());
-                    if (rows.isEmpty() || records.hot().getLog().getHead() != head || !addHotRows(rows, cursor)) {
+                    List<HotStore.Row> rows =
+                            records.hot().readRows(run.tokens().nextLong());
+                    if (rows.isEmpty() || records.hot().getHeaders().getHead() != head || !addHotRows(rows, cursor)) {
                         return false;
                     }
                 }
@@ -75,18 +86,24 @@ final class MergingScan<T> {
     }
 
     /** Adds {@code rows} and the cold rows before them. Returns false if the page is full first. */
-    private boolean addHotRows(List<HotStore.Row<T>> rows, ColdCursor<T> cursor) throws RocksDBException {
-        for (HotStore.Row<T> row : rows) {
-            if (lastKey != null && row.key().compareTo(lastKey) <= 0) {
+    private boolean addHotRows(List<HotStore.Row> rows, ColdCursor<T> cursor) throws RocksDBException {
+        for (HotStore.Row row : rows) {
+            Key key = row.record().toKey();
+            if (lastKey != null && key.compareTo(lastKey) <= 0) {
                 continue;
             }
-            if (!addColdRows(cursor, row.key()) || remainingWeight <= 0) {
+            if (!addColdRows(cursor, key) || remainingWeight <= 0) {
                 return false;
             }
-            if (row.key().equals(coldKey)) {
+            if (key.equals(coldKey)) {
                 coldKey = cursor.readNextKey();
             }
-            advance(row.key(), row.item());
+            RecordBuffer record = row.record();
+            if (kind.needsValues() && record.hasValue() && !records.hot().tryLoadValue(row.address(), record)) {
+                unloadedRows.add(new UnloadedRow(items.size(), row));
+                record.shareValue(new byte[record.getValueLength()]);
+            }
+            advance(key, kind.entryDecoder().decode(record, key));
         }
         return true;
     }
@@ -105,8 +122,33 @@ final class MergingScan<T> {
 
     /** A scan of purge candidates does not list the log's other keys, though they too replace cold records. */
     private boolean isOutdatedCandidate(Key key) {
-        return kind.isPurgeCandidatesOnly()
-                && Objects.equals(records.hot().read(key, (entry, _) -> entry.isPurgeCandidate()), false);
+        if (!kind.isPurgeCandidatesOnly()) {
+            return false;
+        }
+        RecordBuffer record = RecordBuffer.of(key, null);
+        return records.hot().readHeader(record, record) != HotStore.NOT_FOUND && !RowCodec.isPurgeCandidate(record);
+    }
+
+    /** Replaces the placeholders. A key whose entry has left the log meanwhile gets its present record, if any. */
+    private void loadValues(Executor readThreads) throws IOException {
+        ParallelReads.readEach(unloadedRows, readThreads, unloaded -> {
+            if (!records.loadValue(unloaded.row().address(), unloaded.row().record())) {
+                records.read(unloaded.row().record(), VersionedValue.MAX_VALUE_BYTES);
+            }
+        });
+        for (UnloadedRow unloaded : unloadedRows.reversed()) {
+            T placeholder = items.get(unloaded.itemIndex());
+            T item = kind.entryDecoder()
+                    .decode(unloaded.row().record(), kind.keyGetter().apply(placeholder));
+            remainingWeight += kind.weigher().applyAsInt(placeholder);
+            if (item == null) {
+                items.remove(unloaded.itemIndex());
+            } else {
+                items.set(unloaded.itemIndex(), item);
+                remainingWeight -= kind.weigher().applyAsInt(item);
+            }
+        }
+        unloadedRows.clear();
     }
 
     private void advance(Key key, @Nullable T item) {

@@ -3,42 +3,53 @@ package dev.tessaline.server.storage.records;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Page;
+import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.storage.cold.ColdStore;
-import dev.tessaline.server.storage.cold.Lookup;
 import dev.tessaline.server.storage.cold.ScanKind;
 import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.directory.ResourceScope;
-import dev.tessaline.server.storage.format.KeyState;
-import dev.tessaline.server.storage.format.LogEntry;
+import dev.tessaline.server.storage.hot.HotStore;
+import dev.tessaline.server.storage.log.LogReader;
 import dev.tessaline.server.storage.log.RingLog;
+import dev.tessaline.server.storage.memory.PagePool;
 import dev.tessaline.server.storage.memory.StorageSettings;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the node's records: from the log if it has the key, and otherwise from the cold store. Thread-safe. */
-public record RecordDatabase(HotStore hot, ColdStore cold) implements Closeable {
-    /** Opens the records, with a log of the size that it had before. */
+public record RecordDatabase(HotStore hot, ColdStore cold, StorageSettings settings) implements Closeable {
+    /** Opens the records, with a log of the size that it had before, and with more memory if its headers need that. */
     public static RecordDatabase open(DataDirectory directory, StorageSettings settings) throws IOException {
         try (var resources = new ResourceScope()) {
             ColdStore cold = resources.add(new ColdStore(directory.getTablesDirectory(), settings));
-            var log = new RingLog(directory.getLogFile(), cold.loadCheckpoint(), settings.getLogBytes());
+            long head = cold.loadCheckpoint();
+            HotStore hot = null;
+            for (long poolBytes = settings.getPoolBytes(); hot == null; poolBytes *= 2) {
+                hot = tryOpenLog(directory, head, settings, poolBytes);
+            }
+            hot.getErasedRanges().markApplied(cold.getErasurePosition(), RangeSet.EMPTY);
             resources.release();
-            return new RecordDatabase(new HotStore(log, cold.getErasurePosition()), cold);
+            return new RecordDatabase(hot, cold, settings);
         }
     }
 
-    /** Opens the records. A log that was written with another memory setting is first emptied into the cold store. */
+    /** Opens the records. A log that does not suit the memory setting is first emptied into the cold store. */
     public static RecordDatabase openResized(DataDirectory directory, StorageSettings settings) throws IOException {
         RecordDatabase records = open(directory, settings);
-        if (records.hot.getLog().hasUsableBytes(settings.getLogBytes())) {
+        long logBytes = records.hot.getLog().getUsableBytes();
+        if (logBytes >= settings.getLogBytes()
+                && logBytes <= (directory.hasResizableLog() ? settings.getMaxLogBytes() : settings.getLogBytes())
+                && records.hot.getPool().getMemory().byteSize() <= settings.getPoolBytes()) {
             return records;
         }
         try (records) {
             new Checkpoint(records).advanceTo(records.getPosition());
-            records.hot.getLog().truncateIfEmpty();
+            records.hot.getLog().truncateIfEmpty(settings.getLogBytes());
         }
         return open(directory, settings);
     }
@@ -47,37 +58,59 @@ public record RecordDatabase(HotStore hot, ColdStore cold) implements Closeable 
         return hot.getPosition();
     }
 
-    /** Reads a record if that needs no disk access, and otherwise returns null. */
-    public @Nullable Lookup<VersionedValue> tryRead(Key key) {
-        Lookup<VersionedValue> lookup = readFromLog(key);
-        return lookup != null ? lookup : cold.getReader().tryRead(key);
+    /** Implements {@link RecordStore#tryRead}. */
+    public boolean tryRead(RecordBuffer record, int maxValueBytes) {
+        long address = hot.readHeader(record, record);
+        if (address == HotStore.NOT_FOUND) {
+            record.setAbsent();
+            return !mayBeCold(record.getToken()) || cold.getReader().tryRead(record, maxValueBytes);
+        }
+        if (!record.hasValueWithin(maxValueBytes)) {
+            return true;
+        }
+        hot.recordRead(record.getToken());
+        return hot.tryLoadValue(address, record);
+    }
+
+    /** Like {@link #tryRead}, but waits for the disk if necessary. */
+    public void read(RecordBuffer record, int maxValueBytes) throws IOException {
+        for (long address = hot.readHeader(record, record);
+                address != HotStore.NOT_FOUND;
+                address = hot.readHeader(record, record)) {
+            if (!record.hasValueWithin(maxValueBytes)) {
+                return;
+            }
+            if (loadValue(address, record)) {
+                hot.offerValue(address, record);
+                return;
+            }
+        }
+        record.setAbsent();
+        if (mayBeCold(record.getToken())) {
+            cold.getReader().read(record, maxValueBytes);
+        }
     }
 
     public @Nullable VersionedValue read(Key key) throws IOException {
-        Lookup<VersionedValue> lookup = readFromLog(key);
-        return lookup != null ? lookup.result() : cold.getReader().read(key);
+        RecordBuffer record = RecordBuffer.of(key, null);
+        read(record, VersionedValue.MAX_VALUE_BYTES);
+        return record.toRecord();
     }
 
-    /** Reads the state of a key if that needs no disk access, and otherwise returns null. */
-    public @Nullable KeyState tryReadState(Key key) {
-        KeyState state = readStateFromLog(key);
-        return state != null ? state : cold.getReader().tryReadState(key);
-    }
-
-    public KeyState readState(Key key) throws IOException {
-        KeyState state = readStateFromLog(key);
-        return state != null ? state : cold.getReader().readState(key);
-    }
-
-    /** Returns the state of a key, or null if the cold store decides it. */
-    public @Nullable KeyState readStateFromLog(Key key) {
-        KeyState state = hot.read(key, LogEntry::decodeState);
-        return state == null && !mayBeCold(key) ? KeyState.ABSENT : state;
+    /** Returns false if the cold store has no visible record of {@code token}. Call it after reading the log, and before reading that store. */
+    public boolean mayBeCold(long token) {
+        return cold.mayHoldRecords() && !hot.getErasedRanges().getUnion().contains(token);
     }
 
     public <T> Page<T> scan(ScanKind<T> kind, TokenRange range, @Nullable Key afterKey, int maxWeight)
             throws IOException {
-        return new MergingScan<>(this, kind, range, afterKey, maxWeight).readPage();
+        return new MergingScan<>(this, kind, range, afterKey, maxWeight).readPage(Runnable::run);
+    }
+
+    /** Scans records with their values, and uses {@code readThreads} for those that are only in the file of the log. */
+    public Page<KeyedValue> scanRecords(TokenRange range, @Nullable Key afterKey, int maxBytes, Executor readThreads)
+            throws IOException {
+        return new MergingScan<>(this, ScanKind.RECORDS, range, afterKey, maxBytes).readPage(readThreads);
     }
 
     /** Applies the visible range erasures to the cold store, which they then no longer hide. For the checkpoint thread. */
@@ -99,13 +132,24 @@ public record RecordDatabase(HotStore hot, ColdStore cold) implements Closeable 
         }
     }
 
-    private @Nullable Lookup<VersionedValue> readFromLog(Key key) {
-        Lookup<VersionedValue> lookup = hot.read(key, (entry, _) -> new Lookup<VersionedValue>(entry.decodeValue()));
-        return lookup == null && !mayBeCold(key) ? new Lookup<VersionedValue>(null) : lookup;
+    /** Loads the value of the entry at {@code address}. Returns false if the head has passed it. */
+    boolean loadValue(long address, RecordBuffer record) throws IOException {
+        try (LogReader reader = hot.getLog().openReader(0)) {
+            return hot.loadValue(address, record, reader);
+        }
     }
 
-    /** Must be evaluated after the log is read, and before the cold store is. */
-    private boolean mayBeCold(Key key) {
-        return cold.mayHoldRecords() && !hot.getErasedRanges().getUnion().contains(key.getToken());
+    /** Returns null if the headers of the log do not fit in {@code poolBytes}. */
+    private static @Nullable HotStore tryOpenLog(
+            DataDirectory directory, long head, StorageSettings settings, long poolBytes) throws IOException {
+        try (var resources = new ResourceScope()) {
+            RingLog log = resources.add(new RingLog(directory.getLogFile(), head, settings.getLogBytes()));
+            var hot = new HotStore(log, resources.add(new PagePool(poolBytes)), settings.getLogBytes());
+            if (!log.replayFrames(hot::tryReplayFrame)) {
+                return null;
+            }
+            resources.release();
+            return hot;
+        }
     }
 }

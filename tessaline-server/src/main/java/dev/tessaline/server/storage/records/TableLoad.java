@@ -5,11 +5,13 @@ import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Page;
+import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.storage.cold.ColdReader;
 import dev.tessaline.server.storage.cold.ScanKind;
 import dev.tessaline.server.storage.cold.TableFiles;
+import dev.tessaline.server.storage.hot.HotStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -58,7 +60,7 @@ public final class TableLoad implements Closeable {
         List<KeyedValue> candidates = new ArrayList<>(batch.size());
         // The log is read first, so a key that a checkpoint moves meanwhile is found at least once.
         for (KeyedValue record : batch) {
-            (isLogged(record.key()) || prefersLog.test(record) ? loggedRecords : candidates).add(record);
+            (mayBeLogged(record.key()) || prefersLog.test(record) ? loggedRecords : candidates).add(record);
         }
         if (!candidates.isEmpty()) {
             Predicate<Key> mayBeCold = readColdKeys(candidates);
@@ -100,11 +102,11 @@ public final class TableLoad implements Closeable {
         if (fileRange != null) {
             HotStore.TokenRun run = records.hot().collectTokens(fileRange, Integer.MAX_VALUE, false);
             while (run.tokens().hasNext()) {
-                for (HotStore.Row<RecordHeader> row :
-                        records.hot().readRows(ScanKind.HEADERS, run.tokens().nextLong())) {
-                    VersionedValue value = row.item() == null ? null : readShadowedValue(row.item());
+                for (HotStore.Row row : records.hot().readRows(run.tokens().nextLong())) {
+                    RecordHeader logged = row.record().toHeader();
+                    VersionedValue value = logged == null ? null : readShadowedValue(logged);
                     if (value != null) {
-                        shadowedRecords.add(new KeyedValue(row.key(), value));
+                        shadowedRecords.add(new KeyedValue(row.record().toKey(), value));
                     }
                 }
             }
@@ -121,11 +123,15 @@ public final class TableLoad implements Closeable {
     private @Nullable VersionedValue readShadowedValue(RecordHeader logged) throws IOException {
         ColdReader reader = records.cold().getReader();
         RecordHeader cold = reader.readState(logged.key()).header();
-        return cold != null && cold.changes(logged) ? reader.read(logged.key()) : null;
+        RecordBuffer record = RecordBuffer.of(logged.key(), null);
+        if (cold != null && cold.changes(logged)) {
+            reader.read(record, VersionedValue.MAX_VALUE_BYTES);
+        }
+        return record.toRecord();
     }
 
-    private boolean isLogged(Key key) {
-        return records.hot().read(key, (_, _) -> true) != null;
+    private boolean mayBeLogged(Key key) {
+        return records.hot().mayContain(key.getToken());
     }
 
     /** Returns a test that holds at least for the keys of {@code candidates} that the cold store has. */

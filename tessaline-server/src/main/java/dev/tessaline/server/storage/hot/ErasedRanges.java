@@ -1,4 +1,4 @@
-package dev.tessaline.server.storage.records;
+package dev.tessaline.server.storage.hot;
 
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
@@ -24,14 +24,14 @@ public final class ErasedRanges {
         union = union.union(RangeSet.of(ranges));
     }
 
-    synchronized RangeSet getUnionBefore(long position) {
+    public synchronized RangeSet getUnionBefore(long position) {
         return RangeSet.of(rangesByPosition.headMap(position).values().stream()
                 .flatMap(List::stream)
                 .toList());
     }
 
     /** Forgets the erasures before {@code position}, which have removed the cold rows of {@code occupiedRanges}. */
-    synchronized void markApplied(long position, RangeSet occupiedRanges) {
+    public synchronized void markApplied(long position, RangeSet occupiedRanges) {
         rangesByPosition.headMap(position).clear();
         union = getUnionBefore(Long.MAX_VALUE);
         unreclaimed = unreclaimed.union(occupiedRanges);

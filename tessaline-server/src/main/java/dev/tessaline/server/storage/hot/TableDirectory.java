@@ -1,4 +1,4 @@
-package dev.tessaline.server.storage.records;
+package dev.tessaline.server.storage.hot;
 
 import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.TokenRange;

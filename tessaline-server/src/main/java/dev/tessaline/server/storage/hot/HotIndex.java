@@ -1,8 +1,8 @@
-package dev.tessaline.server.storage.records;
+package dev.tessaline.server.storage.hot;
 
 import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.TokenRange;
-import dev.tessaline.server.storage.format.LogEntry;
+import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.server.storage.memory.TokenHash;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -11,16 +11,17 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Maps each key in the log to the position of its latest entry.
+ * Maps each key in the log to the address of its latest header.
  *
  * <p>Each hash slot has its own table with linear probing, and a large table is split by token ({@link TableDirectory}). So
  * growing a table takes microseconds, and a page of a scan visits few cells, however many keys share a hash tag.
  *
- * <p>A cell is two longs: the token, and a reference, which is the position with two flags in
+ * <p>A cell is two longs: the token, and a reference, which is the address with three flags in
  * its low bits, or 0 in an empty cell. Keys of equal token have a cell each, and the caller tells them apart. A cell whose
- * position is before the head of the log has expired and counts as absent, so a checkpoint removes nothing.
+ * address is before the head of the {@link HeaderLog} has expired and counts as absent, so a checkpoint removes nothing.
  *
  * <p>The commit thread is the only writer. Readers take no lock: a reference is published after its token, and a table
  * is not modified once it has been replaced.
@@ -31,7 +32,8 @@ final class HotIndex {
     private static final VarHandle LONGS = MethodHandles.arrayElementVarHandle(long[].class);
     private static final long VALUE_FLAG = 1;
     private static final long PURGE_CANDIDATE_FLAG = 2;
-    private static final long POSITION_MASK = -Long.BYTES;
+    private static final long OCCUPIED_FLAG = 4;
+    private static final long ADDRESS_MASK = -Long.BYTES;
     private static final int CELL_LENGTH = 2;
     private static final int MIN_CELL_COUNT = 4;
 
@@ -56,39 +58,54 @@ final class HotIndex {
         IntStream.range(0, root.getEntryCount()).forEach(index -> root.setTable(index, EMPTY_TABLE, 0));
     }
 
-    /** Returns the first unexpired position of {@code token} that {@code matcher} accepts, or {@link #NOT_FOUND}. */
-    long find(long token, long head, LongPredicate matcher) {
+    /** Returns the first unexpired address of {@code token} that {@code matcher}, if any, accepts, or {@link #NOT_FOUND}. */
+    long find(long token, long head, @Nullable LongPredicate matcher) {
         long[] table = root.findTable(token);
         for (int cell = getHomeCell(table, token); ; cell = getNextCell(table, cell)) {
             long reference = getReference(table, cell);
             if (reference == 0) {
                 return NOT_FOUND;
             }
-            if (table[cell] == token && reference >= head && matcher.test(reference & POSITION_MASK)) {
-                return reference & POSITION_MASK;
+            if (table[cell] == token
+                    && reference >= head
+                    && (matcher == null || matcher.test(reference & ADDRESS_MASK))) {
+                return reference & ADDRESS_MASK;
             }
         }
     }
 
-    /** Returns the position in the first cell that a search for {@code token} visits. No branch depends on that cell. */
-    long peekHomeCell(long token) {
-        long[] table = root.findTable(token);
-        return table[getHomeCell(table, token) + 1] & POSITION_MASK;
+    /** Returns the first unexpired address of {@code token}, or {@link #NOT_FOUND}. */
+    long findToken(long token, long head) {
+        return find(token, head, null);
     }
 
-    /** Indexes {@code entry}, in place of the position of the same key, which {@code matcher} recognizes. */
-    void put(LogEntry entry, long position, long head, LongPredicate matcher) {
-        long token = entry.getToken();
+    /** Returns the address of {@code key}, or one that the head has passed meanwhile, or {@link #NOT_FOUND}. */
+    long findKey(RecordBuffer key, long head, HeaderLog headers) {
+        long address = findToken(key.getToken(), head);
+        return address == NOT_FOUND || headers.hasKey(address, key)
+                ? address
+                : find(key.getToken(), head, other -> headers.hasKey(other, key) || !headers.isRetained(other));
+    }
+
+    /** Reads the first cache lines that a search for {@code token} visits. No branch depends on their contents. */
+    long peekCells(long token) {
+        long[] table = root.findTable(token);
+        int cell = getHomeCell(table, token);
+        return table[cell] + table[Math.min(cell + 3 * CELL_LENGTH, table.length) - 1];
+    }
+
+    /** Indexes {@code address}, instead of {@code replacedAddress} unless that is {@link #NOT_FOUND}. */
+    void put(long token, long address, long replacedAddress, long head, boolean hasValue, boolean purgeCandidate) {
         TableDirectory directory = ensureSpace(token, head);
         int index = directory.getIndex(token);
         long[] table = directory.getTable(index);
-        int cell = chooseCell(table, token, head, matcher);
+        int cell = chooseCell(table, token, head, replacedAddress);
         if (table[cell + 1] == 0) {
             directory.addOccupiedCount(index, 1);
         }
-        long flags = (entry.hasValue() ? VALUE_FLAG : 0) | (entry.isPurgeCandidate() ? PURGE_CANDIDATE_FLAG : 0);
+        long flags = OCCUPIED_FLAG | (hasValue ? VALUE_FLAG : 0) | (purgeCandidate ? PURGE_CANDIDATE_FLAG : 0);
         table[cell] = token;
-        LONGS.setRelease(table, cell + 1, position | flags);
+        LONGS.setRelease(table, cell + 1, address | flags);
     }
 
     /** Removes the keys in {@code range}, and returns how many there were. */
@@ -169,13 +186,13 @@ final class HotIndex {
     }
 
     /** Returns the key's own cell, or else the first expired or empty cell of its probe sequence. */
-    private static int chooseCell(long[] table, long token, long head, LongPredicate matcher) {
+    private static int chooseCell(long[] table, long token, long head, long replacedAddress) {
         int expiredCell = -1;
         int cell = getHomeCell(table, token);
         for (; table[cell + 1] != 0; cell = getNextCell(table, cell)) {
             if (table[cell + 1] < head) {
                 expiredCell = expiredCell < 0 ? cell : expiredCell;
-            } else if (table[cell] == token && matcher.test(table[cell + 1] & POSITION_MASK)) {
+            } else if ((table[cell + 1] & ADDRESS_MASK) == replacedAddress) {
                 return cell;
             }
         }
@@ -255,7 +272,7 @@ final class HotIndex {
         for (long[] oldTable : oldTables) {
             for (int oldCell = 0; oldCell < oldTable.length; oldCell += CELL_LENGTH) {
                 if (isMatch(oldTable[oldCell + 1], head, 0) && tokenFilter.test(oldTable[oldCell])) {
-                    int cell = chooseCell(table, oldTable[oldCell], head, _ -> false);
+                    int cell = chooseCell(table, oldTable[oldCell], head, NOT_FOUND);
                     System.arraycopy(oldTable, oldCell, table, cell, CELL_LENGTH);
                 }
             }

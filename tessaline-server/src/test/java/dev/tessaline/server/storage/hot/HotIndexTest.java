@@ -1,15 +1,9 @@
-package dev.tessaline.server.storage.records;
+package dev.tessaline.server.storage.hot;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.TokenRange;
-import dev.tessaline.core.store.Key;
-import dev.tessaline.core.store.Version;
-import dev.tessaline.core.store.VersionedValue;
-import dev.tessaline.server.storage.format.LogChange;
-import dev.tessaline.server.storage.format.LogEntry;
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,12 +16,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class HotIndexTest {
     private static final TokenRange SLOT = KeyTokens.getSlotRange(KeyTokens.SLOT_COUNT - 1);
-    private static final VersionedValue VALUE =
-            new VersionedValue(new Version(1, 1), new byte[0], VersionedValue.NO_EXPIRY);
 
     private final HotIndex index = new HotIndex();
     private final SplittableRandom random = new SplittableRandom(1);
-    private final MemorySegment entryMemory = MemorySegment.ofArray(new long[16]);
+
     private long nextPosition = Long.BYTES;
 
     @ParameterizedTest
@@ -96,8 +88,7 @@ class HotIndexTest {
     }
 
     private void putToken(long token, long position, long head) {
-        LogEntry.write(entryMemory, 0, new LogChange.OfKey(new Key(token, new byte[0]), VALUE, false));
-        index.put(LogEntry.read(entryMemory, 0), position, head, _ -> true);
+        index.put(token, position, index.findToken(token, head), head, true, false);
     }
 
     private long[] collectTokens(long head) {

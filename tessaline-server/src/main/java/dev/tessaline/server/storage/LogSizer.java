@@ -1,0 +1,130 @@
+package dev.tessaline.server.storage;
+
+import dev.tessaline.server.storage.directory.DataDirectory;
+import dev.tessaline.server.storage.hot.HeaderLog;
+import dev.tessaline.server.storage.hot.HotStore;
+import dev.tessaline.server.storage.log.RingLog;
+import dev.tessaline.server.storage.memory.StorageSettings;
+import dev.tessaline.server.storage.records.RecordDatabase;
+import java.io.IOException;
+
+/**
+ * Fits the log to one round of the writes, so that keys which are overwritten in turn never reach the cold store. While the
+ * oldest entries are still the latest of their keys, the lap is extended. Once they are overwritten they are dropped, down to the
+ * size that fits in memory, and a lap with much unused space ends early. See journal/log-larger-than-memory.md. Used by the
+ * appending thread.
+ */
+final class LogSizer {
+    /** A checkpoint is due when less than this fraction of the smallest log, or of the memory for headers, is free. */
+    private static final int RESERVE_DIVISOR = 16;
+
+    /** A lap cannot grow while the head is in the previous one, so it keeps this fraction free for a longer round. */
+    private static final double MIN_FREE_FRACTION = 1.0 / 6;
+
+    private static final double MAX_FREE_FRACTION = 1.0 / 3;
+    private static final int GROWTH_DIVISOR = 16;
+    private static final double MIN_LIVE_FRACTION = 0.25;
+    private static final int SAMPLE_RUN_COUNT = 8;
+    private static final int SAMPLE_RUN_LENGTH = 16;
+    private static final int SAMPLES_PER_STEP = 4;
+
+    /** A file system may discard the blocks that a truncation frees, and the next sync waits for that. */
+    private static final long TRIM_STEP_BYTES = 4L << 20;
+
+    private final DataDirectory directory;
+    private final StorageSettings settings;
+    private final HotStore hot;
+    private final HeaderLog headers;
+    private final RingLog log;
+    private final long reserveBytes;
+    private long nextSamplePosition;
+    private boolean headLive;
+
+    LogSizer(RecordDatabase records, DataDirectory directory) {
+        this.directory = directory;
+        settings = records.settings();
+        hot = records.hot();
+        headers = hot.getHeaders();
+        log = hot.getLog();
+        reserveBytes = Math.max(settings.getCheckpointBytes(), settings.getLogBytes() / RESERVE_DIVISOR);
+    }
+
+    /** Returns the used fraction of the space that is kept free for the time of a checkpoint; negative if none is used. */
+    double getReserveUsage() {
+        long freeLogBytes = log.getUsableBytes() - log.getUsedBytes(log.getTail());
+        return Math.max(1 - (double) freeLogBytes / reserveBytes, getHeaderReserveUsage());
+    }
+
+    boolean isCheckpointDue() {
+        return getReserveUsage() > 0
+                || (!headLive && log.getUsedBytes(log.getTail()) > settings.getLogBytes() - reserveBytes);
+    }
+
+    /** Returns the position one step after the head, or further if a grown log has only overwritten entries there. For the checkpoint thread. */
+    long chooseCheckpointTarget() {
+        long limit = log.getHead() + log.getUsedBytes(hot.getPosition()) - settings.getLogBytes();
+        long target = log.getHead() + settings.getCheckpointBytes();
+        long tail = headers.getTail();
+        for (long address = headers.getHead();
+                address < tail && target < limit && !hot.isLatest(address);
+                address = headers.getNextAddress(address)) {
+            if (headers.isFrameStart(address)) {
+                target = Math.max(target, headers.getFramePosition(address));
+            }
+        }
+        return target;
+    }
+
+    /** Moves the end of the lap if that is useful and possible. Call it before each frame. */
+    void adjustSize() throws IOException {
+        long usableBytes = log.getUsableBytes();
+        long usedBytes = log.getUsedBytes(log.getTail());
+        // A move of either end makes the sample outdated.
+        if (log.getHead() + log.getTail() >= nextSamplePosition) {
+            nextSamplePosition = log.getHead() + log.getTail() + settings.getCheckpointBytes() / SAMPLES_PER_STEP;
+            headLive = isHeadLive(usedBytes);
+            log.trimFile(TRIM_STEP_BYTES);
+        }
+        if (!log.isResizable() || !directory.hasResizableLog()) {
+            return;
+        }
+        long lapBytes = log.getOffset(log.getTail());
+        if (usedBytes > (1 - MIN_FREE_FRACTION) * usableBytes) {
+            if (headLive && directory.getSpace().isAmple()) {
+                log.setUsableBytes(Math.min(settings.getMaxLogBytes(), usableBytes + usableBytes / GROWTH_DIVISOR));
+            }
+        } else if (lapBytes >= settings.getLogBytes() && usedBytes < (1 - MAX_FREE_FRACTION) * lapBytes) {
+            log.setUsableBytes(lapBytes);
+        }
+    }
+
+    private double getHeaderReserveUsage() {
+        return 1 - RESERVE_DIVISOR * (1 - (double) headers.getUsedBytes() / settings.getMaxHeaderBytes());
+    }
+
+    /** Samples the entries that the next two checkpoints would pass. A concurrent one at worst distorts the sample. */
+    private boolean isHeadLive(long usedBytes) {
+        long head = headers.getHead();
+        long tail = headers.getTail();
+        double sampledFraction = Math.min(1, 2.0 * settings.getCheckpointBytes() / Math.max(1, usedBytes));
+        long strideBytes = (long) (sampledFraction * (tail - head) / SAMPLE_RUN_COUNT);
+        int pageBytes = hot.getPool().getPageBytes();
+        int sampleCount = 0;
+        int liveCount = 0;
+        long address = head;
+        for (int run = 0; run < SAMPLE_RUN_COUNT; run++) {
+            long start = head + run * strideBytes;
+            // Only the start of a page is known to have a header.
+            address = Math.max(address, start & -pageBytes);
+            while (strideBytes < pageBytes && address < start) {
+                address = headers.getNextAddress(address);
+            }
+            for (int index = 0; index < SAMPLE_RUN_LENGTH && address < start + strideBytes; index++) {
+                sampleCount++;
+                liveCount += headers.isRecord(address) && hot.isLatest(address) ? 1 : 0;
+                address = headers.getNextAddress(address);
+            }
+        }
+        return liveCount > MIN_LIVE_FRACTION * sampleCount;
+    }
+}

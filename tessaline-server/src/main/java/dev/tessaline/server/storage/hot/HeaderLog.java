@@ -1,0 +1,212 @@
+package dev.tessaline.server.storage.hot;
+
+import static dev.tessaline.server.storage.log.FrameHeader.INT;
+import static dev.tessaline.server.storage.log.FrameHeader.LONG;
+
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.RecordBuffer;
+import dev.tessaline.server.storage.format.LogEntry;
+import dev.tessaline.server.storage.log.FrameHeader;
+import dev.tessaline.server.storage.log.LogFile;
+import dev.tessaline.server.storage.memory.PagePool;
+import dev.tessaline.server.storage.memory.PagedRing;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.VarHandle;
+
+/**
+ * The entries of the log without their values, in memory and in log order. A header's address counts the bytes of all earlier ones.
+ *
+ * <pre>
+ * position in the {@link ValueRing} (8) | log position of the entry, with two flags in its low bits (8) | CRC32C of the value (4)
+ * the {@link LogEntry} up to the end of its key | padding to a multiple of 8 bytes
+ * </pre>
+ *
+ * A frame without keys has one placeholder. No header spans two pages. Threads use it as they do a {@link PagedRing}.
+ */
+public final class HeaderLog {
+    private static final int LOG_POSITION_OFFSET = 8;
+    private static final int CHECKSUM_OFFSET = 16;
+    private static final int ENTRY_OFFSET = 20;
+    private static final long FRAME_START_FLAG = 1;
+    private static final long REPLACED_FLAG = 2;
+    private static final int MAX_HEADER_BYTES = computeSizeBytes(Key.MAX_BYTES);
+    private static final int SHORT_KEY_BYTES = 16;
+
+    private final MemorySegment memory;
+    private final PagedRing ring;
+    private long tail;
+    private volatile long visibleTail;
+
+    HeaderLog(PagePool pool, Runnable pageReclaimer) {
+        memory = pool.getMemory();
+        ring = new PagedRing(pool, pageReclaimer);
+    }
+
+    public static int computeSizeBytes(int keyLength) {
+        return (int) LogFile.alignUp((long) ENTRY_OFFSET + LogEntry.KEY_OFFSET + keyLength, Long.BYTES);
+    }
+
+    public long getHead() {
+        return ring.getHead();
+    }
+
+    /** Returns the address after the last frame, which is set before that frame becomes visible. */
+    public long getTail() {
+        return visibleTail;
+    }
+
+    public long getUsedBytes() {
+        return visibleTail - getHead();
+    }
+
+    public long getNextAddress(long address) {
+        return skipPageEnd(address + computeSizeBytes(LogEntry.getKeyLength(memory, getEntryOffset(address))));
+    }
+
+    public long getLogPosition(long address) {
+        return memory.get(LONG, ring.getOffset(address) + LOG_POSITION_OFFSET) & ~(FRAME_START_FLAG | REPLACED_FLAG);
+    }
+
+    public boolean isFrameStart(long address) {
+        return (memory.get(LONG, ring.getOffset(address) + LOG_POSITION_OFFSET) & FRAME_START_FLAG) != 0;
+    }
+
+    /** Returns the log position of the frame that starts with the header at {@code address}. */
+    public long getFramePosition(long address) {
+        return getLogPosition(address) - FrameHeader.BYTES;
+    }
+
+    public boolean replacesSideRows(long address) {
+        return LogEntry.replacesSideRows(memory, getEntryOffset(address));
+    }
+
+    /** Sets the key and the record of {@code target}, without loading its value. */
+    public void readEntry(long address, RecordBuffer target) {
+        LogEntry.readKey(memory, getEntryOffset(address), target);
+        readHeader(address, target);
+    }
+
+    /** Returns whether what this thread has read so far, at {@code address} or later, was intact. */
+    public boolean isRetained(long address) {
+        return ring.isRetained(address);
+    }
+
+    /** Appends the header of the entry at {@code entryOffset} of {@code source}, and returns its address. */
+    long append(MemorySegment source, long entryOffset, long logPosition, long valuePosition, int valueChecksum) {
+        int keyLength = LogEntry.getKeyLength(source, entryOffset);
+        long address = allocateHeader(keyLength, logPosition);
+        long offset = ring.getOffset(address);
+        memory.set(LONG, offset, valuePosition);
+        memory.set(INT, offset + CHECKSUM_OFFSET, valueChecksum);
+        MemorySegment.copy(source, entryOffset, memory, offset + ENTRY_OFFSET, LogEntry.KEY_OFFSET + (long) keyLength);
+        return address;
+    }
+
+    /** Ends the headers of {@code frame}. */
+    void finishFrame(FrameHeader frame) {
+        if (tail == visibleTail) {
+            long address = allocateHeader(0, frame.getPayloadStart());
+            LogEntry.writePlaceholder(memory, getEntryOffset(address));
+            markReplaced(address);
+        }
+        visibleTail = tail;
+    }
+
+    void advanceHead(long address) {
+        ring.advanceHead(address);
+    }
+
+    /** Returns the address of the first header at or after {@code logPosition}, or else {@code end}. */
+    long findAddress(long logPosition, long end) {
+        while (true) {
+            long head = getHead();
+            long low = head;
+            long high = end;
+            for (long middle = getNextPageStart(low); middle < high; middle = getNextPageStart(low)) {
+                long probe = getNextPageStart((low + high) / 2) < high ? getNextPageStart((low + high) / 2) : middle;
+                if (getLogPosition(probe) <= logPosition) {
+                    low = probe;
+                } else {
+                    high = probe;
+                }
+            }
+            while (low < high && getLogPosition(low) < logPosition) {
+                low = getNextAddress(low);
+            }
+            if (isRetained(head)) {
+                return low;
+            }
+        }
+    }
+
+    /** Returns the start of the page after that of {@code address}. Unless it is beyond the tail, a header starts there. */
+    private long getNextPageStart(long address) {
+        return address + ring.getContiguousBytes(address);
+    }
+
+    /** Reads from the cache lines that hold a header with a short key. */
+    long peekHeader(long address) {
+        long offset = ring.getOffset(address);
+        return memory.get(LONG, offset)
+                + memory.get(INT, offset + ENTRY_OFFSET + LogEntry.KEY_OFFSET + SHORT_KEY_BYTES);
+    }
+
+    long getToken(long address) {
+        return LogEntry.getToken(memory, getEntryOffset(address));
+    }
+
+    public boolean isRecord(long address) {
+        return LogEntry.isRecord(memory, getEntryOffset(address));
+    }
+
+    boolean hasKey(long address, RecordBuffer key) {
+        return LogEntry.hasKey(memory, getEntryOffset(address), key.getKeyBytes(), key.getKeyLength());
+    }
+
+    void readHeader(long address, RecordBuffer target) {
+        LogEntry.readHeader(memory, getEntryOffset(address), target);
+    }
+
+    int getValueChecksum(long address) {
+        return memory.get(INT, ring.getOffset(address) + CHECKSUM_OFFSET);
+    }
+
+    long getValuePosition(long address) {
+        return memory.get(LONG, ring.getOffset(address));
+    }
+
+    void setValuePosition(long address, long valuePosition) {
+        VarHandle.storeStoreFence();
+        memory.set(LONG, ring.getOffset(address), valuePosition);
+    }
+
+    /** Notes that a later entry has the key of this one, which spares a checkpoint the lookup. */
+    void markReplaced(long address) {
+        long offset = ring.getOffset(address) + LOG_POSITION_OFFSET;
+        VarHandle.storeStoreFence();
+        memory.set(LONG, offset, memory.get(LONG, offset) | REPLACED_FLAG);
+    }
+
+    boolean isMarkedReplaced(long address) {
+        return (memory.get(LONG, ring.getOffset(address) + LOG_POSITION_OFFSET) & REPLACED_FLAG) != 0;
+    }
+
+    private long allocateHeader(int keyLength, long logPosition) {
+        long address = tail;
+        ring.extendTo(address + 1);
+        memory.set(
+                LONG,
+                ring.getOffset(address) + LOG_POSITION_OFFSET,
+                logPosition | (address == visibleTail ? FRAME_START_FLAG : 0));
+        tail = skipPageEnd(address + computeSizeBytes(keyLength));
+        return address;
+    }
+
+    private long skipPageEnd(long address) {
+        return ring.getContiguousBytes(address) < MAX_HEADER_BYTES ? getNextPageStart(address) : address;
+    }
+
+    private long getEntryOffset(long address) {
+        return ring.getOffset(address) + ENTRY_OFFSET;
+    }
+}

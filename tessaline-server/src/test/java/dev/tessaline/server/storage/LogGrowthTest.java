@@ -1,0 +1,154 @@
+package dev.tessaline.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.store.ChangeCursor;
+import dev.tessaline.core.store.DiskCondition;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.StorageException;
+import dev.tessaline.server.storage.directory.DataDirectory;
+import dev.tessaline.server.storage.memory.StorageSettings;
+import dev.tessaline.server.storage.records.RecordDatabase;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Overwrites keys in turn whose values take twice the memory. */
+class LogGrowthTest {
+    private static final int KEY_COUNT = 700;
+    private static final int VALUE_BYTES = 3000;
+    private static final int ROUND_BYTES = KEY_COUNT * VALUE_BYTES;
+
+    @TempDir
+    Path directory;
+
+    private final NavigableMap<Key, KeyedValue> expected = new TreeMap<>();
+    private long timestamp;
+
+    @Test
+    void keysThatAreOverwrittenInTurnNeverReachTheTables() throws IOException {
+        for (int round = 0; round < 4; round++) {
+            try (TestStore store = openStore()) {
+                ChangeCursor cursor = store.session.getChangeCursor();
+                writeRound(store, KEY_COUNT);
+
+                assertThat(store.readChanges(cursor, RangeSet.ALL, 100)).hasSize(KEY_COUNT);
+                assertRecords(store);
+            }
+        }
+        try (DataDirectory files = DataDirectory.open(directory);
+                RecordDatabase records = RecordDatabase.open(files, TestStore.SMALL)) {
+            assertThat(records.cold().isEmpty(RangeSet.ALL)).isTrue();
+        }
+    }
+
+    @Test
+    void theLogShrinksOnceTheKeysFitInMemory() throws IOException {
+        try (TestStore store = openStore()) {
+            writeRound(store, KEY_COUNT);
+            for (int round = 0; round < 70; round++) {
+                writeRound(store, KEY_COUNT / 10);
+            }
+        }
+        assertThat(readUsableLogBytes()).isLessThan(ROUND_BYTES * 2 / 3);
+        try (TestStore store = openStore()) {
+            assertRecords(store);
+        }
+    }
+
+    @Test
+    void theLogKeepsItsSizeInTheFormatOfTheEarlierRelease() throws IOException {
+        try (var store = new TestStore(directory)) {
+            writeRound(store, KEY_COUNT);
+        }
+        assertThat(readUsableLogBytes()).isLessThan(StorageSettings.MIN_MEMORY_BYTES);
+    }
+
+    @Test
+    void opensAGrownLogWithAnotherMemorySetting() throws IOException {
+        try (var store = new TestStore(directory, new StorageSettings(4 << 20))) {
+            store.activateLatestFormat();
+            for (int start = 0; start < 20_000; start += 500) {
+                writeRecords(store, TestStore.createRecords(start, 500, 150));
+            }
+        }
+        try (TestStore store = openStore()) {
+            assertThat(store.scanAll()).isEqualTo(List.copyOf(expected.values()));
+        }
+    }
+
+    @Test
+    void reportsADamagedValueThatIsOnlyInTheFile() throws IOException {
+        try (TestStore store = openStore()) {
+            writeRound(store, KEY_COUNT);
+            KeyedValue oldest = expected.get(Key.of("key:0"));
+            Path logFile = directory.resolve("records/ring.log");
+            TestFiles.invertByte(
+                    logFile, TestFiles.findOffset(logFile, oldest.value().value()));
+
+            assertThatThrownBy(() -> store.read(oldest.key())).hasCauseInstanceOf(StorageException.class);
+            assertThat(store.corruption.join()).hasMessageContaining("ring.log");
+        }
+        try (var store = new TestStore(directory)) {
+            assertThat(store.getCondition()).isEqualTo(DiskCondition.CORRUPT);
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void losesNothingIfTheFileCannotGrow() throws Exception {
+        try (TestStore store = openStore();
+                var _ = new FileSizeLimit(ROUND_BYTES * 2 / 3)) {
+            assertThatThrownBy(() -> writeRound(store, KEY_COUNT)).hasCauseInstanceOf(StorageException.class);
+            assertRecords(store);
+        }
+        try (TestStore store = openStore()) {
+            assertThat(store.scanAll()).containsAll(expected.values());
+            writeRound(store, KEY_COUNT);
+            assertRecords(store);
+        }
+    }
+
+    private TestStore openStore() throws IOException {
+        var store = new TestStore(directory);
+        assertThat(store.getCondition()).isEqualTo(DiskCondition.INTACT);
+        store.activateLatestFormat();
+        return store;
+    }
+
+    private long readUsableLogBytes() throws IOException {
+        try (DataDirectory files = DataDirectory.open(directory);
+                RecordDatabase records = RecordDatabase.open(files, TestStore.SMALL)) {
+            return records.hot().getLog().getUsableBytes();
+        }
+    }
+
+    private void writeRound(TestStore store, int keyCount) {
+        IntStream.range(0, keyCount)
+                .mapToObj(index ->
+                        new KeyedValue(Key.of("key:" + index), TestStore.createValue(++timestamp, VALUE_BYTES)))
+                .gather(Gatherers.windowFixed(10))
+                .forEach(records -> writeRecords(store, records));
+    }
+
+    private void writeRecords(TestStore store, List<KeyedValue> records) {
+        store.writeAll(records);
+        records.forEach(record -> expected.put(record.key(), record));
+    }
+
+    private void assertRecords(TestStore store) {
+        assertThat(store.scanAll()).isEqualTo(List.copyOf(expected.values()));
+        assertThat(expected.values()).allMatch(record -> record.value().equals(store.read(record.key())));
+    }
+}
