@@ -13,6 +13,7 @@ record Step(Kind kind, int seconds) {
         JOIN_50_LEAVE_20,
         CRASH,
         RACK_RESTART,
+        RESTART,
         CRASH_LOOP,
         PAUSES,
         LOSS,

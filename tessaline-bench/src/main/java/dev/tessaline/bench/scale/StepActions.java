@@ -42,6 +42,10 @@ final class StepActions {
         switch (kind) {
             case START -> createCluster();
             case IDLE -> {}
+            case RESTART -> {
+                run.killNodes(members);
+                run.startNodes(members);
+            }
             case JOIN_5_LEAVE_2 -> leavers = run.startChanges(5, 2);
             case JOIN_50_LEAVE_20 -> leavers = run.startChanges(50, 20);
             case CRASH -> crashAndRestart(run.drawMembers(1));

@@ -39,7 +39,7 @@ final class StepMeasurements {
     static Map<String, Double> compute(List<HostReport> reports, double dataBytes) {
         StepMeasurements step = new StepMeasurements(reports);
         switch (Step.parse(reports.getFirst().step()).kind()) {
-            case START -> step.addStartMeasurements();
+            case START, RESTART -> step.addStartMeasurements();
             case IDLE -> step.addResourceMeasurements();
             case JOIN_5_LEAVE_2 -> step.addChangeMeasurements(5, 2, dataBytes);
             case JOIN_50_LEAVE_20 -> step.addChangeMeasurements(50, 20, dataBytes);

@@ -28,6 +28,7 @@ public final class KeyCountEstimator {
     private static final long MAX_CREDIT_NANOS = KeyTokens.SLOT_COUNT * SCAN_INTERVAL_NANOS;
 
     private static final Duration MIN_DELAY = Duration.ofMillis(250);
+    private static final Duration MIN_IDLE_DELAY = Duration.ofSeconds(2);
     private static final Duration MAX_DELAY = Duration.ofSeconds(5);
 
     private final Environment environment;
@@ -104,8 +105,10 @@ public final class KeyCountEstimator {
     private void scheduleSector(int scanCount, long elapsedNanos) {
         long costNanos = scanCount * SCAN_INTERVAL_NANOS;
         boolean catchingUp = sectorsSinceChange > 0 && sectorsSinceChange < SECTOR_COUNT;
+        // Without writes, only expiry changes the count.
+        Duration minDelay = sectorsSinceChange == SECTOR_COUNT ? MIN_IDLE_DELAY : MIN_DELAY;
         long preferredDelayNanos =
-                catchingUp ? 2 * elapsedNanos : Math.clamp(2 * costNanos, MIN_DELAY.toNanos(), MAX_DELAY.toNanos());
+                catchingUp ? 2 * elapsedNanos : Math.clamp(2 * costNanos, minDelay.toNanos(), MAX_DELAY.toNanos());
         long delayNanos = Math.max(preferredDelayNanos, costNanos - creditNanos);
         creditNanos = Math.min(creditNanos + delayNanos - costNanos, MAX_CREDIT_NANOS);
         environment.loop().schedule(Duration.ofNanos(delayNanos), this::countSector);

@@ -2,7 +2,6 @@ package dev.tessaline.core.health;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.DoubleSummaryStatistics;
 import java.util.OptionalDouble;
 
 /**
@@ -62,9 +61,13 @@ final class SectorCounts {
 
     /** Returns the change of {@code density} that all recent recounts support, which is 0 if their signs differ. */
     private double estimateChange(double density) {
-        DoubleSummaryStatistics changes = recentRecounts.stream()
-                .mapToDouble(recount -> recount.computeMissingChange(density))
-                .summaryStatistics();
-        return Math.clamp(0.0, changes.getMin(), changes.getMax());
+        double minChange = Double.POSITIVE_INFINITY;
+        double maxChange = Double.NEGATIVE_INFINITY;
+        for (Recount recount : recentRecounts) {
+            double change = recount.computeMissingChange(density);
+            minChange = Math.min(minChange, change);
+            maxChange = Math.max(maxChange, change);
+        }
+        return Math.clamp(0.0, minChange, maxChange);
     }
 }

@@ -30,7 +30,7 @@ import java.util.stream.Collectors;
  */
 final class FailureDetector {
     private static final int TICKS_PER_HEARTBEAT = 2;
-    /** The nodes of a large cluster do not start at once, so their first heartbeats get more time. */
+    /** The nodes of a large cluster start slowly on their crowded hosts, so a new process waits longer before it accuses any. */
     private static final int MEMBERS_PER_STARTUP_INTERVAL = 50;
 
     private final LivenessSettings settings;
@@ -89,6 +89,9 @@ final class FailureDetector {
         SubjectMonitor monitor = monitors.get(sender.getNodeId());
         if (monitor != null) {
             monitor.recordHeartbeat(sender.getStamp().processId(), heartbeat.uptimeMillis(), nowNanos);
+            if (sender.getStamp().generation() > monitor.getSubject().member().generation()) {
+                monitor.recordLaterProcess(nowNanos);
+            }
         }
         if (heartbeat.replyRequested()) {
             sender.reply(createHeartbeat(false));
@@ -112,7 +115,7 @@ final class FailureDetector {
         monitors.values().removeIf(this::isObsolete);
         List<Accusation> accusations = new ArrayList<>();
         for (SubjectMonitor monitor : monitors.values()) {
-            monitor.evaluateSilence(nowNanos, contact.hasSteadyContact(nowNanos));
+            monitor.evaluateSilence(nowNanos, nowNanos >= startupNanos && contact.hasSteadyContact(nowNanos));
             if (monitor.isHeartbeatOverdue(nowNanos) && (heartbeatDue || !monitor.isSilent())) {
                 transport.send(Lane.DATAGRAM, monitor.getSubject().member().address(), createHeartbeat(true));
             }

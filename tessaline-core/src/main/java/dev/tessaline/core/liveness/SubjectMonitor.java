@@ -57,6 +57,13 @@ final class SubjectMonitor {
         lastUptimeMillis = uptimeMillis;
     }
 
+    /** Records a heartbeat of a process that gossip has yet to report. Accusing its predecessor would mark a running node DOWN. */
+    void recordLaterProcess(long nowNanos) {
+        if (!silent) {
+            lastHeardNanos = Math.max(lastHeardNanos, nowNanos);
+        }
+    }
+
     /** Updates the suspicion. A new accusation also needs {@code mayAccuse}. */
     void evaluateSilence(long nowNanos, boolean mayAccuse) {
         silent = detector.computePhi(nowNanos - lastHeardNanos) >= settings.phiThreshold();

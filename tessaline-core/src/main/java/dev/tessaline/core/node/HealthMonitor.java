@@ -7,7 +7,6 @@ import dev.tessaline.core.health.ProblemLog;
 import dev.tessaline.core.health.RoundTripMonitor;
 import dev.tessaline.core.node.status.ClusterStatus;
 import dev.tessaline.core.node.status.ProblemFinder;
-import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.RangeSet;
@@ -123,7 +122,7 @@ public final class HealthMonitor {
     }
 
     private RangeSet findVotingRanges() {
-        return services.getPublishedRanges().getSnapshot().findRanges(ReplicaState::voting);
+        return services.getPublishedRanges().getVotingRanges();
     }
 
     /** A leaving node, which is the target of nothing, counts what it still holds. Any other counts what it still lacks. */
@@ -132,6 +131,9 @@ public final class HealthMonitor {
                 view.getTokenMap().getTargetRanges(context.localProcess().getNodeId());
         if (targetRanges.isEmpty()) {
             return findVotingRanges();
+        }
+        if (targetRanges.equals(findVotingRanges())) {
+            return RangeSet.EMPTY;
         }
         RangeSet missingRanges = targetRanges.subtract(findVotingRanges());
         RangeSet untransferredRanges =

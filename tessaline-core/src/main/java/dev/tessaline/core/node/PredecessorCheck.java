@@ -8,30 +8,38 @@ import dev.tessaline.core.node.identity.Progress;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
+import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.TokenMap;
 import dev.tessaline.core.wire.Empty;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks all members what they have seen of this node's other processes, and answers that question for them, even while
+ * Asks members what they have seen of this node's other processes, and answers that question for them, even while
  * this process is still starting. Confined to the control loop.
  */
 final class PredecessorCheck {
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration HELLO_TIMEOUT = Duration.ofMillis(500);
     private static final int HELLO_ATTEMPT_COUNT = 8;
+    private static final int MAX_REPLICA_COUNT = 8;
+    private static final int MAX_PEER_COUNT = 20;
     private static final Comparator<Member> RECENCY = Comparator.comparing(
                     (Member member) -> member.state().isDeparted())
             .thenComparingLong(Member::generation)
             .thenComparingLong(Member::version);
 
     private final ControlContext context;
+    private final ClusterView view;
 
     /**
      * What the reachable members know.
@@ -45,6 +53,7 @@ final class PredecessorCheck {
 
     PredecessorCheck(ControlContext context, PeerProgressTable peerProgress, ClusterView view) {
         this.context = context;
+        this.view = view;
         context.rpc()
                 .register(
                         NodeMessages.GET_PROGRESS,
@@ -65,9 +74,7 @@ final class PredecessorCheck {
             Member known,
             Consumer<Findings> onComplete,
             Consumer<NodeAddress> onRunningElsewhere) {
-        List<Member> peers = members.stream()
-                .filter(member -> !member.state().isDeparted() && !member.id().equals(known.id()))
-                .toList();
+        List<Member> peers = selectPeers(members, known);
         // Seeds are the only way to reach members whose addresses have changed.
         List<ProgressReport> reports = new ArrayList<>();
         for (NodeAddress seed : context.settings().seeds()) {
@@ -89,6 +96,28 @@ final class PredecessorCheck {
             Findings findings = combineReports(known, reports);
             probeAddresses(findings.formerAddresses(), () -> onComplete.accept(findings), onRunningElsewhere);
         });
+    }
+
+    /**
+     * Selects the members that heard from {@code local} last: the other replicas of its ranges, and its successors in id order, among
+     * which are its observers. Asking all would take an exchange per pair when a whole cluster starts. A stale directory that none of
+     * them exposes is still unproved.
+     */
+    private List<Member> selectPeers(List<Member> members, Member local) {
+        TokenMap tokenMap = view.getTokenMap();
+        Set<NodeId> replicaIds = tokenMap.getTokenRanges(local.id()).getRanges().stream()
+                .flatMap(range -> IntStream.range(0, Member.RACK_COUNT)
+                        .filter(rack -> rack != local.rack() && tokenMap.getNodeCount(rack) > 0)
+                        .mapToObj(rack -> tokenMap.getTarget(range.last(), rack)))
+                .distinct()
+                .limit(MAX_REPLICA_COUNT)
+                .collect(Collectors.toSet());
+        return members.stream()
+                .filter(member -> !member.state().isDeparted() && !member.id().equals(local.id()))
+                .sorted(Comparator.comparingInt(member ->
+                        replicaIds.contains(member.id()) ? 0 : member.id().compareTo(local.id()) > 0 ? 1 : 2))
+                .limit(MAX_PEER_COUNT)
+                .toList();
     }
 
     private Findings combineReports(Member known, Collection<ProgressReport> reports) {

@@ -2,6 +2,7 @@ package dev.tessaline.core.ownership;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tessaline.core.messaging.Rpc;
+import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.ownership.message.OwnershipRpc;
@@ -13,7 +14,9 @@ import dev.tessaline.core.ring.TokenMap;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.wire.Empty;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,7 @@ final class DescriptorExchange {
     private final RangeClient client;
     private final Rpc rpc;
     private final Queue<NodeId> remainingPeers = new ArrayDeque<>();
+    private final Map<NodeId, OwnershipRpc.Digest> digestsByPeer = new HashMap<>();
     private boolean sharing;
 
     DescriptorExchange(
@@ -39,8 +43,10 @@ final class DescriptorExchange {
         this.rpc = rpc;
     }
 
-    void start() {
-        rpc.register(OwnershipRpc.GET_DIGEST, (sender, _, reply) -> reply.accept(computeDigest(sender.getNodeId())));
+    void start(PublishedRanges publishedRanges) {
+        publishedRanges.addListener(digestsByPeer::clear);
+        context.clusterView().addListener(digestsByPeer::clear);
+        rpc.register(OwnershipRpc.GET_DIGEST, (sender, _, reply) -> reply.accept(getDigest(sender.getNodeId())));
         context.environment()
                 .loop()
                 .scheduleRepeatedly(context.settings().exchangeInterval(), this::compareWithNextPeer);
@@ -57,7 +63,7 @@ final class DescriptorExchange {
                 Empty.INSTANCE,
                 context.settings().exchangeInterval(),
                 (_, digest) -> {
-                    if (!digest.equals(computeDigest(peer.id()))) {
+                    if (!digest.equals(getDigest(peer.id()))) {
                         shareDescriptors(peer.id());
                     }
                 },
@@ -84,6 +90,10 @@ final class DescriptorExchange {
             listSharedRanges(peer).forEach(range -> client.shareOnce(range, peer));
             committer.runAfterCommit(() -> sharing = false);
         }
+    }
+
+    private OwnershipRpc.Digest getDigest(NodeId peer) {
+        return digestsByPeer.computeIfAbsent(peer, this::computeDigest);
     }
 
     private OwnershipRpc.Digest computeDigest(NodeId peer) {

@@ -145,7 +145,7 @@ public final class OwnershipService {
         }
         rpc.register(OwnershipRpc.REQUEST_RANGES, new RangeServer(context, table, committer));
         clusterView.addListener(committer::requestCycle);
-        new DescriptorExchange(context, table, committer, client, rpc).start();
+        new DescriptorExchange(context, table, committer, client, rpc).start(publishedRanges);
         new IntervalCompactor(context, table, committer).start(publishedRanges);
         reporter.registerGauges();
     }

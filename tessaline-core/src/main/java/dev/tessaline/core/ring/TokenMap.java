@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says which node should own each token in each rack. Immutable, and a pure function of the members' ids, racks,
@@ -20,6 +22,9 @@ public final class TokenMap {
     public static final TokenMap EMPTY = new TokenMap(new RackRing[] {RackRing.EMPTY, RackRing.EMPTY, RackRing.EMPTY});
 
     private final RackRing[] racks;
+
+    /** The latest result of {@link #getTokenRanges}, which a node mostly calls for itself. */
+    private volatile Map.@Nullable Entry<NodeId, RangeSet> cachedRanges;
 
     private TokenMap(RackRing[] racks) {
         this.racks = racks;
@@ -82,9 +87,16 @@ public final class TokenMap {
 
     /** Returns the tokens whose target is {@code id}, or would be if that node were not LEAVING. */
     public RangeSet getTokenRanges(NodeId id) {
-        return RangeSet.of(Arrays.stream(racks)
-                .flatMap(ring -> ring.getTokenRanges(id).stream())
-                .toList());
+        Map.Entry<NodeId, RangeSet> cached = cachedRanges;
+        if (cached == null || !cached.getKey().equals(id)) {
+            cached = Map.entry(
+                    id,
+                    RangeSet.of(Arrays.stream(racks)
+                            .flatMap(ring -> ring.getTokenRanges(id).stream())
+                            .toList()));
+            cachedRanges = cached;
+        }
+        return cached.getValue();
     }
 
     /** Returns whether another node is the target of one of the tokens of {@code id}. */

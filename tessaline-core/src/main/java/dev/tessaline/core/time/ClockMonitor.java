@@ -44,18 +44,12 @@ final class ClockMonitor {
 
     private Optional<Problem> findProblem(String nodeName) {
         long offsetMillis = getOffsetMillis().orElse(0);
-        String cause = String.format(
-                Locale.ROOT,
-                "the wall clock of %s is %,.1f s %s",
-                nodeName,
-                Math.abs(offsetMillis) / 1e3,
-                offsetMillis > 0 ? "ahead of" : "behind");
         TimeBounds error = errorSource.get();
         if (error.isKnown() && !error.isExact()) {
             return Optional.of(new Problem(
                     ProblemKind.CLUSTER_TIME_UNKNOWN,
                     nodeName,
-                    cause
+                    describeOffset(nodeName, offsetMillis)
                             + " another rack's and no third rack answers, so it refuses the commands that depend on the time",
                     "correct the wrong clock, or bring the third rack back"));
         }
@@ -64,7 +58,16 @@ final class ClockMonitor {
                 : Optional.of(new Problem(
                         ProblemKind.CLOCK_WRONG,
                         nodeName,
-                        cause + " cluster time",
+                        describeOffset(nodeName, offsetMillis) + " cluster time",
                         "check the time synchronization of its host"));
+    }
+
+    private static String describeOffset(String nodeName, long offsetMillis) {
+        return String.format(
+                Locale.ROOT,
+                "the wall clock of %s is %,.1f s %s",
+                nodeName,
+                Math.abs(offsetMillis) / 1e3,
+                offsetMillis > 0 ? "ahead of" : "behind");
     }
 }

@@ -12,7 +12,9 @@ import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.store.MetadataStore;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -49,6 +51,7 @@ public final class ClusterTimeService implements ClusterClock {
     /** The highest offset that a peer has advertised since the last round started, among those that are ahead of this node's. */
     private final AtomicLong peerOffsetMicros = new AtomicLong(NO_PEER_OFFSET);
 
+    private final Map<Integer, List<Member>> candidatesByRack = new HashMap<>();
     private Cancellable roundTimer = () -> {};
     private volatile State state = new State(TimeEstimate.NONE, 0, NO_PEER_OFFSET);
 
@@ -81,6 +84,7 @@ public final class ClusterTimeService implements ClusterClock {
 
     /** Starts the rounds. The cluster view must hold the local member. */
     public void start() {
+        cluster.addListener(candidatesByRack::clear);
         startRound();
     }
 
@@ -151,7 +155,7 @@ public final class ClusterTimeService implements ClusterClock {
     private List<Member> choosePeers(Member local, int nodesPerRack) {
         List<Member> peers = new ArrayList<>();
         for (int rack = 0; rack < Member.RACK_COUNT; rack++) {
-            List<Member> candidates = new ArrayList<>(listCandidates(rack));
+            List<Member> candidates = new ArrayList<>(candidatesByRack.computeIfAbsent(rack, this::listCandidates));
             for (int count = rack == local.rack() ? 1 : 0; count < nodesPerRack && !candidates.isEmpty(); count++) {
                 peers.add(candidates.remove(environment.random().nextInt(candidates.size())));
             }

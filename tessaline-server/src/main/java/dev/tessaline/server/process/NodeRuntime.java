@@ -7,6 +7,7 @@ import dev.tessaline.core.node.Node;
 import dev.tessaline.core.node.NodeListener;
 import dev.tessaline.core.node.NodeListener.StopReason;
 import dev.tessaline.core.node.NodeSettings;
+import dev.tessaline.core.replication.RequestHealth;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Environment;
@@ -133,7 +134,12 @@ final class NodeRuntime {
         SoftHeapLimit.enforceLimit(heapBytes, loops.getControlLoop());
         ProcessMetrics.monitorLoopDelay(metrics, loops);
         ProcessMetrics.registerGauges(metrics, options.getDataDirectory());
-        ProcessMetrics.registerCounters(metrics, resources.add(new PauseMeter()));
+        ProcessMetrics.registerCounters(
+                metrics,
+                resources.add(new PauseMeter(() -> activity.getRequestCount()
+                        + node.getRequestHealth()
+                                .getTotal(RequestHealth.Stage.LOCAL_STORE)
+                                .count())));
         HealthMetrics.registerGauges(metrics, node.getHealthMonitor(), node.getHealth());
     }
 

@@ -9,6 +9,8 @@ import java.time.Duration;
  */
 final class SoftHeapLimit {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
+    private static final Duration IDLE_CHECK_INTERVAL = Duration.ofSeconds(1);
+    private static final long MAX_IDLE_GROWTH_BYTES = 256 << 10;
     /** MIN_HEAP_MIB of bin/lib/node-jvm.sh. Full collections of a larger heap would take too long. */
     private static final long MIN_HARD_LIMIT_BYTES = 192L << 20;
 
@@ -22,8 +24,15 @@ final class SoftHeapLimit {
     static void enforceLimit(long limitBytes, EventLoop loop) {
         long hardLimitBytes = Runtime.getRuntime().maxMemory();
         if (limitBytes < hardLimitBytes && hardLimitBytes <= MIN_HARD_LIMIT_BYTES) {
-            loop.scheduleRepeatedly(CHECK_INTERVAL, new SoftHeapLimit(limitBytes)::collectIfExceeded);
+            new SoftHeapLimit(limitBytes).checkRepeatedly(loop, 0);
         }
+    }
+
+    private void checkRepeatedly(EventLoop loop, long previousUsedBytes) {
+        collectIfExceeded();
+        long usedBytes = getUsedBytes();
+        boolean idle = usedBytes >= previousUsedBytes && usedBytes - previousUsedBytes < MAX_IDLE_GROWTH_BYTES;
+        loop.schedule(idle ? IDLE_CHECK_INTERVAL : CHECK_INTERVAL, () -> checkRepeatedly(loop, usedBytes));
     }
 
     private void collectIfExceeded() {

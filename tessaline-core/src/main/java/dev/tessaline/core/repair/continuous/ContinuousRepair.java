@@ -25,6 +25,9 @@ public final class ContinuousRepair {
     /** Idle ticks are one interval longer per this many peers, since large clusters have a tight idle budget. */
     private static final int PEERS_PER_IDLE_INTERVAL = 16;
 
+    /** They also grow by one interval per this many successive ticks without a local write. */
+    private static final int WRITELESS_TICKS_PER_INTERVAL = 8;
+
     private static final int MAX_IDLE_INTERVALS = 5;
     private static final int MAX_CONCURRENT_POLLS = 32;
     private static final int TICKS_PER_CURSOR_SAVE = 10;
@@ -39,6 +42,7 @@ public final class ContinuousRepair {
     private double lastTurnoverCount;
     private long tickCount;
     private long lastMergeCount;
+    private long writelessTickCount;
     private int urgentPollCount;
     private boolean rangesChanged = true;
     private boolean savingCursors;
@@ -94,7 +98,10 @@ public final class ContinuousRepair {
         urgentPollCount = mergeCount != lastMergeCount ? rangesByPeer.size() : Math.max(0, urgentPollCount - pollCount);
         lastMergeCount = mergeCount;
         boolean idle = visitsPerPeer * rangesByPeer.size() < 1 && urgentPollCount == 0;
-        scheduleTick(idle ? Math.min(MAX_IDLE_INTERVALS, 1 + rangesByPeer.size() / PEERS_PER_IDLE_INTERVAL) : 1);
+        writelessTickCount = idle && visitsPerPeer == 0 ? writelessTickCount + 1 : 0;
+        long intervalCount =
+                1 + rangesByPeer.size() / PEERS_PER_IDLE_INTERVAL + writelessTickCount / WRITELESS_TICKS_PER_INTERVAL;
+        scheduleTick(idle ? (int) Math.min(MAX_IDLE_INTERVALS, intervalCount) : 1);
     }
 
     private void pollPeer(NodeId peer) {
