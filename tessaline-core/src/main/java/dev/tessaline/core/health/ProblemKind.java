@@ -9,6 +9,7 @@ public enum ProblemKind {
     /** The first of the kinds that a node finds by itself, so that it always fits in a {@link HealthReport}. */
     DISK_UNCONFIRMED(Severity.CRITICAL),
     CLUSTER_TIME_UNKNOWN(Severity.CRITICAL),
+    UDP_BLOCKED(Severity.WARNING),
     NODE_DOWN(Severity.WARNING),
     NODE_UNREACHABLE(Severity.WARNING),
     DISK_REFUSES_WRITES(Severity.WARNING),

@@ -4,7 +4,6 @@ import dev.tessaline.core.health.KeyCountEstimator;
 import dev.tessaline.core.health.MoveProgressTracker;
 import dev.tessaline.core.health.Problem;
 import dev.tessaline.core.health.ProblemLog;
-import dev.tessaline.core.health.RoundTripMonitor;
 import dev.tessaline.core.node.status.ClusterStatus;
 import dev.tessaline.core.node.status.ProblemFinder;
 import dev.tessaline.core.ring.ClusterView;
@@ -34,7 +33,6 @@ public final class HealthMonitor {
     private final NodeAdmin admin;
     private final ClusterView view;
     private final KeyCountEstimator keyCountEstimator;
-    private final RoundTripMonitor roundTripMonitor;
     private final ProblemLog problemLog;
     private @Nullable ClusterStatus clusterStatus;
     private List<Problem> problems = List.of();
@@ -45,8 +43,6 @@ public final class HealthMonitor {
         this.admin = admin;
         this.view = services.getMembership();
         this.keyCountEstimator = new KeyCountEstimator(context.environment(), store, this::findVotingRanges);
-        this.roundTripMonitor =
-                new RoundTripMonitor(context.environment(), context.rpc(), context.localProcess(), view);
         this.problemLog = new ProblemLog(context.getLog());
     }
 
@@ -57,7 +53,7 @@ public final class HealthMonitor {
      */
     public void start(LongSupplier streamedBytes) {
         keyCountEstimator.start(services.getHealth());
-        roundTripMonitor.start(services.getHealth());
+        services.getPeerStatus().start(services.getHealth());
         MoveProgressTracker progress = new MoveProgressTracker(services.getHealth());
         Runnable sampleProgress = () -> progress.addSample(new MoveProgressTracker.Sample(
                 context.getTimeNanos(), findRemainingRanges().getRingFraction(), streamedBytes.getAsLong()));
@@ -77,7 +73,7 @@ public final class HealthMonitor {
     }
 
     public Map<String, Duration> getRoundTripsByPeerName() {
-        return roundTripMonitor.getRoundTrips();
+        return services.getPeerStatus().getRoundTrips();
     }
 
     /** Returns an estimate of the live keys of which this node is a voting replica. Any thread may call this method. */

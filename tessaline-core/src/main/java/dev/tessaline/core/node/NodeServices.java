@@ -4,6 +4,7 @@ import dev.tessaline.core.backup.BackupService;
 import dev.tessaline.core.backup.KeyReplacer;
 import dev.tessaline.core.health.LocalHealth;
 import dev.tessaline.core.health.Measure;
+import dev.tessaline.core.health.PeerStatusExchange;
 import dev.tessaline.core.liveness.MembershipService;
 import dev.tessaline.core.ownership.OwnershipService;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
@@ -40,6 +41,7 @@ final class NodeServices {
     private final ClusterTimeService clusterTime;
     private final RepairService repair;
     private final OwnershipService ownership;
+    private final PeerStatusExchange peerStatus;
     private final Readiness readiness;
     private final SlotReporter slotReporter;
     private final List<Replica> replicas = new ArrayList<>();
@@ -81,7 +83,14 @@ final class NodeServices {
                 barrier,
                 repair.getRangeTransfer(),
                 publishedRanges);
-        readiness = new Readiness(environment, context.rpc(), context.localProcess(), membership, publishedRanges);
+        peerStatus = new PeerStatusExchange(
+                environment,
+                context.rpc(),
+                context.localProcess(),
+                membership,
+                () -> !publishedRanges.getVotingRanges().isEmpty());
+        readiness = new Readiness(
+                environment, context.rpc(), context.localProcess(), membership, publishedRanges, peerStatus);
         readiness.addStartCondition(context.metadata()::isDiskWritable, "the disk refuses writes; free disk space");
         readiness.addStartCondition(ownership::isCaughtUp, "catching up or joining; see /status");
         readiness.addStartCondition(
@@ -170,6 +179,10 @@ final class NodeServices {
 
     OwnershipService getOwnership() {
         return ownership;
+    }
+
+    PeerStatusExchange getPeerStatus() {
+        return peerStatus;
     }
 
     Readiness getReadiness() {

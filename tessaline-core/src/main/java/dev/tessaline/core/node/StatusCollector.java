@@ -1,5 +1,6 @@
 package dev.tessaline.core.node;
 
+import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.node.NodeMessages.HealthReply;
 import dev.tessaline.core.node.NodeMessages.HealthRequest;
@@ -117,9 +118,7 @@ final class StatusCollector {
                 .filter(member -> !member.state().isDeparted())
                 .sorted(Comparator.comparingInt(Member::rack).thenComparing(Member::name))
                 .toList();
-        List<Member> upMembers =
-                members.stream().filter(member -> view.isUp(member.id())).toList();
-        collectHealth(upMembers, summaries -> {
+        collectHealth(members, summaries -> {
             List<Member> unsettledMembers = members.stream()
                     .filter(member -> !isSettled(summaries.get(member.id()), tokenMap))
                     .toList();
@@ -135,7 +134,13 @@ final class StatusCollector {
     private void collectHealth(List<Member> members, Consumer<Map<NodeId, HealthReply>> onComplete) {
         boolean countRecent = context.getTimeNanos() - lastPollNanos < MAX_KEY_COUNT_AGE.toNanos();
         HealthRequest request = new HealthRequest(countRecent ? polledKeyCount : HealthRequest.UNKNOWN_COUNT);
-        healthPoll.collectReplies(members, request, onComplete);
+        if (services.getPeerStatus().hasRefutedVerdict()) {
+            context.createPoll(NodeMessages.GET_HEALTH.withLane(Lane.CONTROL), POLL_TIMEOUT)
+                    .collectReplies(members, request, onComplete);
+        } else {
+            healthPoll.collectReplies(
+                    members.stream().filter(member -> view.isUp(member.id())).toList(), request, onComplete);
+        }
     }
 
     private record Replies(
@@ -230,7 +235,7 @@ final class StatusCollector {
         return new MemberStatus(
                 member,
                 cluster.rackNames().get(member.rack()),
-                view.isUp(member.id()),
+                reply != null || view.isUp(member.id()),
                 replies.tokenMap.getOwnership(member.id()),
                 report);
     }

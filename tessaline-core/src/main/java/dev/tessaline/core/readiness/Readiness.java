@@ -1,5 +1,6 @@
 package dev.tessaline.core.readiness;
 
+import dev.tessaline.core.health.PeerStatusExchange;
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.Rpc;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
@@ -29,6 +30,7 @@ public final class Readiness {
     private final ReachabilityCheck reachability;
     private final AdvertisedNameCheck nameCheck;
     private final VoterTracker voters;
+    private final PeerStatusExchange peerStatus;
     private final List<Condition> startConditions = new ArrayList<>();
     private final List<Condition> servingConditions = new ArrayList<>();
     private List<Condition> finalStartConditions = List.of();
@@ -44,12 +46,14 @@ public final class Readiness {
             Rpc rpc,
             LocalProcess localProcess,
             ClusterView view,
-            PublishedRanges localRanges) {
+            PublishedRanges localRanges,
+            PeerStatusExchange peerStatus) {
         PeerCaller caller = new PeerCaller(rpc, view, localProcess, environment.random());
         this.environment = environment;
         this.view = view;
         this.reachability = new ReachabilityCheck(caller);
-        this.voters = new VoterTracker(caller, localRanges);
+        this.voters = new VoterTracker(caller, localRanges, peerStatus);
+        this.peerStatus = peerStatus;
         this.nameCheck = new AdvertisedNameCheck(environment, caller);
         addStartCondition(nameCheck::isFinished, "the advertised host name does not lead to this process yet");
         addServingCondition(voters::hasQuorumOfRacks, "no quorum: fewer than two racks have a voting node that is UP");
@@ -97,6 +101,11 @@ public final class Readiness {
             startFinished = true;
         }
         return findUnmetCondition(servingConditions).or(() -> findUnmetCondition(finalStartConditions));
+    }
+
+    /** Returns a fault of the network that requests survive. */
+    public Optional<String> findWarning() {
+        return peerStatus.describeBlockedUdp();
     }
 
     private Optional<String> findLocalProblem() {

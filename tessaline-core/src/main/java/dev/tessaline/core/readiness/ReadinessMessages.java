@@ -20,9 +20,6 @@ final class ReadinessMessages {
     static final RpcMethod<Empty, Empty> CONNECTION_PING =
             new RpcMethod<>(39, Lane.CONTROL, Empty::decode, Empty::decode);
 
-    /** Asks whether the receiver votes on any range. */
-    static final RpcMethod<Empty, Flag> IS_VOTING = new RpcMethod<>(40, Lane.DATAGRAM, Empty::decode, Flag::decode);
-
     /** Asks for the receiver's last sample, over a connection as requests travel. A call of feature level 3. */
     static final RpcMethod<Empty, LoadSample> GET_LOAD =
             new RpcMethod<>(41, Lane.CONTROL, Empty::decode, LoadSample::decode);

@@ -50,9 +50,10 @@ public final class HttpRoutes implements HttpServer.ContentSource {
     }
 
     private HttpContent getReadiness() {
+        String warning = readiness.findWarning().map("; "::concat).orElse("");
         return findReadinessProblem()
-                .map(problem -> HttpContent.ofText(HttpResponseStatus.SERVICE_UNAVAILABLE, problem))
-                .orElseGet(() -> HttpContent.ofText(HttpResponseStatus.OK, "ready"));
+                .map(problem -> HttpContent.ofText(HttpResponseStatus.SERVICE_UNAVAILABLE, problem + warning))
+                .orElseGet(() -> HttpContent.ofText(HttpResponseStatus.OK, "ready" + warning));
     }
 
     private CompletionStage<ClusterStatus> collectStatus() {

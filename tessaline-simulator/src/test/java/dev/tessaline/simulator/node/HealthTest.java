@@ -9,6 +9,7 @@ import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.node.status.ClusterStatus;
 import dev.tessaline.core.node.status.ProblemFinder;
+import dev.tessaline.core.readiness.Readiness;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
@@ -86,6 +87,33 @@ class HealthTest {
         cluster.getNetwork().drop(packet -> packet.lane() != Lane.DATAGRAM && packet.involvesHost(host));
         cluster.runFor(Duration.ofSeconds(20));
         assertThat(findProblems()).map(Problem::getLabel).containsExactly("NODE_UNREACHABLE of c2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void blockedUdpIsNamedAndLeavesNodesReadyUntilTheyLackAQuorum(boolean onlyBetweenRacks) {
+        startMonitors();
+        cluster.runFor(Duration.ofSeconds(10));
+        cluster.getNetwork()
+                .drop(packet -> packet.lane() == Lane.DATAGRAM
+                        && (!onlyBetweenRacks
+                                || packet.source().getName().charAt(0)
+                                        != packet.destination().getName().charAt(0)));
+        Readiness readiness = cluster.getNode("b1").getNode().getReadiness();
+        for (int second = 0; second < 30; second++) {
+            cluster.runFor(Duration.ofSeconds(1));
+            assertThat(cluster.set("b1", "key").isSuccessful()).isTrue();
+            assertThat(readiness.findProblem()).as("second %d", second).isEmpty();
+        }
+        assertThat(readiness.findWarning().orElseThrow()).contains("UDP");
+        assertThat(findProblems()).map(Problem::kind).containsExactly(ProblemKind.UDP_BLOCKED);
+
+        cluster.getNodes().getRunningMembers().stream()
+                .filter(node -> node.getRack() != 1)
+                .forEach(SimulatedNode::crash);
+        cluster.runFor(Duration.ofSeconds(10));
+        assertThat(readiness.findProblem().orElseThrow()).startsWith("no quorum");
+        assertThat(findProblems()).map(Problem::kind).contains(ProblemKind.KEYS_UNAVAILABLE);
     }
 
     @ParameterizedTest
