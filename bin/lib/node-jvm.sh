@@ -74,6 +74,10 @@ add_node_jvm_options() {
   if ((memory_mib <= C1_ONLY_MAX_MIB)); then
     # The optimizing compiler's arenas would take such a node over 256 MB resident.
     jvm_options+=(-XX:TieredStopAtLevel=1)
+    # A method that runs once per second would otherwise be interpreted for four minutes.
+    jvm_options+=(-XX:Tier3InvocationThreshold=30 -XX:Tier0InvokeNotifyFreqLog=5)
+    # shellcheck disable=SC2034 # Read by bin/tessaline.
+    class_cache_enabled=1
   fi
   # Netty accesses its buffers faster through Unsafe, and without sampling them for leaks.
   jvm_options+=(-XX:+UseCompactObjectHeaders --sun-misc-unsafe-memory-access=allow

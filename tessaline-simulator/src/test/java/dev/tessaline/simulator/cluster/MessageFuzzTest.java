@@ -56,6 +56,9 @@ class MessageFuzzTest {
     private static final int SEED_COUNT = Integer.getInteger("fuzz.seedCount", 16);
     private static final int TYPE_COUNT = 256;
 
+    /** The ping of release 0.4.0. */
+    private static final int OLD_PING_TYPE = 161;
+
     private static final int MUTATIONS_PER_MESSAGE = 4;
     private static final int ALWAYS_MUTATED_MESSAGE_COUNT = 40;
     private static final Duration STEP_DURATION = Duration.ofSeconds(3);
@@ -145,6 +148,7 @@ class MessageFuzzTest {
             IntStream.range(0, TYPE_COUNT)
                     .forEach(type -> mutatedTypes.set(type, random.nextDouble() < mutatedTypeShare));
             cluster.getNode("b1").getNode().getHealthMonitor().start(() -> 0);
+            runStep(this::sendOldPing);
             runStep(() -> cluster.join("b2"));
             runStep(() -> cluster.getNodes().getRunningMembers().forEach(this::requestRebalance));
             runStep(() -> cluster.getNode("c1").crash());
@@ -160,6 +164,21 @@ class MessageFuzzTest {
                 IntStream.range(0, ALWAYS_MUTATED_MESSAGE_COUNT).forEach(_ -> deliverMutations(packet));
             }
             cluster.runFor(STEP_DURATION);
+        }
+
+        private void sendOldPing() {
+            SimulatedLoop loop = cluster.getNode("a1").getHost().getProcess().getControlLoop();
+            loop.transport().send(Lane.CONTROL, cluster.getNode("b1").getHost().getAddress(), new Message() {
+                @Override
+                public int getType() {
+                    return OLD_PING_TYPE;
+                }
+
+                @Override
+                public void encode(WireWriter writer) {
+                    writer.writeLong(0);
+                }
+            });
         }
 
         private void runStep(Runnable command) {
