@@ -37,6 +37,7 @@ public final class RepairService {
     private final RepairSettings settings;
     private final Environment environment;
     private final ClusterClock clusterClock;
+    private final LocalProcess localProcess;
     private final PeerRpc peers;
     private final LocalCopy copy;
     private final PullContext pulls;
@@ -69,6 +70,7 @@ public final class RepairService {
         this.environment = environment;
         this.clusterClock = clusterClock;
         this.barrier = storage.barrier;
+        this.localProcess = localProcess;
         this.peers = new PeerRpc(rpc, cluster);
         this.copy = new LocalCopy(settings, environment, storage.records, storage.metadata, publishedRanges);
         copy.forgetUnreliableState(storage.disk);
@@ -110,7 +112,7 @@ public final class RepairService {
         new PurgeParticipant(purging, barrier, restoreMarker).registerHandler();
         copy.getFeed().detectEmptyStore();
         new ContinuousRepair(pulls, settings.polling().interval(), sharedRanges, this::isCopyingRanges).start();
-        new TombstoneSweeper(purging).scheduleSweep();
+        TombstoneSweeper.startSweepers(purging, localProcess);
         metrics.registerGauge(
                 "streaming_limit_bytes_per_second",
                 "The streaming rate that client latency allows",

@@ -30,6 +30,19 @@ public record RecordHeader(Key key, Version version, boolean tombstone, long exp
         return tombstone && version.hasReportHistory();
     }
 
+    /** Returns the Unix time from which the age of this record counts toward its purge, or {@link Long#MAX_VALUE} for never. */
+    public long getPurgeDueMillis() {
+        if (!tombstone) {
+            return expiresAtMillis == VersionedValue.NO_EXPIRY
+                    ? Long.MAX_VALUE
+                    : Math.max(expiresAtMillis, version.timestampMicros() / 1000);
+        }
+        if (version.hasReportHistory()) {
+            return Long.MAX_VALUE;
+        }
+        return version.isPendingErasure() ? 0 : version.timestampMicros() / 1000;
+    }
+
     @Override
     public void encode(WireWriter writer) {
         key.encode(writer);

@@ -93,9 +93,13 @@ public interface RecordStore {
     /** Like {@link #scanHeaders} from the start of {@code range}, but each header counts as its {@link Key#getScanWeight}. */
     void scanKeys(TokenRange range, int maxWeight, Callback<Page<RecordHeader>> callback);
 
-    /** Like {@link #scanHeaders}, but reads only tombstones and values with an expiry, at a cost in proportion to those. */
+    /** Like {@link #scanHeaders}, but reads only records whose {@link RecordHeader#getPurgeDueMillis} is at most {@code dueByMillis}. */
     void scanPurgeCandidates(
-            TokenRange range, @Nullable Key afterKey, int maxCount, Callback<Page<RecordHeader>> callback);
+            TokenRange range,
+            @Nullable Key afterKey,
+            long dueByMillis,
+            int maxCount,
+            Callback<Page<RecordHeader>> callback);
 
     /** Erases every record in {@code ranges}. The change log does not report erasures. */
     void deleteRanges(RangeSet ranges, Completion completion);

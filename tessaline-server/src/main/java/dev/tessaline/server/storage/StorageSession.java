@@ -125,9 +125,16 @@ final class StorageSession implements RecordStore, MetadataStore {
 
     @Override
     public void scanPurgeCandidates(
-            TokenRange range, @Nullable Key afterKey, int maxCount, Callback<Page<RecordHeader>> callback) {
+            TokenRange range,
+            @Nullable Key afterKey,
+            long dueByMillis,
+            int maxCount,
+            Callback<Page<RecordHeader>> callback) {
         backend.scanReader()
-                .submit(loop, () -> records.scan(ScanKind.PURGE_CANDIDATES, range, afterKey, maxCount), callback);
+                .submit(
+                        loop,
+                        () -> records.scan(ScanKind.selectPurgeCandidates(dueByMillis), range, afterKey, maxCount),
+                        callback);
     }
 
     @Override

@@ -177,6 +177,7 @@ class StorageModelTest {
         assertThat(store.scanPurgeCandidates(range, random.nextInt(1, 100)))
                 .isEqualTo(headers.stream()
                         .filter(header -> header.tombstone() || header.expiresAtMillis() != VersionedValue.NO_EXPIRY)
+                        .filter(header -> !header.isPermanentTombstone())
                         .toList());
     }
 

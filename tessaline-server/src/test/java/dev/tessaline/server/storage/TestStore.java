@@ -185,7 +185,8 @@ final class TestStore implements Closeable {
 
     List<RecordHeader> scanPurgeCandidates(TokenRange range, int pageSize) {
         return readPages(
-                (afterKey, callback) -> session.scanPurgeCandidates(range, afterKey, pageSize, callback),
+                (afterKey, callback) ->
+                        session.scanPurgeCandidates(range, afterKey, Long.MAX_VALUE - 1, pageSize, callback),
                 RecordHeader::key);
     }
 

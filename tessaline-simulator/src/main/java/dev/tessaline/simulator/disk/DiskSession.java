@@ -155,9 +155,12 @@ public final class DiskSession implements RecordStore, MetadataStore {
 
     @Override
     public void scanPurgeCandidates(
-            TokenRange range, @Nullable Key afterKey, int maxCount, Callback<Page<RecordHeader>> callback) {
-        Predicate<RecordHeader> isCandidate =
-                header -> header.tombstone() || header.expiresAtMillis() != VersionedValue.NO_EXPIRY;
+            TokenRange range,
+            @Nullable Key afterKey,
+            long dueByMillis,
+            int maxCount,
+            Callback<Page<RecordHeader>> callback) {
+        Predicate<RecordHeader> isCandidate = header -> header.getPurgeDueMillis() <= dueByMillis;
         readLater(() -> readPage(streamHeaders(range, afterKey).filter(isCandidate), _ -> 1, maxCount), callback);
     }
 

@@ -165,7 +165,7 @@ class PurgeRoundTest {
                 third);
         cluster.waitUntil(
                 "the replicated round is raised",
-                () -> third.service.getPurgeFence().getReplicatedRound(0) > 0);
+                () -> third.service.getPurgeFence().getReplicatedRound(key.getToken()) > 0);
 
         RepairOnlyCluster.writeRecord(
                 key, new VersionedValue(new Version(1, WriteKind.REPORT.createWriteId(0)), new byte[1], 0), third);

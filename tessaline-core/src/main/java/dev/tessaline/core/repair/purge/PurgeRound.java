@@ -10,7 +10,6 @@ import dev.tessaline.core.repair.protocol.PurgeProtocol.Request;
 import dev.tessaline.core.repair.protocol.PurgeProtocol.Step;
 import dev.tessaline.core.repair.protocol.RecordBatch;
 import dev.tessaline.core.repair.protocol.RepairException;
-import dev.tessaline.core.repair.settings.RepairSettings;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.IntervalSnapshot;
 import dev.tessaline.core.ring.NodeId;
@@ -59,32 +58,17 @@ final class PurgeRound {
         this.descriptorsHash = PurgeProtocol.hashDescriptors(states);
     }
 
-    /** Returns whether {@code header} is a tombstone or an expired value that is old enough at {@code clusterTimeMicros}. */
-    static boolean isPurgeable(RecordHeader header, long clusterTimeMicros, RepairSettings.Purging settings) {
-        if (header.version().isPendingErasure()) {
-            // Release 0.2.0 prepared the erasure of tombstones that had inherited a report history. Its rounds would
-            // always be refused.
-            return !header.isPermanentTombstone();
-        }
-        long cutoffMillis = clusterTimeMicros / 1000 - settings.minimumAge().toMillis();
-        return !header.isPermanentTombstone()
-                && header.version().timestampMicros() / 1000 <= cutoffMillis
-                && (header.tombstone()
-                        || (header.expiresAtMillis() != VersionedValue.NO_EXPIRY
-                                && header.expiresAtMillis() <= cutoffMillis));
-    }
-
     /**
      * Starts the first pass for those of {@code candidates} that are purgeable by all three clocks, so that one clock running
-     * ahead cannot delete values early. It fails if that leaves nothing to erase.
+     * ahead cannot delete values early. It fails if that leaves none.
      */
     void prepare(List<RecordHeader> candidates, IntervalSnapshot<PurgeBounds> boundsBeforeRead, Completion outcome) {
         runStep(Step.INSPECT, RecordBatch.EMPTY, outcome, replies -> {
             long clusterTimeMicros =
                     replies.stream().mapToLong(Reply::clusterTimeMicros).min().orElseThrow();
+            long dueByMillis = context.settings().purging().getDueByMillis(clusterTimeMicros);
             List<KeyedValue> tombstones = candidates.stream()
-                    .filter(header -> isPurgeable(
-                            header, clusterTimeMicros, context.settings().purging()))
+                    .filter(header -> header.getPurgeDueMillis() <= dueByMillis)
                     .map(header -> createTombstone(header.key(), header.version()))
                     .toList();
             erasableTombstones = tombstones.stream()
@@ -123,6 +107,11 @@ final class PurgeRound {
                         Step.PURGE, createErasureBatch(erasableTombstones), outcome, _ -> outcome.onComplete(null)));
     }
 
+    /** Returns false if {@link #prepare} only turned expired reports into permanent tombstones, which ends the round. */
+    boolean hasErasableTombstones() {
+        return !erasableTombstones.isEmpty();
+    }
+
     long getSizeBytes() {
         return erasableTombstones.stream().mapToLong(KeyedValue::getSizeBytes).sum();
     }
@@ -148,7 +137,7 @@ final class PurgeRound {
         }
         runStep(Step.PREPARE, tombstones, outcome, _ -> {
             if (erasableTombstones.isEmpty()) {
-                outcome.onComplete(new RepairException("all tombstones of round %d are permanent".formatted(round)));
+                outcome.onComplete(null);
             } else {
                 runStep(Step.RAISE_REPLICATED_ROUND, RecordBatch.EMPTY, outcome, _ -> outcome.onComplete(null));
             }

@@ -1,5 +1,6 @@
 package dev.tessaline.core.repair.purge;
 
+import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.repair.protocol.PurgeBounds;
@@ -7,6 +8,7 @@ import dev.tessaline.core.repair.protocol.PurgeProtocol;
 import dev.tessaline.core.repair.settings.RepairSettings;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.IntervalSnapshot;
+import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Callback;
@@ -25,36 +27,52 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Walks the local tombstones and expiring values in key order, and runs a {@link PurgeRound} per set of owners. Confined to
- * the control loop. It starts one pass at a time, because concurrent passes over one range refuse each other's numbers.
+ * Walks the local records of one sector of the ring that are due for a purge, and runs a {@link PurgeRound} per page and set of
+ * owners. Confined to the control loop.
+ *
+ * <p>Concurrent passes over one range refuse each other's numbers. So a sweeper starts one pass at a time, and each sector has
+ * one primary rack. The other racks sweep it seldom, and only for overdue records, which the primary one may lack.
  */
 public final class TombstoneSweeper {
-    /** Each record that was examined in vain delays the next sweep, so that a store full of expiring values stays cheap. */
-    private static final Duration DELAY_PER_RETAINED_RECORD = Duration.ofNanos(100_000);
+    /** The steps of a round mostly wait for disks, so a node runs this many rounds side by side. */
+    private static final int SECTORS_PER_RACK = 4;
+
+    private static final int SECONDARY_INTERVAL_FACTOR = 4;
 
     /** The rounds that wait out their two purge delays hold at most this many chunks of tombstones. */
-    private static final int MAX_WAITING_CHUNKS = 8;
+    private static final int MAX_WAITING_CHUNKS = 2;
+
+    /** After this many failed rounds in a row, the rest of their interval waits for the next sweep. */
+    private static final int MAX_FAILED_ROUND_COUNT = 3;
 
     private final PurgeContext context;
     private final RepairSettings.Purging settings;
     private final EventLoop loop;
+    private final TokenRange sector;
+    private final BooleanSupplier primary;
     private final Metrics.Counter abortedRounds;
 
     /** The first element is running. */
     private final Queue<Runnable> passStarts = new ArrayDeque<>();
 
-    private long retainedRecordCount;
+    private int failedRoundCount;
     private long waitingBytes;
+    private long sweepStartNanos;
+    private @Nullable Runnable suspendedRead;
 
     /** The purgeable records of one page that have the same three owners, and the intervals that hold them. */
     private record Group(List<NodeId> owners, List<Interval<ReplicaState>> states, List<RecordHeader> candidates) {}
 
-    public TombstoneSweeper(PurgeContext context) {
+    private TombstoneSweeper(PurgeContext context, TokenRange sector, BooleanSupplier primary) {
+        this.sector = sector;
+        this.primary = primary;
         this.context = context;
         this.settings = context.settings().purging();
         this.loop = context.environment().loop();
@@ -63,55 +81,95 @@ public final class TombstoneSweeper {
                 .registerCounter("purge_aborted_rounds", "Purge rounds that a replica refused or missed");
     }
 
-    /** The delay is random, so that the three replicas seldom run rounds for the same tombstones. */
-    public void scheduleSweep() {
-        double jitter = 0.5 + context.environment().random().nextDouble();
-        Duration delay = Duration.ofNanos(
-                        (long) (jitter * (double) settings.sweepInterval().toNanos()))
-                .plus(DELAY_PER_RETAINED_RECORD.multipliedBy(retainedRecordCount));
-        retainedRecordCount = 0;
-        loop.schedule(delay, () -> readPage(null));
+    /** Starts a sweeper for each sector. */
+    public static void startSweepers(PurgeContext context, LocalProcess localProcess) {
+        int sectorCount = SECTORS_PER_RACK * Member.RACK_COUNT;
+        long width = Long.divideUnsigned(-1L, sectorCount);
+        for (int index = 0; index < sectorCount; index++) {
+            long first = Long.MIN_VALUE + index * width;
+            var sector = new TokenRange(first, index == sectorCount - 1 ? Long.MAX_VALUE : first + width - 1);
+            int primaryRack = index % Member.RACK_COUNT;
+            BooleanSupplier primary = () -> {
+                Member local = context.peers().cluster().getMember(localProcess.getNodeId());
+                return local != null && local.rack() == primaryRack;
+            };
+            new TombstoneSweeper(context, sector, primary).scheduleSweep(Duration.ZERO);
+        }
     }
 
-    private void readPage(@Nullable Key afterKey) {
+    /** The interval is random, so that the sweeps of different sectors seldom coincide. */
+    private void scheduleSweep(Duration elapsed) {
+        double factor = (0.5 + context.environment().random().nextDouble())
+                * (primary.getAsBoolean() ? 1 : SECONDARY_INTERVAL_FACTOR);
+        long intervalNanos = (long) (factor * (double) settings.sweepInterval().toNanos());
+        loop.schedule(Duration.ofNanos(Math.max(0, intervalNanos - elapsed.toNanos())), () -> {
+            sweepStartNanos = context.environment().clock().getTimeNanos();
+            readPage(sector, null);
+        });
+    }
+
+    private void finishSweep() {
+        scheduleSweep(Duration.ofNanos(context.environment().clock().getTimeNanos() - sweepStartNanos));
+    }
+
+    private void readPage(TokenRange range, @Nullable Key afterKey) {
         if (waitingBytes
                 > (long) MAX_WAITING_CHUNKS * context.settings().streaming().chunkBytes()) {
-            loop.schedule(context.settings().polling().interval(), () -> readPage(afterKey));
+            suspendedRead = () -> readPage(range, afterKey);
             return;
         }
         IntervalSnapshot<PurgeBounds> boundsBeforeRead = context.bounds().getSnapshot();
-        Consumer<Page<RecordHeader>> onPage = page -> {
-            Key lastKey = page.complete() ? null : page.items().getLast().key();
-            Runnable onFinished = lastKey == null ? this::scheduleSweep : () -> readPage(lastKey);
-            runRounds(groupByOwners(page.items()).iterator(), boundsBeforeRead, onFinished);
-        };
+        long graceMillis = primary.getAsBoolean()
+                ? 0
+                : SECONDARY_INTERVAL_FACTOR * settings.sweepInterval().toMillis();
+        long dueByMillis =
+                settings.getDueByMillis(context.clusterClock().getTime().earliestMicros() - graceMillis * 1000);
+        Consumer<Page<RecordHeader>> onPage = page ->
+                runRounds(groupByOwners(page.items()).iterator(), boundsBeforeRead, () -> continueSweep(range, page));
         context.store()
                 .scanPurgeCandidates(
-                        TokenRange.ALL,
+                        range,
                         afterKey,
+                        dueByMillis,
                         settings.batchRecordCount(),
-                        Callback.of(onPage, _ -> scheduleSweep()));
+                        Callback.of(onPage, _ -> finishSweep()));
+    }
+
+    private void continueSweep(TokenRange range, Page<RecordHeader> page) {
+        if (page.complete()) {
+            finishSweep();
+            return;
+        }
+        Key lastKey = page.items().getLast().key();
+        Interval<ReplicaState> state = context.publishedRanges().getSnapshot().getInterval(lastKey.getToken());
+        // A secondary rack yields at the first sign of another sweeper.
+        if (canRunRound(state.value()) && failedRoundCount < (primary.getAsBoolean() ? MAX_FAILED_ROUND_COUNT : 1)) {
+            readPage(range, lastKey);
+        } else if (state.range().last() < sector.last()) {
+            readPage(new TokenRange(state.range().last() + 1, sector.last()), null);
+        } else {
+            finishSweep();
+        }
     }
 
     private Collection<Group> groupByOwners(List<RecordHeader> headers) {
-        long clusterTimeMicros = context.clusterClock().getTime().earliestMicros();
         Map<List<NodeId>, Group> groups = new LinkedHashMap<>();
-        for (RecordHeader header : headers) {
+        for (int index = 0; index < headers.size(); ) {
+            int firstIndex = index;
             Interval<ReplicaState> state = context.publishedRanges()
                     .getSnapshot()
-                    .getInterval(header.key().getToken());
-            boolean blocked = !canRunRound(state.value());
-            if (blocked || !PurgeRound.isPurgeable(header, clusterTimeMicros, settings)) {
-                // A young tombstone is purgeable soon, so it is no reason to delay the next sweep.
-                retainedRecordCount += blocked || !header.tombstone() || header.isPermanentTombstone() ? 1 : 0;
-                continue;
+                    .getInterval(headers.get(index).key().getToken());
+            while (index < headers.size()
+                    && state.range().contains(headers.get(index).key().getToken())) {
+                index++;
             }
-            Group group = groups.computeIfAbsent(
-                    getOwners(state.value()), owners -> new Group(owners, new ArrayList<>(), new ArrayList<>()));
-            if (group.states.isEmpty() || !group.states.getLast().range().equals(state.range())) {
-                group.states.add(state);
+            if (canRunRound(state.value())) {
+                Group group = groups.computeIfAbsent(
+                        getOwners(state.value()), owners -> new Group(owners, new ArrayList<>(), new ArrayList<>()));
+                group.states.add(
+                        new Interval<>(Objects.requireNonNull(state.range().intersect(sector)), state.value()));
+                group.candidates.addAll(headers.subList(firstIndex, index));
             }
-            group.candidates.add(header);
         }
         return groups.values();
     }
@@ -134,7 +192,8 @@ public final class TombstoneSweeper {
         Group group = groups.next();
         PurgeRound round = new PurgeRound(context, abortedRounds, group.owners, group.states);
         enqueuePassStart(outcome -> round.prepare(group.candidates, boundsBeforeRead, outcome), failure -> {
-            if (failure == null) {
+            failedRoundCount = failure == null ? 0 : failedRoundCount + 1;
+            if (failure == null && round.hasErasableTombstones()) {
                 finishRound(round);
             }
             loop.execute(() -> runRounds(groups, boundsBeforeRead, onFinished));
@@ -142,8 +201,15 @@ public final class TombstoneSweeper {
     }
 
     private void finishRound(PurgeRound round) {
-        waitingBytes += round.getSizeBytes();
-        Completion onFinished = _ -> waitingBytes -= round.getSizeBytes();
+        long sizeBytes = round.getSizeBytes();
+        waitingBytes += sizeBytes;
+        Completion onFinished = _ -> {
+            waitingBytes -= sizeBytes;
+            if (suspendedRead != null) {
+                loop.execute(suspendedRead);
+                suspendedRead = null;
+            }
+        };
         Completion onErasurePrepared = Completions.continueWith(
                 onFinished, () -> loop.schedule(settings.purgeDelay(), () -> round.eraseTombstones(onFinished)));
         loop.schedule(settings.purgeDelay(), () -> enqueuePassStart(round::prepareErasure, onErasurePrepared));

@@ -8,7 +8,7 @@ public record RepairSettings(Streaming streaming, Polling polling, Purging purgi
     public static final RepairSettings DEFAULT = new RepairSettings(
             new Streaming(1 << 20, 64 << 20, 4096, 8, 600_000_000, Duration.ofSeconds(3)),
             new Polling(Duration.ofMillis(200), 16 << 20),
-            new Purging(Duration.ofSeconds(30), Duration.ofSeconds(60), Duration.ofSeconds(5), 2048));
+            new Purging(Duration.ofSeconds(15), Duration.ofSeconds(60), Duration.ofMillis(250), 2048));
 
     /** Returns these settings with buffers that suit a node with {@code memoryBytes} of memory in all. */
     public RepairSettings fitToMemory(long memoryBytes) {
@@ -93,6 +93,11 @@ public record RepairSettings(Streaming streaming, Polling polling, Purging purgi
     public record Purging(Duration sweepInterval, Duration minimumAge, Duration purgeDelay, int batchRecordCount) {
         public Purging {
             Arguments.checkRange("batchRecordCount", batchRecordCount, 1, 2048);
+        }
+
+        /** Returns the latest due time of the records that are old enough at {@code clusterTimeMicros}. */
+        public long getDueByMillis(long clusterTimeMicros) {
+            return Math.max(0, clusterTimeMicros / 1000 - minimumAge.toMillis());
         }
     }
 }

@@ -8,6 +8,7 @@ import dev.tessaline.server.storage.format.ColdFamily;
 import dev.tessaline.server.storage.format.RowCodec;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -18,7 +19,18 @@ public record ScanKind<T>(
         EntryDecoder<T> entryDecoder,
         RowDecoder<T> rowDecoder,
         Function<T, Key> keyGetter,
-        ToIntFunction<T> weigher) {
+        ToIntFunction<T> weigher,
+        Predicate<T> filter) {
+
+    private ScanKind(
+            ColdFamily family,
+            EntryDecoder<T> entryDecoder,
+            RowDecoder<T> rowDecoder,
+            Function<T, Key> keyGetter,
+            ToIntFunction<T> weigher) {
+        this(family, entryDecoder, rowDecoder, keyGetter, weigher, _ -> true);
+    }
+
     /** Decodes a log entry; null means that the scan omits the key. */
     @FunctionalInterface
     public interface EntryDecoder<T> {
@@ -60,6 +72,17 @@ public record ScanKind<T>(
 
     public boolean needsValues() {
         return equals(RECORDS);
+    }
+
+    public static ScanKind<RecordHeader> selectPurgeCandidates(long dueByMillis) {
+        ScanKind<RecordHeader> all = PURGE_CANDIDATES;
+        return new ScanKind<RecordHeader>(
+                all.family,
+                all.entryDecoder,
+                all.rowDecoder,
+                all.keyGetter,
+                all.weigher,
+                header -> header.getPurgeDueMillis() <= dueByMillis);
     }
 
     public boolean isPurgeCandidatesOnly() {

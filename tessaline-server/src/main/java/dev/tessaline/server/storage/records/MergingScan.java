@@ -153,7 +153,7 @@ final class MergingScan<T> {
 
     private void advance(Key key, @Nullable T item) {
         lastKey = key;
-        if (item != null) {
+        if (item != null && kind.filter().test(item)) {
             items.add(item);
             remainingWeight -= kind.weigher().applyAsInt(item);
         }
