@@ -1,5 +1,7 @@
 package dev.tessaline.core.store;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
@@ -7,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A stored record without the bytes of its value. */
 public record RecordHeader(Key key, Version version, boolean tombstone, long expiresAtMillis) implements Encodable {
+    /** The hash function of fingerprints, which are part of the wire and backup formats. */
+    public static final Hasher64 HASHER = Hashing.xxh3_64();
+
     public static RecordHeader decode(WireReader reader) {
         return new RecordHeader(Key.decode(reader), Version.decode(reader), reader.readBoolean(), reader.readVarLong());
     }
@@ -41,6 +46,23 @@ public record RecordHeader(Key key, Version version, boolean tombstone, long exp
             return Long.MAX_VALUE;
         }
         return version.isPendingErasure() ? 0 : version.timestampMicros() / 1000;
+    }
+
+    /** Returns a hash that identifies the write: its key, its version, and whether it is a tombstone. */
+    public long computeFingerprint() {
+        return computeFingerprint(
+                HASHER.hashBytesToLong(key.getBytes()),
+                version.timestampMicros(),
+                version.writeId(),
+                tombstone,
+                expiresAtMillis);
+    }
+
+    /** Like {@link #computeFingerprint()}, without objects. {@code keyHash} is the {@link #HASHER}'s hash of the key's bytes. */
+    public static long computeFingerprint(
+            long keyHash, long timestampMicros, long writeId, boolean tombstone, long expiresAtMillis) {
+        return HASHER.hashLongLongLongToLong(
+                tombstone ? ~keyHash : keyHash, timestampMicros, Version.combineWithExpiry(writeId, expiresAtMillis));
     }
 
     @Override

@@ -119,6 +119,12 @@ public interface RecordStore {
      */
     void readChanges(ChangeCursor cursor, RangeSet ranges, int maxCount, Callback<@Nullable ChangePage> callback);
 
+    /** Reports every later write of any session to {@code listener}. No write may be in progress during this call. */
+    void setChangeListener(ChangeListener listener);
+
+    /** Reads the writes at {@code positions}, which the listener has received. The result is null if the log has dropped one. */
+    void readChangesAt(long[] positions, Callback<@Nullable List<RecordHeader>> callback);
+
     private void readNowOrLater(
             RecordBuffer record, int maxValueBytes, Runnable onSuccess, Consumer<Exception> onFailure) {
         if (tryRead(record, maxValueBytes)) {

@@ -82,7 +82,11 @@ public record Version(long timestampMicros, long writeId) implements Comparable<
      * The repetitions of a report with a relative expiry share their version, and differ in their expiry.
      */
     public Version combineWithExpiry(long expiresAtMillis) {
-        return isReport() && expiresAtMillis != 0 ? new Version(timestampMicros, writeId ^ expiresAtMillis) : this;
+        return expiresAtMillis == 0 ? this : new Version(timestampMicros, combineWithExpiry(writeId, expiresAtMillis));
+    }
+
+    static long combineWithExpiry(long writeId, long expiresAtMillis) {
+        return WriteKind.fromWriteId(writeId) == WriteKind.REPORT ? writeId ^ expiresAtMillis : writeId;
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.store.ChangeCursor;
+import dev.tessaline.core.store.ChangeListener;
 import dev.tessaline.core.store.ChangePage;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
@@ -176,6 +177,18 @@ final class StorageSession implements RecordStore, MetadataStore {
     @Override
     public long getFreeBytes() {
         return backend.committer().getFreeBytes();
+    }
+
+    @Override
+    public void setChangeListener(ChangeListener listener) {
+        records.hot().setChangeListener(listener);
+    }
+
+    @Override
+    public void readChangesAt(long[] positions, Callback<@Nullable List<RecordHeader>> callback) {
+        backend.scanReader()
+                .<@Nullable List<RecordHeader>>submit(
+                        loop, () -> new ChangeReader(records.hot()).readChangesAt(positions), callback);
     }
 
     @Override

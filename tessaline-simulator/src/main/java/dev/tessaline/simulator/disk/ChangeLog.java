@@ -2,6 +2,7 @@ package dev.tessaline.simulator.disk;
 
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.store.ChangeCursor;
+import dev.tessaline.core.store.ChangeListener;
 import dev.tessaline.core.store.ChangePage;
 import dev.tessaline.core.store.RecordHeader;
 import java.util.ArrayList;
@@ -9,7 +10,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The bounded log of applied writes on one disk, and the disk's durable position. */
@@ -19,6 +22,7 @@ final class ChangeLog {
     private long epochId;
     private long position;
     private long truncatedPosition;
+    private ChangeListener listener = ChangeListener.NONE;
 
     ChangeLog copy() {
         ChangeLog copy = new ChangeLog();
@@ -33,6 +37,11 @@ final class ChangeLog {
     void startEpoch(long newEpochId) {
         endPositionsByEpoch.put(epochId, position);
         epochId = newEpochId;
+        listener = ChangeListener.NONE;
+    }
+
+    void setListener(ChangeListener listener) {
+        this.listener = listener;
     }
 
     /** Counts a mutation that the log does not report. */
@@ -41,6 +50,7 @@ final class ChangeLog {
     }
 
     void appendChange(RecordHeader header) {
+        listener.onWrite(header.key().getToken(), header.computeFingerprint(), position, position);
         changesByPosition.put(++position, header);
     }
 
@@ -53,6 +63,15 @@ final class ChangeLog {
 
     ChangeCursor getCursor() {
         return new ChangeCursor(epochId, position);
+    }
+
+    @Nullable
+    List<RecordHeader> readChangesAt(long[] positions) {
+        return LongStream.of(positions).anyMatch(start -> start < truncatedPosition)
+                ? null
+                : LongStream.of(positions)
+                        .mapToObj(start -> Objects.requireNonNull(changesByPosition.get(start + 1)))
+                        .toList();
     }
 
     @Nullable

@@ -6,6 +6,7 @@ import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.store.ChangeCursor;
+import dev.tessaline.core.store.ChangeListener;
 import dev.tessaline.core.store.ChangePage;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
@@ -179,6 +180,18 @@ public final class DiskSession implements RecordStore, MetadataStore {
                     return page;
                 },
                 callback);
+    }
+
+    @Override
+    public void setChangeListener(ChangeListener listener) {
+        disk.getImage().getChangeLog().setListener(listener);
+    }
+
+    @Override
+    public void readChangesAt(long[] positions, Callback<@Nullable List<RecordHeader>> callback) {
+        disk.countReads(positions.length);
+        this.<@Nullable List<RecordHeader>>readLater(
+                () -> disk.getImage().getChangeLog().readChangesAt(positions), callback);
     }
 
     void losePower() {

@@ -56,6 +56,22 @@ public final class ChangeReader {
                 : null;
     }
 
+    /** Reads the headers of the records at {@code positions}; null if one of them is no longer retained. */
+    public @Nullable List<RecordHeader> readChangesAt(long[] positions) {
+        long end = headers.getTail();
+        for (long position : positions) {
+            long address = headers.findAddress(position, end);
+            if (address >= end || headers.getLogPosition(address) != position) {
+                return null;
+            }
+            addChange(address);
+            if (!headers.isRetained(address)) {
+                return null;
+            }
+        }
+        return changes;
+    }
+
     private void addChange(long address) {
         headers.readEntry(address, record);
         RecordHeader header = record.toHeader();

@@ -1,6 +1,8 @@
 package dev.tessaline.server.storage.hot;
 
+import dev.tessaline.core.store.ChangeListener;
 import dev.tessaline.core.store.RecordBuffer;
+import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.server.storage.format.LogEntry;
 import dev.tessaline.server.storage.format.RowCodec;
 import dev.tessaline.server.storage.log.FrameHeader;
@@ -19,6 +21,7 @@ final class EntryIndexer {
     private final long cachedLogBytes;
     private final RecordBuffer record = new RecordBuffer();
     private final CRC32C checksum = new CRC32C();
+    private volatile ChangeListener changeListener = ChangeListener.NONE;
 
     /** @param cachedLogBytes the length of log whose values all fit in memory */
     EntryIndexer(HotIndex index, HeaderLog headers, ValueRing values, MemorySegment frameBuffer, long cachedLogBytes) {
@@ -29,6 +32,10 @@ final class EntryIndexer {
         this.frameBuffer = frameBuffer;
         this.cachedLogBytes = cachedLogBytes;
         frameView = frameBuffer.asByteBuffer();
+    }
+
+    void setChangeListener(ChangeListener listener) {
+        changeListener = listener;
     }
 
     /** Prefetches what {@link #indexFrame} looks up, and returns the size of the headers that it would add. */
@@ -54,6 +61,10 @@ final class EntryIndexer {
             LogEntry.readKey(frameBuffer, offset, record);
             LogEntry.readHeader(frameBuffer, offset, record);
             indexEntry(offset, frame.getPayloadStart() + distance);
+            if (!record.isAbsent()) {
+                changeListener.onWrite(
+                        record.getToken(), computeFingerprint(), frame.getPayloadStart() + distance, frame.position());
+            }
             // No erasure follows a tombstone with a report history.
             if (record.isAbsent()
                     || (record.isTombstone() && record.getVersion().hasReportHistory())) {
@@ -80,6 +91,15 @@ final class EntryIndexer {
         if (replaced != HotIndex.NOT_FOUND) {
             headers.markReplaced(replaced);
         }
+    }
+
+    private long computeFingerprint() {
+        return RecordHeader.computeFingerprint(
+                RecordHeader.HASHER.hashBytesToLong(record.getKeyBytes(), 0, record.getKeyLength()),
+                record.getTimestampMicros(),
+                record.getWriteId(),
+                record.isTombstone(),
+                record.getExpiresAtMillis());
     }
 
     private int computeChecksum(int offset, int length) {

@@ -1,6 +1,7 @@
 package dev.tessaline.server.storage.hot;
 
 import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.store.ChangeListener;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.server.storage.format.LogEntry;
 import dev.tessaline.server.storage.log.FrameHeader;
@@ -262,6 +263,10 @@ public final class HotStore implements Closeable {
             rows.sort(Comparator.comparing(row -> row.record().toKey()));
         }
         return rows;
+    }
+
+    public void setChangeListener(ChangeListener listener) {
+        indexer.setChangeListener(listener);
     }
 
     @Override
