@@ -77,7 +77,7 @@ public final class RepairService {
         RepairSettings.Streaming streaming = settings.streaming();
         this.rate = new StreamingRate(environment, barrier, clientActivity, streaming.bytesPerSecond());
         this.sendThrottle = new Throttle(environment, streaming.maxConcurrentChunks(), rate, () -> false);
-        this.pulls = PullContext.create(streaming, environment, peers, copy, rate);
+        this.pulls = PullContext.create(streaming, environment, localProcess, peers, copy, rate);
         this.sharedRanges = new SharedRanges(localProcess, publishedRanges);
         this.transfers = new TransferManager(pulls, sendThrottle);
         this.restoreMarker = copy.getRestoreMarker();
@@ -104,6 +104,7 @@ public final class RepairService {
                         settings.streaming(),
                         metrics,
                         peers.rpc(),
+                        pulls.localProcess(),
                         copy,
                         sharedRanges,
                         sendThrottle,

@@ -2,6 +2,7 @@ package dev.tessaline.core.wire;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -58,6 +59,14 @@ public final class WireWriter {
         reserve(Long.BYTES);
         LONG.set(buffer, size, value);
         size += Long.BYTES;
+    }
+
+    /** Writes {@code values} without a length prefix. */
+    public void writeLongs(long[] values) {
+        int byteCount = Long.BYTES * values.length;
+        reserve(byteCount);
+        ByteBuffer.wrap(buffer, size, byteCount).asLongBuffer().put(values);
+        size += byteCount;
     }
 
     /** Writes unsigned LEB128: one byte below 128, ten for a negative value. */

@@ -4,11 +4,14 @@ import static dev.tessaline.simulator.repair.RepairOnlyCluster.createState;
 import static dev.tessaline.simulator.repair.RepairOnlyCluster.setVotingOwners;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
+import dev.tessaline.core.repair.protocol.CopyProtocol;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.simulator.disk.DiskImage;
+import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.repair.RepairOnlyCluster.Replica;
 import java.time.Duration;
 import java.util.List;
@@ -46,15 +49,60 @@ class CatchUpTest {
     }
 
     @Test
-    void writesThatReachedEveryReplicaCostOneReadOfTheLocalLog() {
-        long readCount = receiver.host.getDisk().getReadRecordCount();
+    void writesThatReachedEveryReplicaCostNoStorageRead() {
+        long readCount = countReads();
         for (int step = 0; step < 100; step++) {
             cluster.writeValues(IntStream.range(10 * step, 10 * step + 10), source, witness, receiver);
             cluster.simulation.runFor(Duration.ofMillis(70));
         }
 
-        assertThat(receiver.host.getDisk().getReadRecordCount() - readCount).isLessThan(1100);
+        assertThat(countReads()).isEqualTo(readCount);
         assertThat(receiver.getCount("streaming_received_records")).isZero();
+    }
+
+    @Test
+    void aReplicaThatMissesSomeWritesCostsReadsInProportionToThose() {
+        long readCount = countReads();
+
+        missOneWriteInForty(100);
+
+        assertThat(receiver.getRecords()).isEqualTo(source.getRecords());
+        assertThat(receiver.getCount("streaming_received_records")).isEqualTo(100);
+        assertThat(countReads() - readCount).isLessThan(5 * 100);
+    }
+
+    @Test
+    void missedWritesAreRepairedBelowFeatureLevelThree() {
+        receiver.host.getProcess().getLocalProcess().setFeatureLevel(FeatureLevel.LEVEL_2);
+        cluster.simulation.getNetwork().drop(packet -> packet.type() == CopyProtocol.RESOLVE.type());
+
+        missOneWriteInForty(100);
+
+        assertThat(receiver.getRecords()).isEqualTo(source.getRecords());
+    }
+
+    @Test
+    void aMissedWriteThatIsListedButHasLeftTheLogIsFoundByHashes() {
+        List.of(source, witness).forEach(replica -> replica.host.getDisk().setChangeLogCapacity(10));
+
+        missOneWriteInForty(1);
+
+        assertThat(receiver.getRecords()).isEqualTo(source.getRecords());
+        assertThat(receiver.getCount("repair_refused_cursors")).isPositive();
+    }
+
+    @Test
+    void aCursorDoesNotPassAnUnmergedPageAlthoughLaterOnesAreMerged() {
+        NetworkRule lostFetches =
+                cluster.simulation.getNetwork().drop(packet -> packet.type() == CopyProtocol.FETCH.type());
+        cluster.writeValues(IntStream.of(0), source);
+        cluster.writeValues(IntStream.range(1, 1000), source, witness, receiver);
+        cluster.simulation.runFor(Duration.ofSeconds(3));
+
+        lostFetches.remove();
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(receiver.getRecords()).isEqualTo(source.getRecords());
     }
 
     @Test
@@ -182,6 +230,15 @@ class CatchUpTest {
         receiver.mergeSnapshot(source);
 
         assertThat(receiver.getRecords()).isEqualTo(source.getRecords());
+    }
+
+    private void missOneWriteInForty(int missedCount) {
+        for (int step = 0; step < missedCount; step++) {
+            cluster.writeValues(IntStream.of(40 * step), source, witness);
+            cluster.writeValues(IntStream.range(40 * step + 1, 40 * step + 40), source, witness, receiver);
+            cluster.simulation.runFor(Duration.ofMillis(130));
+        }
+        cluster.simulation.runFor(Duration.ofSeconds(10));
     }
 
     private static void stopVotingAndCrash(Replica replica) {

@@ -79,7 +79,8 @@ public final class ContinuousRepair {
             pruneIfRangesChanged();
             saveCursors();
         }
-        context.copy().getFeed().readNewChanges(this::pollNextPeers);
+        context.copy().getFeed().markNewChanges();
+        pollNextPeers();
     }
 
     private void pollNextPeers() {

@@ -5,6 +5,7 @@ import dev.tessaline.core.repair.protocol.ChangeList;
 import dev.tessaline.core.repair.protocol.CopyProtocol.ChangesReply;
 import dev.tessaline.core.repair.protocol.CopyProtocol.ChangesRequest;
 import dev.tessaline.core.repair.protocol.CopyProtocol.ProbeReply;
+import dev.tessaline.core.repair.protocol.CopyProtocol.ResolveRequest;
 import dev.tessaline.core.repair.protocol.FingerprintCache;
 import dev.tessaline.core.repair.settings.RepairSettings;
 import dev.tessaline.core.ring.RangeSet;
@@ -16,7 +17,6 @@ import dev.tessaline.core.store.ChangePage;
 import dev.tessaline.core.store.Page;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.RecordStore;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,62 +24,55 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the local change log once and keeps its tail in memory, so that hundreds of peers do not each read it from
- * storage. It also fills the cache of local fingerprints.
+ * Serves the local change log to peers, and tells which of their writes this node has applied too. Both come from {@link
+ * RecentWrites}, so storage is read only for a peer that has missed a write or lags far behind. Confined to the control loop.
  */
 public final class ChangeFeed {
     /** With keys of the maximum size, this many headers still fit in one message. */
-    private static final int MAX_PAGE_HEADER_COUNT = 2048;
+    public static final int MAX_PAGE_HEADER_COUNT = 2048;
 
-    private static final int MAX_SELECTED_BYTES = 4 << 20;
-    private static final int BATCH_OVERHEAD_BYTES = 160;
-    private static final int TYPICAL_ENTRY_BYTES = 64;
+    private static final int FINGERPRINTS_PER_HEADER = 8;
 
     private final RecordStore store;
     private final Clock clock;
     private final ChangeLogGaps gaps;
 
-    /** A batch is served only at this age, by when the peer has applied the same writes and cached their fingerprints. */
-    private final long minBatchAgeNanos;
+    /** A write is listed only at this age, by when the peer has normally applied it too. */
+    private final long minWriteAgeNanos;
 
     private final int pageHeaderCount;
-    private final int capacityBytes;
+    private final RecentWrites recentWrites;
     private final FingerprintCache localWrites;
-    private final ArrayDeque<Batch> batches = new ArrayDeque<>();
-    private long bufferedBytes;
-    private long totalBytes;
 
-    /** The batches hold every write after this cursor, up to {@link #readCursor}. */
-    private ChangeCursor bufferStart;
+    /** The cursor before write 0 of {@link #recentWrites}. */
+    private final ChangeCursor startCursor;
 
-    private ChangeCursor readCursor;
+    private ChangeCursor previousMark;
+    private ChangeCursor latestMark;
+    private long latestMarkNanos;
+
+    /** The number of the next write that enters {@link #localWrites}. */
+    private long nextCachedNumber;
 
     /** A cursor at which the store was empty. A peer without a cursor can start there instead of comparing. */
     private @Nullable ChangeCursor emptyStoreCursor;
 
-    /** Writes before this position may have been erased since, so they stay out of {@link #localWrites}. */
-    private long lastErasurePosition;
-
-    /** The erased ranges whose writes {@link #localWrites} may still hold. */
+    /** The erased ranges whose writes {@link #localWrites} may still hold or receive. */
     private RangeSet erasedRanges = RangeSet.EMPTY;
-
-    private record Batch(ChangeList changes, ChangeCursor end, long readNanos) {
-        int getSizeBytes() {
-            return changes.getSizeBytes() + BATCH_OVERHEAD_BYTES;
-        }
-    }
 
     ChangeFeed(RecordStore store, ChangeLogGaps gaps, Clock clock, RepairSettings settings) {
         this.gaps = gaps;
         this.clock = clock;
-        this.minBatchAgeNanos = settings.polling().interval().toNanos() / 2;
+        this.minWriteAgeNanos = settings.polling().interval().toNanos() / 2;
         this.store = store;
         this.pageHeaderCount =
                 Math.min(MAX_PAGE_HEADER_COUNT, settings.streaming().pageHeaderCount());
-        this.capacityBytes = settings.polling().recentChangeBytes();
-        this.localWrites = new FingerprintCache(capacityBytes / 2);
-        this.readCursor = store.getChangeCursor();
-        this.bufferStart = readCursor;
+        this.recentWrites = new RecentWrites(settings.polling().recentChangeBytes());
+        this.localWrites = new FingerprintCache(2 * Long.BYTES * recentWrites.getCapacity());
+        store.setChangeListener(recentWrites);
+        this.startCursor = store.getChangeCursor();
+        this.previousMark = startCursor;
+        this.latestMark = startCursor;
     }
 
     public void detectEmptyStore() {
@@ -91,17 +84,27 @@ public final class ChangeFeed {
 
     /** Returns the fingerprints of recent writes. Those in {@code ranges} have not been erased with their range. */
     public FingerprintCache getLocalWrites(RangeSet ranges) {
+        long endNumber = recentWrites.findFirstAfter(store.getChangeCursor().position());
         if (!erasedRanges.intersect(ranges).isEmpty()) {
             erasedRanges = RangeSet.EMPTY;
             localWrites.clear();
-            lastErasurePosition = store.getChangeCursor().position();
+            nextCachedNumber = recentWrites.getWriteCount();
+        }
+        long firstNumber = Math.max(nextCachedNumber, endNumber - recentWrites.getCapacity() * 3L / 4);
+        if (firstNumber < endNumber) {
+            localWrites.addAll(
+                    (int) (endNumber - firstNumber), index -> recentWrites.getFingerprint(firstNumber + index));
+            nextCachedNumber = endNumber;
+            if (!recentWrites.isRetained(firstNumber)) {
+                localWrites.clear();
+            }
         }
         return localWrites;
     }
 
     /** Returns how many times the writes so far would fill the buffer. */
     public double getTurnoverCount() {
-        return (double) totalBytes / capacityBytes;
+        return (double) recentWrites.getWriteCount() / recentWrites.getCapacity();
     }
 
     /** The cache is cleared only if it is used for {@code ranges} again, so a node that hands ranges off keeps it. */
@@ -109,50 +112,43 @@ public final class ChangeFeed {
         erasedRanges = erasedRanges.union(ranges);
     }
 
-    /** Buffers the writes up to now. One call runs at a time; after a failure, the next call resumes. */
-    public void readNewChanges(Runnable onFinished) {
-        readPages(store.getChangeCursor().position(), onFinished);
+    /** Lets polls list the writes up to now, once those are old enough. Runs at most once per polling interval. */
+    public void markNewChanges() {
+        // Without a write, no peer's cursor moves. Otherwise idle nodes would persist cursors for ever, since
+        // persisting one may advance the log. They must pass a gap, though; see isBeforeLastGap.
+        if (recentWrites.findFirstAfter(latestMark.position()) < recentWrites.getWriteCount()
+                || latestMark.position() < gaps.getLastGapPosition()) {
+            previousMark = latestMark;
+            latestMark = store.getChangeCursor();
+            latestMarkNanos = clock.getTimeNanos();
+        }
     }
 
-    public void readChanges(ChangesRequest request, Callback<ChangesReply> callback) {
+    /** Lists fingerprints from memory if {@code request} allows that, and otherwise about {@code maxBytes} of headers. */
+    public void readChanges(ChangesRequest request, int maxBytes, Callback<ChangesReply> callback) {
         if (gaps.hasGapAfter(request.cursor(), request.ranges())) {
             callback.onSuccess(ChangesReply.REFUSED);
             return;
         }
-        if (request.lagAllowed() && isBuffered(request.cursor())) {
-            callback.onSuccess(selectChanges(
-                    request.cursor(),
-                    findBatchesAfter(request.cursor()),
-                    request.ranges(),
-                    request.fingerprintsOnly()));
-            return;
+        ChangesReply reply = request.lagAllowed() && request.fingerprintsOnly()
+                ? listFingerprints(request.cursor(), request.ranges(), FINGERPRINTS_PER_HEADER * pageHeaderCount)
+                : null;
+        if (reply != null) {
+            callback.onSuccess(reply);
+        } else {
+            readHeaders(request, request.cursor(), new ArrayList<>(), maxBytes, callback);
         }
-        // A gap may be added during the read.
-        Consumer<@Nullable ChangePage> onPage = page -> callback.onSuccess(
-                page == null || gaps.hasGapAfter(request.cursor(), request.ranges())
-                        ? ChangesReply.REFUSED
-                        : new ChangesReply(page.next(), page.complete(), ChangeList.of(page.changes())));
-        store.readChanges(
-                request.cursor(),
-                request.ranges(),
-                pageHeaderCount,
-                Callback.<@Nullable ChangePage>of(onPage, callback::onFailure));
     }
 
     public ProbeReply answerProbe(@Nullable ChangeCursor peerCursor, RangeSet ranges) {
         ChangeCursor cursor = peerCursor != null ? peerCursor : emptyStoreCursor;
-        if (cursor == null || !isBuffered(cursor) || gaps.hasGapAfter(cursor, ranges)) {
+        if (cursor == null || gaps.hasGapAfter(cursor, ranges)) {
             return ProbeReply.UNKNOWN;
         }
-        List<Batch> newBatches = findBatchesAfter(cursor);
-        long newBytes = newBatches.stream()
-                .mapToLong(batch -> batch.changes.getSizeBytes())
-                .sum();
-        if ((double) newBytes * ranges.getRingFraction()
-                > 2.0 * TYPICAL_ENTRY_BYTES * ProbeReply.MAX_FINGERPRINT_COUNT) {
-            return new ProbeReply(cursor, false, List.of());
+        ChangesReply reply = listFingerprints(cursor, ranges, ProbeReply.MAX_FINGERPRINT_COUNT);
+        if (reply == null) {
+            return ProbeReply.UNKNOWN;
         }
-        ChangesReply reply = selectChanges(cursor, newBatches, ranges, true);
         long[] fingerprints = reply.changes().getFingerprints();
         return reply.complete() && fingerprints.length <= ProbeReply.MAX_FINGERPRINT_COUNT
                 ? new ProbeReply(
@@ -160,96 +156,82 @@ public final class ChangeFeed {
                 : new ProbeReply(cursor, false, List.of());
     }
 
+    /** Reads the headers of the requested writes, or none if one of them is no longer known. */
+    public void resolveFingerprints(ResolveRequest request, Callback<ChangeList> callback) {
+        long[] fingerprints = request.changes().getFingerprints();
+        long[] positions = new long[Math.min(fingerprints.length, MAX_PAGE_HEADER_COUNT)];
+        long firstNumber = recentWrites.findFirstAfter(request.cursor().position());
+        long endNumber = recentWrites.findFirstAfter(latestMark.position());
+        int count = 0;
+        for (long number = firstNumber; number < endNumber && count < positions.length; number++) {
+            if (recentWrites.getFingerprint(number) == fingerprints[count]) {
+                positions[count++] = recentWrites.getPosition(number);
+            }
+        }
+        Consumer<@Nullable List<RecordHeader>> onHeaders =
+                headers -> callback.onSuccess(ChangeList.of(headers == null ? List.of() : headers));
+        if (count == fingerprints.length && recentWrites.isRetained(firstNumber)) {
+            store.readChangesAt(positions, Callback.<@Nullable List<RecordHeader>>of(onHeaders, callback::onFailure));
+        } else {
+            onHeaders.accept(List.of());
+        }
+    }
+
     /**
      * Returns whether polls still get cursors from before the last gap. A peer gives all its ranges the lowest of their
      * cursors, so if it compared the loaded ranges now, that cursor would be refused for all of them.
      */
     public boolean isBeforeLastGap() {
-        List<Batch> servedBatches = findBatchesAfter(bufferStart);
-        return (servedBatches.isEmpty() ? bufferStart : servedBatches.getLast().end).position()
-                < gaps.getLastGapPosition();
+        return getServedMark().position() < gaps.getLastGapPosition();
     }
 
-    private ChangeCursor getBufferEnd() {
-        return batches.isEmpty() ? bufferStart : batches.getLast().end;
+    private ChangeCursor getServedMark() {
+        return clock.getTimeNanos() - latestMarkNanos >= minWriteAgeNanos ? latestMark : previousMark;
     }
 
-    private boolean isBuffered(ChangeCursor cursor) {
-        return cursor.epochId() == bufferStart.epochId() && cursor.position() >= bufferStart.position();
-    }
-
-    private List<Batch> findBatchesAfter(ChangeCursor cursor) {
-        long nowNanos = clock.getTimeNanos();
-        return batches.reversed().stream()
-                .takeWhile(batch -> batch.end.position() > cursor.position())
-                .dropWhile(batch -> nowNanos - batch.readNanos < minBatchAgeNanos)
-                .toList()
-                .reversed();
-    }
-
-    private static ChangesReply selectChanges(
-            ChangeCursor cursor, List<Batch> newBatches, RangeSet ranges, boolean fingerprintsOnly) {
-        List<ChangeList> lists = new ArrayList<>();
-        ChangeCursor next = cursor;
-        for (int byteCount = 0; lists.size() < newBatches.size() && byteCount < MAX_SELECTED_BYTES; ) {
-            Batch batch = newBatches.get(lists.size());
-            lists.add(batch.changes);
-            byteCount += batch.getSizeBytes();
-            next = batch.end;
+    /** Lists about {@code maxCount} writes, or returns null if the buffer does not reach back to {@code cursor}. */
+    private @Nullable ChangesReply listFingerprints(ChangeCursor cursor, RangeSet ranges, int maxCount) {
+        long firstNumber = recentWrites.findFirstAfter(cursor.position());
+        if (cursor.epochId() != startCursor.epochId()
+                || cursor.position() < startCursor.position()
+                || !recentWrites.isRetained(firstNumber)) {
+            return null;
         }
-        return new ChangesReply(
-                next, lists.size() == newBatches.size(), ChangeList.select(lists, ranges, fingerprintsOnly));
+        long endPosition = Math.max(cursor.position(), getServedMark().position());
+        long endNumber = recentWrites.findFirstAfter(endPosition);
+        RecentWrites.Selection selection = recentWrites.selectFingerprints(firstNumber, endNumber, ranges, maxCount);
+        long number = selection.endNumber();
+        boolean complete = number == endNumber;
+        var next = new ChangeCursor(cursor.epochId(), complete ? endPosition : recentWrites.getCursorPosition(number));
+        return recentWrites.isRetained(firstNumber)
+                ? new ChangesReply(next, complete, ChangeList.ofFingerprints(selection.fingerprints()))
+                : null;
     }
 
-    private void readPages(long endPosition, Runnable onFinished) {
-        if (readCursor.position() >= endPosition && getBufferEnd().position() >= gaps.getLastGapPosition()) {
-            onFinished.run();
-            return;
-        }
+    private void readHeaders(
+            ChangesRequest request,
+            ChangeCursor cursor,
+            List<RecordHeader> headers,
+            long maxBytes,
+            Callback<ChangesReply> callback) {
         Consumer<@Nullable ChangePage> onPage = page -> {
-            addPage(page);
-            if (page == null || page.complete()) {
-                onFinished.run();
+            // A gap may be added during the read.
+            if (page == null || gaps.hasGapAfter(request.cursor(), request.ranges())) {
+                callback.onSuccess(ChangesReply.REFUSED);
+                return;
+            }
+            headers.addAll(page.changes());
+            long remainingBytes = maxBytes - ChangeList.estimateBytes(page.changes());
+            if (page.complete() || page.changes().size() < pageHeaderCount || remainingBytes <= 0) {
+                callback.onSuccess(new ChangesReply(page.next(), page.complete(), ChangeList.of(headers)));
             } else {
-                readPages(endPosition, onFinished);
+                readHeaders(request, page.next(), headers, remainingBytes, callback);
             }
         };
         store.readChanges(
-                readCursor,
-                RangeSet.ALL,
+                cursor,
+                request.ranges(),
                 pageHeaderCount,
-                Callback.<@Nullable ChangePage>of(onPage, _ -> onFinished.run()));
-    }
-
-    private void addPage(@Nullable ChangePage page) {
-        if (page == null) {
-            batches.clear();
-            bufferedBytes = 0;
-            readCursor = store.getChangeCursor();
-            bufferStart = readCursor;
-            return;
-        }
-        // An empty page adds no batch and so moves no peer's cursor. Otherwise idle nodes would persist cursors for
-        // ever, since persisting one may advance the log. They must pass a gap, though; see isBeforeLastGap.
-        if (!page.changes().isEmpty() || getBufferEnd().position() < gaps.getLastGapPosition()) {
-            addBatch(new Batch(ChangeList.of(page.changes()), page.next(), clock.getTimeNanos()));
-        }
-        readCursor = page.next();
-    }
-
-    private void addBatch(Batch batch) {
-        if (readCursor.position() >= lastErasurePosition) {
-            for (long fingerprint : batch.changes.getFingerprints()) {
-                localWrites.add(fingerprint);
-            }
-        }
-        batches.add(batch);
-        bufferedBytes += batch.getSizeBytes();
-        totalBytes += batch.getSizeBytes();
-        while (bufferedBytes > capacityBytes) {
-            Batch evicted = batches.remove();
-            bufferedBytes -= evicted.getSizeBytes();
-            bufferStart = evicted.end;
-        }
+                Callback.<@Nullable ChangePage>of(onPage, callback::onFailure));
     }
 }

@@ -11,7 +11,6 @@ import dev.tessaline.core.repair.persistence.PurgeBoundsTable;
 import dev.tessaline.core.repair.persistence.RestoreMarker;
 import dev.tessaline.core.repair.protocol.CopyState;
 import dev.tessaline.core.repair.protocol.FingerprintCache;
-import dev.tessaline.core.repair.protocol.Fingerprints;
 import dev.tessaline.core.repair.protocol.Intervals;
 import dev.tessaline.core.repair.protocol.PurgeBounds;
 import dev.tessaline.core.repair.protocol.RecordBatch;
@@ -40,8 +39,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Changes the local records together with what describes them: the cursors, the purge bounds and the gaps. */
 public final class LocalCopy {
-    private static final int REQUEST_CACHE_BYTES = 256 << 10;
-
     private final RecordStore store;
     private final PurgeBoundsTable bounds;
     private final CursorTable cursors;
@@ -53,6 +50,7 @@ public final class LocalCopy {
     private final PublishedRanges publishedRanges;
     private final Metrics.Counter receivedBytes;
     private final Metrics.Counter receivedRecords;
+    private final int requestCacheBytes;
     private final Set<Writer> writers = new LinkedHashSet<>();
     private final List<RangeSet> pendingErasures = new ArrayList<>();
     private RangeSet rangesWithLoadedCursors;
@@ -80,6 +78,7 @@ public final class LocalCopy {
             MetadataStore metadata,
             PublishedRanges publishedRanges) {
         this.store = store;
+        this.requestCacheBytes = Math.max(256 << 10, 2 * settings.streaming().chunkBytes());
         this.publishedRanges = publishedRanges;
         this.bounds = new PurgeBoundsTable(metadata);
         this.cursors = new CursorTable(metadata);
@@ -160,6 +159,10 @@ public final class LocalCopy {
                 && writers.add(writer);
     }
 
+    public int countWriters() {
+        return writers.size();
+    }
+
     public void removeWriter(Writer writer) {
         writers.remove(writer);
     }
@@ -191,9 +194,9 @@ public final class LocalCopy {
     /** Notes that {@code change} is being fetched, and returns false if that was noted recently. */
     public boolean markRequested(RecordHeader change) {
         if (requestedWrites == null) {
-            requestedWrites = new FingerprintCache(REQUEST_CACHE_BYTES);
+            requestedWrites = new FingerprintCache(requestCacheBytes);
         }
-        long fingerprint = Fingerprints.hashHeader(change);
+        long fingerprint = change.computeFingerprint();
         if (requestedWrites.contains(fingerprint)) {
             return false;
         }

@@ -1,6 +1,5 @@
 package dev.tessaline.core.repair.protocol;
 
-import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.wire.WireFormatException;
@@ -8,118 +7,108 @@ import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
- * Entries of a change log in encoded form, so that buffering, forwarding and checking them allocates nothing per entry.
- * Immutable.
+ * Entries of a change log, either all with their headers or all without. Nobody modifies the array.
  *
- * <p>An entry is {@code fingerprint:8 length:4 header}, and a header begins with its token. A list for a peer may omit its headers.
+ * <p>Layout: {@code sizeBytes:varint (fingerprint:8 headerBytes:4 header)* fingerprint:8*}, which ends its message. From
+ * level 3 on, a list without headers uses only the last part.
  */
 public final class ChangeList implements Encodable {
-    private static final int HEADER_OFFSET = Long.BYTES + Integer.BYTES;
+    private static final int PREFIX_BYTES = Long.BYTES + Integer.BYTES;
+    private static final int TYPICAL_BYTES_WITHOUT_KEY = 40;
 
-    private final ByteBuffer entries;
+    private final long[] fingerprints;
+    private final List<RecordHeader> headers;
+    private final boolean packed;
 
-    private ChangeList(byte[] buffer, int sizeBytes) {
-        this.entries = ByteBuffer.wrap(buffer, 0, sizeBytes);
+    private ChangeList(long[] fingerprints, List<RecordHeader> headers, boolean packed) {
+        this.fingerprints = fingerprints;
+        this.headers = headers;
+        this.packed = packed;
     }
 
     public static ChangeList of(List<RecordHeader> headers) {
-        WireWriter writer = new WireWriter(64 * (headers.size() + 1));
-        for (RecordHeader header : headers) {
-            writer.writeLong(Fingerprints.hashHeader(header));
-            writer.writeInt(0);
-            int startOffset = writer.size();
-            header.encode(writer);
-            writer.setInt(startOffset - Integer.BYTES, writer.size() - startOffset);
-        }
-        return new ChangeList(writer.toByteArray(), writer.size());
+        return new ChangeList(
+                headers.stream().mapToLong(RecordHeader::computeFingerprint).toArray(), headers, false);
     }
 
-    /** Concatenates the entries of {@code lists} whose token is in {@code ranges}. */
-    public static ChangeList select(List<ChangeList> lists, RangeSet ranges, boolean fingerprintsOnly) {
-        double expectedBytes = lists.stream().mapToInt(ChangeList::getSizeBytes).sum() * ranges.getRingFraction();
-        WireWriter writer = new WireWriter((int) (expectedBytes * (fingerprintsOnly ? 0.3 : 1.1)) + 256);
-        for (ChangeList list : lists) {
-            for (int offset = 0; offset < list.getSizeBytes(); offset = list.getNextOffset(offset)) {
-                if (ranges.contains(list.entries.getLong(offset + HEADER_OFFSET))) {
-                    list.copyEntry(offset, writer, fingerprintsOnly);
-                }
-            }
-        }
-        return new ChangeList(writer.getBuffer(), writer.size());
+    public static ChangeList ofFingerprints(long[] fingerprints) {
+        return new ChangeList(fingerprints, List.of(), true);
+    }
+
+    /** Returns this list in the layout that nodes below level 3 read. */
+    public ChangeList unpack() {
+        return new ChangeList(fingerprints, headers, false);
+    }
+
+    /** Returns about the encoded size of a list of {@code headers}. */
+    public static long estimateBytes(List<RecordHeader> headers) {
+        return headers.stream()
+                .mapToLong(header -> TYPICAL_BYTES_WITHOUT_KEY + header.key().getBytes().length)
+                .sum();
     }
 
     static ChangeList decode(WireReader reader) {
-        byte[] bytes = reader.readBytes();
-        WireReader validator = new WireReader(bytes);
-        while (validator.getRemainingBytes() > 0) {
-            validator.skip(Long.BYTES);
-            int headerBytes = validator.readInt();
-            validator.skip(headerBytes);
-            if ((headerBytes == 0) != (ByteBuffer.wrap(bytes).getInt(Long.BYTES) == 0)) {
-                throw new WireFormatException("a change list must omit all of its headers or none");
+        WireReader entries = reader.readSlice(reader.readVarInt());
+        if (entries.getRemainingBytes() == 0) {
+            long[] fingerprints = new long[reader.getRemainingBytes() / Long.BYTES];
+            int sizeBytes = Long.BYTES * fingerprints.length;
+            ByteBuffer.wrap(reader.getBuffer(), reader.skip(sizeBytes), sizeBytes)
+                    .asLongBuffer()
+                    .get(fingerprints);
+            return ofFingerprints(fingerprints);
+        }
+        long[] fingerprints = new long[entries.getRemainingBytes() / PREFIX_BYTES];
+        List<RecordHeader> headers = new ArrayList<>();
+        int count = 0;
+        while (entries.getRemainingBytes() > 0) {
+            long fingerprint = entries.readLong();
+            int headerBytes = entries.readInt();
+            fingerprints[count++] = fingerprint;
+            if (headerBytes != 0) {
+                headers.add(entries.readSlice(headerBytes).read(RecordHeader::decode));
             }
         }
-        return new ChangeList(bytes, bytes.length);
-    }
-
-    public int getSizeBytes() {
-        return entries.limit();
+        if (!headers.isEmpty() && headers.size() != count) {
+            throw new WireFormatException("a change list must omit all of its headers or none");
+        }
+        return new ChangeList(
+                count == fingerprints.length ? fingerprints : Arrays.copyOf(fingerprints, count), headers, false);
     }
 
     public long[] getFingerprints() {
-        long[] fingerprints = new long[countEntries()];
-        for (int index = 0, offset = 0; index < fingerprints.length; index++, offset = getNextOffset(offset)) {
-            fingerprints[index] = entries.getLong(offset);
-        }
         return fingerprints;
     }
 
-    public int countEntries() {
-        if (omitsHeaders()) {
-            return getSizeBytes() / HEADER_OFFSET;
-        }
-        int count = 0;
-        for (int offset = 0; offset < getSizeBytes(); offset = getNextOffset(offset)) {
-            count++;
-        }
-        return count;
+    public List<RecordHeader> getHeaders() {
+        return headers;
     }
 
     public boolean omitsHeaders() {
-        return getSizeBytes() > 0 && getNextOffset(0) == HEADER_OFFSET;
-    }
-
-    /** Decodes the entries that {@code localWrites} does not contain. */
-    public List<RecordHeader> decodeUnknownHeaders(FingerprintCache localWrites) {
-        List<RecordHeader> headers = new ArrayList<>();
-        for (int offset = 0; offset < getSizeBytes(); offset = getNextOffset(offset)) {
-            if (!localWrites.contains(entries.getLong(offset))) {
-                int length = entries.getInt(offset + Long.BYTES);
-                headers.add(new WireReader(entries.array(), offset + HEADER_OFFSET, length).read(RecordHeader::decode));
-            }
-        }
-        return headers;
+        return headers.size() < fingerprints.length;
     }
 
     @Override
     public void encode(WireWriter writer) {
-        writer.writeVarInt(getSizeBytes());
-        writer.writeRaw(entries.array(), 0, getSizeBytes());
-    }
-
-    private void copyEntry(int offset, WireWriter writer, boolean fingerprintOnly) {
-        if (fingerprintOnly) {
-            writer.writeLong(entries.getLong(offset));
-            writer.writeInt(0);
-        } else {
-            writer.writeRaw(entries.array(), offset, getNextOffset(offset) - offset);
+        if (packed) {
+            writer.writeVarInt(0);
+            writer.writeLongs(fingerprints);
+            return;
         }
-    }
-
-    private int getNextOffset(int offset) {
-        return offset + HEADER_OFFSET + entries.getInt(offset + Long.BYTES);
+        WireWriter entries = new WireWriter(64 * (fingerprints.length + 1));
+        for (int index = 0; index < fingerprints.length; index++) {
+            entries.writeLong(fingerprints[index]);
+            entries.writeInt(0);
+            int startOffset = entries.size();
+            if (!omitsHeaders()) {
+                headers.get(index).encode(entries);
+            }
+            entries.setInt(startOffset - Integer.BYTES, entries.size() - startOffset);
+        }
+        writer.writeVarInt(entries.size());
+        writer.writeRaw(entries.getBuffer(), 0, entries.size());
     }
 }

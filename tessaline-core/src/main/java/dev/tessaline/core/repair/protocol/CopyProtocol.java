@@ -38,6 +38,10 @@ public final class CopyProtocol {
     public static final RpcMethod<Probe, ProbeReply> PROBE =
             new RpcMethod<>(117, Lane.DATAGRAM, Probe::decode, ProbeReply::decode);
 
+    /** Since level 3. The reply is empty if the source no longer knows all of the writes. */
+    public static final RpcMethod<ResolveRequest, ChangeList> RESOLVE =
+            new RpcMethod<>(125, Lane.BULK, ResolveRequest::decode, ChangeList::decode);
+
     public static final int MAX_RANGES_PER_REQUEST = 64;
 
     private CopyProtocol() {}
@@ -161,6 +165,19 @@ public final class CopyProtocol {
         public void encode(WireWriter writer) {
             writer.writeNullable(next);
             writer.writeBoolean(complete);
+            changes.encode(writer);
+        }
+    }
+
+    /** Asks for the headers of some writes after {@code cursor}, whose fingerprints {@code changes} lists in log order. */
+    public record ResolveRequest(ChangeCursor cursor, ChangeList changes) implements Encodable {
+        static ResolveRequest decode(WireReader reader) {
+            return new ResolveRequest(ChangeCursor.decode(reader), ChangeList.decode(reader));
+        }
+
+        @Override
+        public void encode(WireWriter writer) {
+            cursor.encode(writer);
             changes.encode(writer);
         }
     }

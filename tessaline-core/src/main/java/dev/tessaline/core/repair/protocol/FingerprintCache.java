@@ -1,6 +1,8 @@
 package dev.tessaline.core.repair.protocol;
 
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
+import java.util.stream.LongStream;
 
 /**
  * A set of the fingerprints of recent writes, which forgets the oldest. Nearly every change that a peer reports was written
@@ -8,7 +10,10 @@ import java.util.Arrays;
  */
 public final class FingerprintCache {
     /** The slots of one set are adjacent in memory, and ordered from newest to oldest. */
-    private static final int SLOTS_PER_SET = 4;
+    private static final int SLOTS_PER_SET = 8;
+
+    /** Collectors align large arrays, so after the 16-byte header this many slots put each set in one cache line. */
+    private static final int PADDING_SLOT_COUNT = 6;
 
     private static final int PREFETCH_COUNT = 128;
 
@@ -18,7 +23,7 @@ public final class FingerprintCache {
     private long prefetchSink;
 
     public FingerprintCache(int sizeBytes) {
-        slots = new long[Integer.highestOneBit(Math.max(SLOTS_PER_SET, sizeBytes / Long.BYTES))];
+        slots = new long[PADDING_SLOT_COUNT + Integer.highestOneBit(Math.max(SLOTS_PER_SET, sizeBytes / Long.BYTES))];
     }
 
     public void add(long fingerprint) {
@@ -40,16 +45,33 @@ public final class FingerprintCache {
         return zeroFlags < 0;
     }
 
-    public boolean containsAll(long[] fingerprints) {
+    /** Adds the results of {@code source} for the indexes below {@code count}. */
+    public void addAll(int count, IntToLongFunction source) {
+        long[] group = new long[PREFETCH_COUNT];
+        for (int startIndex = 0; startIndex < count; startIndex += PREFETCH_COUNT) {
+            int groupSize = Math.min(PREFETCH_COUNT, count - startIndex);
+            for (int index = 0; index < groupSize; index++) {
+                group[index] = source.applyAsLong(startIndex + index);
+            }
+            prefetchSets(group, 0);
+            for (int index = 0; index < groupSize; index++) {
+                add(group[index]);
+            }
+        }
+    }
+
+    /** Returns those of {@code fingerprints} that the cache does not contain, in their order. */
+    public long[] findMissing(long[] fingerprints) {
+        LongStream.Builder missing = LongStream.builder();
         for (int index = 0; index < fingerprints.length; index++) {
             if (index % PREFETCH_COUNT == 0) {
                 prefetchSets(fingerprints, index);
             }
             if (!contains(fingerprints[index])) {
-                return false;
+                missing.add(fingerprints[index]);
             }
         }
-        return true;
+        return missing.build().toArray();
     }
 
     public void clear() {
@@ -68,6 +90,6 @@ public final class FingerprintCache {
     }
 
     private int getSetIndex(long fingerprint) {
-        return (int) fingerprint & (slots.length - SLOTS_PER_SET);
+        return PADDING_SLOT_COUNT + ((int) fingerprint & (slots.length - PADDING_SLOT_COUNT - SLOTS_PER_SET));
     }
 }

@@ -1,44 +1,49 @@
 package dev.tessaline.core.repair.pull;
 
-import dev.tessaline.core.repair.copy.KeyLookup;
+import dev.tessaline.core.messaging.FeatureLevel;
+import dev.tessaline.core.repair.protocol.ChangeList;
 import dev.tessaline.core.repair.protocol.CopyProtocol;
-import dev.tessaline.core.repair.protocol.CopyProtocol.ChangesReply;
 import dev.tessaline.core.repair.protocol.CopyProtocol.ChangesRequest;
-import dev.tessaline.core.repair.protocol.FingerprintCache;
 import dev.tessaline.core.repair.protocol.RangeCursor;
 import dev.tessaline.core.ring.RangeSet;
-import dev.tessaline.core.runtime.Completion;
-import dev.tessaline.core.runtime.Completions;
 import dev.tessaline.core.store.ChangeCursor;
-import dev.tessaline.core.store.Key;
-import dev.tessaline.core.store.RecordHeader;
-import java.time.Duration;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Queue;
 import java.util.function.Consumer;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Advances a peer's cursors: reads its change log, looks up each write here, and fetches the records that are missing.
- * A cursor that the peer refuses is removed, which leaves its ranges to a full comparison.
+ * Advances a peer's cursors by reading its change log and merging the writes that are missing here. A cursor that the peer
+ * refuses is removed, which leaves its ranges to a full comparison.
+ *
+ * <p>Later pages are read while earlier ones are being merged, so that round trips do not limit the rate. The cursor passes a page
+ * only when it and all earlier pages are merged.
  */
 public final class ChangePull {
-    /** The time that another pull gets to store a record that it has requested. */
-    private static final Duration REPETITION_DELAY = Duration.ofMillis(100);
+    /** With more unknown writes in a page, their stores are probably still queued, and waiting is cheaper than fetching them. */
+    private static final int MAX_UNKNOWN_COUNT_WITHOUT_DELAY = 256;
 
     private final PullContext context;
     private final PeerSession session;
+    private final ChangeMerger merger;
     private final Iterator<RangeCursor> segments;
     private final @Nullable ChangeCursor target;
     private final Consumer<RangeSet> onFinished;
     private RangeSet pulledRanges = RangeSet.EMPTY;
 
-    /** Holds until a page has a write that this node has not just applied too. */
-    private boolean fingerprintsOnly;
+    /** The writes between two cursors. */
+    private static final class PendingPage {
+        final ChangeCursor start;
+        final ChangeCursor end;
+        boolean merged;
+
+        PendingPage(ChangeCursor start, ChangeCursor end) {
+            this.start = start;
+            this.end = end;
+        }
+    }
 
     /**
      * Creates a pull.
@@ -54,110 +59,134 @@ public final class ChangePull {
             Consumer<RangeSet> onFinished) {
         this.context = context;
         this.session = session;
+        this.merger = new ChangeMerger(context, session);
         this.segments = segments.iterator();
         this.target = target;
-        this.fingerprintsOnly = target == null;
         this.onFinished = onFinished;
     }
 
     public void pullNextSegment() {
         if (segments.hasNext()) {
-            RangeCursor segment = segments.next();
-            requestPage(segment.ranges(), segment.cursor());
+            new SegmentPull(segments.next()).advance();
         } else {
             onFinished.accept(pulledRanges);
         }
     }
 
-    private void requestPage(RangeSet ranges, ChangeCursor cursor) {
-        ChangesRequest request = new ChangesRequest(cursor, ranges, target == null, fingerprintsOnly);
-        session.call(CopyProtocol.READ_CHANGES, request, reply -> {
-            FingerprintCache localWrites = context.copy().getFeed().getLocalWrites(ranges);
-            if (!reply.changes().omitsHeaders()) {
-                mergePage(ranges, reply, reply.changes().decodeUnknownHeaders(localWrites));
-            } else if (localWrites.containsAll(reply.changes().getFingerprints())) {
-                mergePage(ranges, reply, List.of());
-            } else {
-                fingerprintsOnly = false;
-                requestPage(ranges, cursor);
-            }
-        });
+    private static boolean hasReached(ChangeCursor cursor, @Nullable ChangeCursor end) {
+        return end != null && cursor.epochId() == end.epochId() && cursor.position() >= end.position();
     }
 
-    private void mergePage(RangeSet ranges, ChangesReply reply, List<RecordHeader> unknownChanges) {
-        ChangeCursor next = reply.next();
-        if (next == null) {
-            context.metrics().refusedCursors().increment();
-            context.copy().getCursors().removeCursors(session.getPeer(), ranges);
-            pullNextSegment();
-            return;
+    private final class SegmentPull {
+        private final RangeSet ranges;
+        private final Queue<PendingPage> pages = new ArrayDeque<>();
+
+        /** The start of the next page, or null after the last one. */
+        private @Nullable ChangeCursor nextStart;
+
+        private boolean reading;
+        private boolean refused;
+
+        SegmentPull(RangeCursor segment) {
+            this.ranges = segment.ranges();
+            this.nextStart = segment.cursor();
         }
-        boolean lastPage = reply.complete()
-                || (target != null && next.epochId() == target.epochId() && next.position() >= target.position());
-        context.metrics().checkedChanges().add(reply.changes().countEntries());
-        mergeChanges(unknownChanges, () -> {
-            context.copy().getCursors().putCursor(session.getPeer(), ranges, next);
-            if (lastPage) {
+
+        void advance() {
+            while (!pages.isEmpty() && pages.element().merged) {
+                ChangeCursor end = pages.remove().end;
+                if (!refused) {
+                    context.copy().getCursors().putCursor(session.getPeer(), ranges, end);
+                }
+            }
+            if (reading) {
+                return;
+            }
+            if (nextStart == null || refused) {
+                if (pages.isEmpty()) {
+                    finishSegment();
+                }
+            } else if (pages.size() * context.copy().countWriters()
+                    < 2 * context.settings().maxConcurrentChunks()) {
+                // All sessions of the node share the limit, which bounds the headers in memory.
+                readNextPage(nextStart);
+            }
+        }
+
+        private void finishSegment() {
+            if (refused) {
+                context.metrics().refusedCursors().increment();
+                context.copy().getCursors().removeCursors(session.getPeer(), ranges);
+            } else {
                 pulledRanges = pulledRanges.union(ranges);
                 context.copy().getCursors().coalesceSegments(session.getPeer(), pulledRanges);
-                pullNextSegment();
-            } else {
-                requestPage(ranges, next);
             }
-        });
-    }
-
-    private void mergeChanges(List<RecordHeader> changes, Runnable onDurable) {
-        Map<Key, RecordHeader> latestChanges = new LinkedHashMap<>();
-        changes.forEach(change ->
-                latestChanges.merge(change.key(), change, (first, second) -> second.changes(first) ? second : first));
-        List<List<RecordHeader>> groups = latestChanges.values().stream()
-                .gather(Gatherers.windowFixed(KeyLookup.MAX_KEY_COUNT))
-                .toList();
-        if (groups.isEmpty()) {
-            onDurable.run();
-            return;
+            pullNextSegment();
         }
-        Completion onGroupMerged = Completions.joinAll(groups.size(), _ -> onDurable.run());
-        for (List<RecordHeader> group : groups) {
-            findMissingChanges(group, missing -> fetchOnce(missing, () -> onGroupMerged.onComplete(null)));
+
+        private void readNextPage(ChangeCursor start) {
+            reading = true;
+            session.call(
+                    CopyProtocol.READ_CHANGES,
+                    new ChangesRequest(start, ranges, target == null, target == null),
+                    reply -> {
+                        ChangeCursor end = reply.next();
+                        if (end == null) {
+                            refused = true;
+                        } else {
+                            nextStart = reply.complete() || hasReached(end, target) ? null : end;
+                            mergePage(new PendingPage(start, end), reply.changes());
+                        }
+                        reading = false;
+                        if (session.isOpen()) {
+                            advance();
+                        }
+                    });
         }
-    }
 
-    /** Both other replicas report a missed write. If a pull from one has requested it, this one looks again later. */
-    private void fetchOnce(List<RecordHeader> changes, Runnable onDurable) {
-        List<RecordHeader> firstRequests = new ArrayList<>();
-        List<RecordHeader> repetitions = new ArrayList<>();
-        changes.forEach(change -> (context.copy().markRequested(change) ? firstRequests : repetitions).add(change));
-        Runnable fetchRepetitions = () -> findMissingChanges(repetitions, missing -> fetchChanges(missing, onDurable));
-        fetchChanges(
-                firstRequests,
-                repetitions.isEmpty()
-                        ? onDurable
-                        : () -> context.environment().loop().schedule(REPETITION_DELAY, fetchRepetitions));
-    }
+        private void mergePage(PendingPage page, ChangeList changes) {
+            pages.add(page);
+            context.metrics().checkedChanges().add(changes.getFingerprints().length);
+            if (changes.omitsHeaders()) {
+                checkFingerprints(page, changes.getFingerprints(), false);
+            } else {
+                merger.mergeChanges(changes.getHeaders(), () -> finishPage(page));
+            }
+        }
 
-    private void fetchChanges(List<RecordHeader> changes, Runnable onDurable) {
-        session.fetchRecords(changes.stream().map(RecordHeader::key).toList(), onDurable);
-    }
+        private void checkFingerprints(PendingPage page, long[] fingerprints, boolean delayed) {
+            long[] unknown = context.copy().getFeed().getLocalWrites(ranges).findMissing(fingerprints);
+            if (unknown.length == 0) {
+                finishPage(page);
+            } else if (unknown.length > MAX_UNKNOWN_COUNT_WITHOUT_DELAY
+                    && (!delayed || unknown.length < fingerprints.length * 3 / 4)) {
+                session.schedule(ChangeMerger.ARRIVAL_DELAY, () -> checkFingerprints(page, unknown, true));
+            } else if (context.localProcess().isActive(FeatureLevel.LEVEL_3)) {
+                merger.mergeFingerprints(
+                        page.start, unknown, () -> finishPage(page), () -> mergeHeaders(page, page.start));
+            } else {
+                mergeHeaders(page, page.start);
+            }
+        }
 
-    private void findMissingChanges(List<RecordHeader> changes, Consumer<List<RecordHeader>> onMissing) {
-        session.runThrottled(permit -> lookUpChanges(changes, missing -> {
-            permit.release(0);
-            onMissing.accept(missing);
-        }));
-    }
-
-    private void lookUpChanges(List<RecordHeader> changes, Consumer<List<RecordHeader>> onMissing) {
-        List<RecordHeader> missing = new ArrayList<>();
-        Completion onLookup = Completions.joinAll(changes.size(), _ -> onMissing.accept(missing));
-        for (RecordHeader change : changes) {
-            context.copy().getStore().readHeader(change.key(), session.<@Nullable RecordHeader>createCallback(local -> {
-                if (change.changes(local)) {
-                    missing.add(change);
+        /** Reads the rest of {@code page} again from {@code start}, with headers. */
+        private void mergeHeaders(PendingPage page, ChangeCursor start) {
+            session.call(CopyProtocol.READ_CHANGES, new ChangesRequest(start, ranges, true, false), reply -> {
+                ChangeCursor end = reply.next();
+                if (end == null) {
+                    refused = true;
+                    finishPage(page);
+                } else {
+                    merger.mergeChanges(
+                            reply.changes().getHeaders(),
+                            hasReached(end, page.end) ? () -> finishPage(page) : () -> mergeHeaders(page, end));
                 }
-                onLookup.onComplete(null);
-            }));
+            });
+        }
+
+        private void finishPage(PendingPage page) {
+            page.merged = true;
+            advance();
         }
     }
 }

@@ -161,6 +161,11 @@ public final class PeerSession implements LocalCopy.Writer {
         });
     }
 
+    /** Runs {@code step} after {@code delay}, unless the session has ended by then. */
+    void schedule(Duration delay, Runnable step) {
+        context.environment().loop().schedule(delay, () -> continueIfOpen(null, step));
+    }
+
     <T extends @Nullable Object> Callback<T> createCallback(Consumer<T> nextStep) {
         return Callback.<T>of(
                 result -> {

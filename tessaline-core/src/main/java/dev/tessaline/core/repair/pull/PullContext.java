@@ -1,5 +1,6 @@
 package dev.tessaline.core.repair.pull;
 
+import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.repair.copy.LocalCopy;
 import dev.tessaline.core.repair.pacing.StreamingRate;
 import dev.tessaline.core.repair.pacing.Throttle;
@@ -16,6 +17,7 @@ import dev.tessaline.core.runtime.Environment;
 public record PullContext(
         RepairSettings.Streaming settings,
         Environment environment,
+        LocalProcess localProcess,
         PeerRpc peers,
         LocalCopy copy,
         StreamingRate rate,
@@ -25,12 +27,14 @@ public record PullContext(
     public static PullContext create(
             RepairSettings.Streaming settings,
             Environment environment,
+            LocalProcess localProcess,
             PeerRpc peers,
             LocalCopy copy,
             StreamingRate rate) {
         return new PullContext(
                 settings,
                 environment,
+                localProcess,
                 peers,
                 copy,
                 rate,

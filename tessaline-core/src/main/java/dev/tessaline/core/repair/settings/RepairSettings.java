@@ -7,7 +7,7 @@ import java.time.Duration;
 public record RepairSettings(Streaming streaming, Polling polling, Purging purging) {
     public static final RepairSettings DEFAULT = new RepairSettings(
             new Streaming(1 << 20, 64 << 20, 4096, 8, 600_000_000, Duration.ofSeconds(3)),
-            new Polling(Duration.ofMillis(200), 16 << 20),
+            new Polling(Duration.ofMillis(200), 64 << 20),
             new Purging(Duration.ofSeconds(15), Duration.ofSeconds(60), Duration.ofMillis(250), 2048));
 
     /** Returns these settings with buffers that suit a node with {@code memoryBytes} of memory in all. */
@@ -74,7 +74,7 @@ public record RepairSettings(Streaming streaming, Polling polling, Purging purgi
      * How continuous repair follows peers.
      *
      * @param interval the shortest delay between two ticks, each of which polls one peer or more
-     * @param recentChangeBytes the size of the in-memory tail of the change log
+     * @param recentChangeBytes the size of the in-memory list of recent writes
      */
     public record Polling(Duration interval, int recentChangeBytes) {
         public Polling {

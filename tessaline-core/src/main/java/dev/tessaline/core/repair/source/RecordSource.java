@@ -1,5 +1,7 @@
 package dev.tessaline.core.repair.source;
 
+import dev.tessaline.core.messaging.FeatureLevel;
+import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.Rpc;
 import dev.tessaline.core.messaging.RpcMethod;
 import dev.tessaline.core.ownership.descriptor.Entry;
@@ -11,6 +13,7 @@ import dev.tessaline.core.repair.copy.SharedRanges;
 import dev.tessaline.core.repair.pacing.Throttle;
 import dev.tessaline.core.repair.protocol.BlockHashes;
 import dev.tessaline.core.repair.protocol.CopyProtocol;
+import dev.tessaline.core.repair.protocol.CopyProtocol.ChangesReply;
 import dev.tessaline.core.repair.protocol.CopyProtocol.Chunk;
 import dev.tessaline.core.repair.protocol.CopyProtocol.ChunkRequest;
 import dev.tessaline.core.repair.protocol.CopyProtocol.CompareReply;
@@ -52,6 +55,7 @@ public final class RecordSource {
     private static final int MAX_WAITING_REQUESTS = 256;
 
     private final Rpc rpc;
+    private final LocalProcess localProcess;
     private final LocalCopy copy;
     private final SharedRanges sharedRanges;
     private final BooleanSupplier transferring;
@@ -69,12 +73,14 @@ public final class RecordSource {
             RepairSettings.Streaming settings,
             Metrics metrics,
             Rpc rpc,
+            LocalProcess localProcess,
             LocalCopy copy,
             SharedRanges sharedRanges,
             Throttle sendThrottle,
             BooleanSupplier transferring) {
         this.settings = settings;
         this.rpc = rpc;
+        this.localProcess = localProcess;
         this.copy = copy;
         this.sharedRanges = sharedRanges;
         this.sendThrottle = sendThrottle;
@@ -88,7 +94,14 @@ public final class RecordSource {
                 CopyProtocol.PROBE, (sender, probe, reply) -> reply.accept(answerProbe(sender.getNodeId(), probe)));
         rpc.register(
                 CopyProtocol.READ_CHANGES,
-                (_, request, reply) -> copy.getFeed().readChanges(request, Callback.of(reply, _ -> {})));
+                (_, request, reply) -> copy.getFeed()
+                        .readChanges(
+                                request,
+                                settings.chunkBytes() / 4,
+                                Callback.of(page -> reply.accept(adaptToLevel(page)), _ -> {})));
+        rpc.register(
+                CopyProtocol.RESOLVE,
+                (_, request, reply) -> copy.getFeed().resolveFingerprints(request, Callback.of(reply, _ -> {})));
         registerThrottled(CopyProtocol.READ_CHUNK, this::readChunk);
         registerThrottled(CopyProtocol.COMPARE, (hashes, _, permit, reply) -> compareBlocks(hashes, permit, reply));
         registerThrottled(CopyProtocol.FETCH, this::fetchRecords);
@@ -110,6 +123,12 @@ public final class RecordSource {
                 cursors,
                 transferring.getAsBoolean() || copy.getFeed().isBeforeLastGap(),
                 copy.getRestoreMarker().findUnfinishedRestore(ranges));
+    }
+
+    private ChangesReply adaptToLevel(ChangesReply page) {
+        return localProcess.isActive(FeatureLevel.LEVEL_3)
+                ? page
+                : new ChangesReply(page.next(), page.complete(), page.changes().unpack());
     }
 
     private ProbeReply answerProbe(NodeId peer, Probe probe) {

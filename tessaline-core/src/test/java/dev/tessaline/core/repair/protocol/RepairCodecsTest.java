@@ -13,7 +13,6 @@ import dev.tessaline.core.store.ChangeCursor;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Page;
-import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.wire.Encodable;
@@ -63,7 +62,10 @@ class RepairCodecsTest {
                     CopyProtocol.ChangesRequest::decode),
             new Sample(
                     new CopyProtocol.ChangesReply(CURSOR, true, ChangeList.of(List.of(VALUE.getHeader()))),
-                    RepairCodecsTest::decodeChanges),
+                    CopyProtocol.ChangesReply::decode),
+            new Sample(
+                    new CopyProtocol.ResolveRequest(CURSOR, ChangeList.ofFingerprints(new long[] {1, -2})),
+                    CopyProtocol.ResolveRequest::decode),
             new Sample(new CopyProtocol.FetchRequest(List.of(KEY), 99), CopyProtocol.FetchRequest::decode),
             new Sample(new CopyProtocol.FetchReply(2, createBatch(VALUE)), CopyProtocol.FetchReply::decode),
             new Sample(new CopyProtocol.Probe(CURSOR, 77), CopyProtocol.Probe::decode),
@@ -123,16 +125,19 @@ class RepairCodecsTest {
     }
 
     @Test
+    void anUnpackedListHasAnEmptyHeaderAfterEachFingerprint() {
+        byte[] expected = {12, 0, 0, 0, 0, 0, 0, 0, 7, 0, 0, 0, 0};
+
+        assertThat(ChangeList.ofFingerprints(new long[] {7}).unpack().toBytes()).isEqualTo(expected);
+        assertThat(ChangeList.decode(new WireReader(expected)).getFingerprints())
+                .containsExactly(7);
+    }
+
+    @Test
     void aPurgeRequestCannotNameALiveValue() {
         assertThatThrownBy(() ->
                         new PurgeProtocol.Request(PurgeProtocol.Step.PURGE, 8, RangeSet.ALL, 3, createBatch(VALUE)))
                 .hasMessageContaining("expected a tombstone");
-    }
-
-    private static CopyProtocol.ChangesReply decodeChanges(WireReader reader) {
-        CopyProtocol.ChangesReply reply = CopyProtocol.ChangesReply.decode(reader);
-        List<RecordHeader> headers = reply.changes().decodeUnknownHeaders(new FingerprintCache(8));
-        return new CopyProtocol.ChangesReply(reply.next(), reply.complete(), ChangeList.of(headers));
     }
 
     private static RecordBatch createBatch(KeyedValue... records) {
