@@ -4,6 +4,7 @@ import dev.tessaline.bench.cluster.ClusterOptions;
 import dev.tessaline.bench.cluster.LocalCluster;
 import dev.tessaline.bench.cluster.NodeHttp;
 import dev.tessaline.bench.cluster.NodeProcess;
+import dev.tessaline.bench.faults.LinkOptions;
 import dev.tessaline.bench.load.LoadGenerator;
 import dev.tessaline.bench.load.Pacing;
 import dev.tessaline.bench.load.PhaseResult;
@@ -27,6 +28,9 @@ public final class CatchUpCommand implements Callable<Integer> {
     final ClusterOptions cluster = new ClusterOptions(3, 0, "2g");
 
     @Mixin
+    final LinkOptions links = new LinkOptions();
+
+    @Mixin
     final RunOptions run = new RunOptions(2);
 
     @Option(names = "--keys", paramLabel = "COUNT", description = "Keys in the cluster.")
@@ -47,7 +51,7 @@ public final class CatchUpCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Workload workload = new Workload(keyCount, 1, 0, 0, valueSizeBytes, 0, 1, 0, 1, 0, valueSizeBytes, 0, 0);
-        return ClusterRun.runScript(cluster, run, workload, 0, (nodes, generator) -> {
+        return ClusterRun.runScript(cluster, links, run, workload, 0, (nodes, generator) -> {
             for (int trial = 0; trial < trialCount; trial++) {
                 measureOutage(nodes, generator);
             }

@@ -5,6 +5,7 @@ import dev.tessaline.bench.cluster.LocalCluster;
 import dev.tessaline.bench.cluster.NodeHttp;
 import dev.tessaline.bench.cluster.NodeProcess;
 import dev.tessaline.bench.cluster.Polling;
+import dev.tessaline.bench.faults.LinkOptions;
 import dev.tessaline.bench.load.LoadGenerator;
 import dev.tessaline.bench.load.LoadReport;
 import dev.tessaline.bench.load.Workload;
@@ -28,9 +29,15 @@ final class ClusterRun {
     }
 
     /** Returns the exit code: 0 unless an answer was wrong. */
-    static int runScript(ClusterOptions cluster, RunOptions run, Workload workload, int joinerCount, Script script)
+    static int runScript(
+            ClusterOptions cluster,
+            LinkOptions links,
+            RunOptions run,
+            Workload workload,
+            int joinerCount,
+            Script script)
             throws IOException, InterruptedException {
-        return cluster.runOnCluster(joinerCount, nodes -> {
+        return links.runOnCluster(cluster, joinerCount, nodes -> {
             try (RespDriver driver = RespDriver.connect(
                     nodes.getAddressesExcept(List.of(getNodeWithoutClients(nodes))),
                     RespSettings.DEFAULT.withRouting(RespSettings.Routing.LISTED_SLOTS))) {

@@ -6,6 +6,7 @@ import dev.tessaline.bench.cluster.LocalCluster;
 import dev.tessaline.bench.cluster.NodeHttp;
 import dev.tessaline.bench.cluster.NodeProcess;
 import dev.tessaline.bench.cluster.Polling;
+import dev.tessaline.bench.faults.LinkOptions;
 import dev.tessaline.bench.load.Pacing;
 import dev.tessaline.bench.load.Workload;
 import dev.tessaline.bench.load.WorkloadOptions;
@@ -25,6 +26,7 @@ import picocli.CommandLine.Option;
         name = "streaming",
         description = "Measures a join, a leave and a replacement, in an idle cluster and under the fleet workload.")
 public final class StreamingCommand implements Callable<Integer> {
+    private static final Duration WARM_UP_DURATION = Duration.ofSeconds(20);
     private static final Duration BASELINE_DURATION = Duration.ofSeconds(10);
 
     @Mixin
@@ -32,6 +34,9 @@ public final class StreamingCommand implements Callable<Integer> {
 
     @Mixin
     final WorkloadOptions workload = new WorkloadOptions(Workload.createFleet(2_000_000));
+
+    @Mixin
+    final LinkOptions links = new LinkOptions();
 
     @Mixin
     final RunOptions run = new RunOptions(2);
@@ -46,13 +51,13 @@ public final class StreamingCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        return ClusterRun.runScript(cluster, run, workload.toWorkload(), 1, (nodes, generator) -> {
+        return ClusterRun.runScript(cluster, links, run, workload.toWorkload(), 1, (nodes, generator) -> {
             for (double rate : rates) {
                 ClusterRun.waitUntilRepaired(nodes);
                 if (rate == 0) {
                     measureMoves(nodes, _ -> {});
                 } else {
-                    generator.runPhase("warm-up", new Pacing.OpenLoop(rate), BASELINE_DURATION);
+                    generator.runPhase("warm-up", new Pacing.OpenLoop(rate), WARM_UP_DURATION);
                     generator.runPhase("no move", new Pacing.OpenLoop(rate), BASELINE_DURATION);
                     generator.startLoad(new Pacing.OpenLoop(rate));
                     measureMoves(nodes, generator::endPhase);
@@ -72,6 +77,7 @@ public final class StreamingCommand implements Callable<Integer> {
         Move join = new Move("Join", List.of(joiner));
         joiner.start();
         join.waitForFirstChunk();
+        endPhase.accept("joiner starts");
         nodes.waitUntilSettled(ClusterRun.TIMEOUT);
         join.printResult();
         endPhase.accept("join");
@@ -90,6 +96,7 @@ public final class StreamingCommand implements Callable<Integer> {
         Move replacement = new Move("Replacement", List.of(replaced));
         replaced.start();
         replacement.waitForFirstChunk();
+        endPhase.accept("replacement starts");
         replaced.waitUntilReady(ClusterRun.TIMEOUT);
         replacement.printResult();
         endPhase.accept("replacement");

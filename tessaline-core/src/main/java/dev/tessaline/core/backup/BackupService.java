@@ -3,7 +3,7 @@ package dev.tessaline.core.backup;
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.repair.RepairService;
 import dev.tessaline.core.repair.copy.SharedRanges;
-import dev.tessaline.core.repair.pacing.StreamingRate;
+import dev.tessaline.core.repair.pacing.Direction;
 import dev.tessaline.core.repair.pacing.Throttle;
 import dev.tessaline.core.repair.protocol.Priority;
 import dev.tessaline.core.repair.pull.PullContext;
@@ -19,7 +19,7 @@ public final class BackupService {
     private final PullContext context;
     private final LocalProcess localProcess;
     private final SharedRanges sharedRanges;
-    private final Throttle deferrableThrottle;
+    private final Throttle sendThrottle;
     private final LocalRestore restore;
     private final List<KeyReplacer> replacers;
     private int nextReplacerIndex;
@@ -30,12 +30,7 @@ public final class BackupService {
         this.context = repair.getPullContext();
         this.localProcess = localProcess;
         this.sharedRanges = repair.getSharedRanges();
-        this.deferrableThrottle = new Throttle(
-                context.environment(),
-                1,
-                context.rate(),
-                StreamingRate.Policy.DEFERRABLE,
-                context.copy().getStore()::isBacklogged);
+        this.sendThrottle = repair.getSendThrottle();
         this.restore = new LocalRestore(context, context.copy().getRestoreMarker(), barrier);
         this.replacers = replacers;
     }
@@ -60,9 +55,9 @@ public final class BackupService {
         replacers.get(nextReplacerIndex).replaceKeys(records, permits, callback);
     }
 
-    /** Charges {@code byteCount} to the rate of {@code policy}, and runs {@code nextStep} when that rate allows. */
-    public void pace(StreamingRate.Policy policy, long byteCount, Runnable nextStep) {
-        Throttle throttle = policy == StreamingRate.Policy.URGENT ? context.receiveThrottle() : deferrableThrottle;
+    /** Charges {@code byteCount} to the streaming rate, and runs {@code nextStep} when that rate allows. */
+    public void pace(Direction direction, long byteCount, Runnable nextStep) {
+        Throttle throttle = direction == Direction.RECEIVE ? context.receiveThrottle() : sendThrottle;
         throttle.submit(Priority.BACKGROUND, permit -> {
             permit.release(byteCount);
             nextStep.run();

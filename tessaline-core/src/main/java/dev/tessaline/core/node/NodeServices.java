@@ -25,7 +25,6 @@ import dev.tessaline.core.store.DataPlaneBarrier;
 import dev.tessaline.core.store.DiskInspection;
 import dev.tessaline.core.time.ClusterTimeService;
 import dev.tessaline.core.time.TimeBounds;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -44,7 +43,6 @@ final class NodeServices {
     private final PeerStatusExchange peerStatus;
     private final Readiness readiness;
     private final SlotReporter slotReporter;
-    private final List<Replica> replicas = new ArrayList<>();
     private final List<Coordinator> coordinators;
     private final BackupService backup;
 
@@ -71,7 +69,7 @@ final class NodeServices {
                 clusterTime,
                 publishedRanges,
                 new RepairService.Storage(control.store(), context.metadata(), barrier, disk),
-                this::pollClientActivity);
+                requestHealth);
         ownership = new OwnershipService(
                 settings.ownership(),
                 environment,
@@ -121,14 +119,6 @@ final class NodeServices {
         health.addCheck(backup.getRestore()::findProblem);
     }
 
-    private boolean pollClientActivity() {
-        boolean active = false;
-        for (Replica replica : replicas) {
-            active |= replica.pollActivity();
-        }
-        return active;
-    }
-
     private Coordinator createCoordinator(ControlContext context, LoopContext loop) {
         var replication = new ReplicationContext(
                 context.settings().protocol().replication(),
@@ -140,7 +130,6 @@ final class NodeServices {
                 repair.getLoadFence(),
                 requestHealth);
         var replica = new Replica(replication, loop.environment(), loop.dispatcher(), loop.store());
-        replicas.add(replica);
         return new Coordinator(replication, loop.environment(), loop.transport(), loop.dispatcher(), replica);
     }
 

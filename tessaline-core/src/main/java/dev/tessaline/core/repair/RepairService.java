@@ -20,6 +20,7 @@ import dev.tessaline.core.repair.source.RecordSource;
 import dev.tessaline.core.repair.transfer.TransferManager;
 import dev.tessaline.core.replication.LoadFence;
 import dev.tessaline.core.replication.PurgeFence;
+import dev.tessaline.core.replication.RequestHealth;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
@@ -30,7 +31,6 @@ import dev.tessaline.core.store.DiskInspection;
 import dev.tessaline.core.store.MetadataStore;
 import dev.tessaline.core.store.RecordStore;
 import dev.tessaline.core.time.ClusterClock;
-import java.util.function.BooleanSupplier;
 
 /** Assembles streaming, continuous repair and tombstone purging for one node. Confined to the control loop. */
 public final class RepairService {
@@ -51,11 +51,7 @@ public final class RepairService {
     /** The storage of the node, as its control loop sees it. */
     public record Storage(RecordStore records, MetadataStore metadata, DataPlaneBarrier barrier, DiskInspection disk) {}
 
-    /**
-     * Loads the persisted state, so that the fence is valid before any request is served.
-     *
-     * @param clientActivity tells whether the node has served a client since the previous call
-     */
+    /** Loads the persisted state, so that the fence is valid before any request is served. */
     public RepairService(
             RepairSettings settings,
             Environment environment,
@@ -65,7 +61,7 @@ public final class RepairService {
             ClusterClock clusterClock,
             PublishedRanges publishedRanges,
             Storage storage,
-            BooleanSupplier clientActivity) {
+            RequestHealth requestHealth) {
         this.settings = settings;
         this.environment = environment;
         this.clusterClock = clusterClock;
@@ -75,7 +71,7 @@ public final class RepairService {
         this.copy = new LocalCopy(settings, environment, storage.records, storage.metadata, publishedRanges);
         copy.forgetUnreliableState(storage.disk);
         RepairSettings.Streaming streaming = settings.streaming();
-        this.rate = new StreamingRate(environment, barrier, clientActivity, streaming.bytesPerSecond());
+        this.rate = new StreamingRate(environment, requestHealth, streaming.bytesPerSecond());
         this.sendThrottle = new Throttle(environment, streaming.maxConcurrentChunks(), rate, () -> false);
         this.pulls = PullContext.create(streaming, environment, localProcess, peers, copy, rate);
         this.sharedRanges = new SharedRanges(localProcess, publishedRanges);
@@ -91,6 +87,7 @@ public final class RepairService {
             copy.getLoads().openGap(TokenRange.ALL);
             copy.getLoads().closeGap(TokenRange.ALL, () -> {});
         }
+        rate.start();
         Metrics metrics = environment.metrics();
         var purging = new PurgeContext(
                 settings,
@@ -100,16 +97,7 @@ public final class RepairService {
                 copy.getPublishedRanges(),
                 copy.getStore(),
                 copy.getBounds());
-        new RecordSource(
-                        settings.streaming(),
-                        metrics,
-                        peers.rpc(),
-                        pulls.localProcess(),
-                        copy,
-                        sharedRanges,
-                        sendThrottle,
-                        this::isCopyingRanges)
-                .registerHandlers();
+        new RecordSource(pulls, sharedRanges, sendThrottle, this::isCopyingRanges).registerHandlers();
         new PurgeParticipant(purging, barrier, restoreMarker).registerHandler();
         copy.getFeed().detectEmptyStore();
         new ContinuousRepair(pulls, settings.polling().interval(), sharedRanges, this::isCopyingRanges).start();
@@ -117,7 +105,7 @@ public final class RepairService {
         metrics.registerGauge(
                 "streaming_limit_bytes_per_second",
                 "The streaming rate that client latency allows",
-                () -> rate.getBytesPerSecond(StreamingRate.Policy.URGENT));
+                rate::getBytesPerSecond);
     }
 
     public RangeTransfer getRangeTransfer() {
@@ -141,6 +129,10 @@ public final class RepairService {
 
     public PullContext getPullContext() {
         return pulls;
+    }
+
+    public Throttle getSendThrottle() {
+        return sendThrottle;
     }
 
     public SharedRanges getSharedRanges() {

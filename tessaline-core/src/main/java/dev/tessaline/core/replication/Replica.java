@@ -48,11 +48,6 @@ public final class Replica {
         });
     }
 
-    /** Returns whether this replica has answered a client's request since the last call. Any thread may call this. */
-    public boolean pollActivity() {
-        return replies.pollActivity();
-    }
-
     StateCache getStateCache() {
         return replies.getStateCache();
     }

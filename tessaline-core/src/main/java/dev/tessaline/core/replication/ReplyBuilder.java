@@ -25,7 +25,6 @@ final class ReplyBuilder {
     private final Metrics.Counter storageFailures;
     private final StateCache stateCache = new StateCache();
     private final Reply reply = new Reply();
-    private volatile boolean active;
 
     /** One execution of a request under one range state. Reusable. */
     static class Attempt {
@@ -50,12 +49,6 @@ final class ReplyBuilder {
                 "replica_storage_failures", "Replica requests that the storage engine failed or refused.");
     }
 
-    boolean pollActivity() {
-        boolean wasActive = active;
-        active = false;
-        return wasActive;
-    }
-
     StateCache getStateCache() {
         return stateCache;
     }
@@ -74,8 +67,6 @@ final class ReplyBuilder {
         } else {
             if (status == ReplyStatus.NOT_OWNER) {
                 reply.setTargets(Router.getTargets(context.cluster().getTokenMap(), attempt.token));
-            } else if (!active && status.isSuccess()) {
-                active = true;
             }
             reply.prepare(attempt.roundId, stateCache.encodeState(attempt.state), status);
         }

@@ -31,13 +31,13 @@ public final class RequestHealth {
         }
     }
 
-    private record Adders(LongAdder count, LongAdder durationNanos) {}
+    private record Adders(LongAdder count, LongAdder durationNanos, LongAdder squaredMicros) {}
 
     private final Map<Stage, Adders> totals = new EnumMap<>(Stage.class);
 
     public RequestHealth() {
         for (Stage stage : Stage.values()) {
-            totals.put(stage, new Adders(new LongAdder(), new LongAdder()));
+            totals.put(stage, new Adders(new LongAdder(), new LongAdder(), new LongAdder()));
         }
     }
 
@@ -46,6 +46,12 @@ public final class RequestHealth {
         Adders adders = Objects.requireNonNull(totals.get(stage));
         adders.count.add(count);
         adders.durationNanos.add(durationNanos);
+        adders.squaredMicros.add(durationNanos / 1000 * (durationNanos / 1000 / Math.max(1, count)));
+    }
+
+    /** Returns the sum of the squares of the events' durations in microseconds. Only differences have a meaning. */
+    public long getSquaredMicros(Stage stage) {
+        return Objects.requireNonNull(totals.get(stage)).squaredMicros.sum();
     }
 
     public Total getTotal(Stage stage) {

@@ -11,6 +11,7 @@ import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.repair.RepairService;
 import dev.tessaline.core.repair.settings.RepairSettings;
+import dev.tessaline.core.replication.RequestHealth;
 import dev.tessaline.core.ring.IntervalMap;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.NodeState;
@@ -58,8 +59,7 @@ final class RepairOnlyCluster {
         final SimulatedHost host = simulation.addHost("replica" + id.value());
         private final IntervalMap<ReplicaState> states = new IntervalMap<>(ReplicaState.NONE);
         private PublishedRanges publishedRanges = new PublishedRanges();
-        Duration dataPlaneLatency = Duration.ZERO;
-        boolean servingClients;
+        final RequestHealth requestHealth = new RequestHealth();
         RepairService service = startProcess();
 
         void setState(TokenRange range, ReplicaState state) {
@@ -108,9 +108,9 @@ final class RepairOnlyCluster {
                     new RepairService.Storage(
                             loop.store(),
                             process.getMetadataStore(),
-                            action -> loop.eventLoop().schedule(dataPlaneLatency, action),
+                            action -> loop.eventLoop().schedule(Duration.ZERO, action),
                             host.getDisk().inspect()),
-                    () -> servingClients);
+                    requestHealth);
             started.start();
             return started;
         }

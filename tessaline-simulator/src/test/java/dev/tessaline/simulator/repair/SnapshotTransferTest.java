@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.repair.settings.RepairSettings;
+import dev.tessaline.core.replication.RequestHealth;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
@@ -91,13 +93,20 @@ class SnapshotTransferTest {
     void slowsDownOnlyWhileClientsWait() {
         cluster.writeValues(IntStream.range(0, 50_000), source);
         receiver.startTransfer(source, RangeSet.ALL);
-        source.dataPlaneLatency = Duration.ofMillis(20);
         assertThat(measureBytesPerSecondAfter(Duration.ofSeconds(1))).isGreaterThan(800_000);
 
-        source.servingClients = true;
+        AtomicLong roundMillis = new AtomicLong(500);
+        source.host
+                .getProcess()
+                .getControlLoop()
+                .eventLoop()
+                .scheduleRepeatedly(
+                        Duration.ofMillis(10),
+                        () -> source.requestHealth.addEvents(
+                                RequestHealth.Stage.ROUND, 1, roundMillis.get() * 1_000_000));
         assertThat(measureBytesPerSecondAfter(Duration.ofSeconds(2))).isBetween(200_000L, 300_000L);
 
-        source.dataPlaneLatency = Duration.ofMillis(1);
+        roundMillis.set(1);
         assertThat(measureBytesPerSecondAfter(Duration.ofSeconds(8))).isGreaterThan(800_000);
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.tessaline.core.repair.pacing.StreamingRate;
 import dev.tessaline.core.repair.pacing.Throttle;
 import dev.tessaline.core.repair.protocol.Priority;
+import dev.tessaline.core.replication.RequestHealth;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.simulator.environment.Simulation;
 import java.time.Duration;
@@ -23,7 +24,7 @@ class ThrottleTest {
     private final Environment environment =
             simulation.addHost("a1").startProcess(0).getControlLoop().environment();
     private final Throttle throttle = new Throttle(
-            environment, 1, new StreamingRate(environment, Runnable::run, () -> false, BYTES_PER_SECOND), () -> false);
+            environment, 1, new StreamingRate(environment, new RequestHealth(), BYTES_PER_SECOND), () -> false);
     private final AtomicLong transferBytes = new AtomicLong();
 
     @ParameterizedTest

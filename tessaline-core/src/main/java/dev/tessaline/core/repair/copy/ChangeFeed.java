@@ -63,7 +63,7 @@ public final class ChangeFeed {
     ChangeFeed(RecordStore store, ChangeLogGaps gaps, Clock clock, RepairSettings settings) {
         this.gaps = gaps;
         this.clock = clock;
-        this.minWriteAgeNanos = settings.polling().interval().toNanos() / 2;
+        this.minWriteAgeNanos = settings.polling().interval().toNanos() * 7 / 8;
         this.store = store;
         this.pageHeaderCount =
                 Math.min(MAX_PAGE_HEADER_COUNT, settings.streaming().pageHeaderCount());

@@ -1,83 +1,164 @@
 package dev.tessaline.core.repair.pacing;
 
+import dev.tessaline.core.replication.RequestHealth;
+import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.runtime.Environment;
-import dev.tessaline.core.store.DataPlaneBarrier;
 import java.time.Duration;
-import java.util.EnumMap;
-import java.util.Map;
-import java.util.Objects;
-import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Lowers the streaming rate of a node while its clients wait. The signal is the time that the {@link DataPlaneBarrier}
- * takes: it passes through the queue of every data loop and of storage, as a client's write does, and costs the request
- * path nothing. The rate falls multiplicatively and rises additively, and is sampled only while chunks flow.
+ * The byte rate that a node's moves, catch-up, repair and backups share, in each direction. Confined to the control loop.
+ *
+ * <p>Without clients it is the configured maximum. With clients it follows the delay of the rounds that the node coordinates and of
+ * the stores that it serves, which grows whether a link, the CPU or the disk is the bottleneck. The rate rises steadily, and each
+ * sample lowers it in proportion to how far the delay exceeds its {@linkplain DelayMonitor baseline} plus a tolerance.
+ *
+ * <p>The tolerance shrinks as the rate grows, as in Google's Swift. Nodes that delay the same requests then converge to similar
+ * rates, and noise alone does not drive the rate to its minimum.
+ *
+ * <p>The baseline changes with the load, so nodes with clients drop to the minimum rate for a short <i>quiet period</i> to measure it.
+ * They do so at the same wall time. Otherwise each would accept the delay that the others cause, and add its own.
  */
 public final class StreamingRate {
-    private static final Duration SAMPLE_DELAY = Duration.ofMillis(20);
-    private static final long TARGET_LATENCY_NANOS = Duration.ofMillis(4).toNanos();
-    private static final double DECREASE_FACTOR = 0.85;
+    private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(20);
+    private static final Duration IDLE_SAMPLE_INTERVAL = Duration.ofSeconds(1);
+    private static final long CLIENT_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final long QUIET_CYCLE_MICROS = 10_000_000;
+    private static final long QUIET_PERIOD_MICROS = 620_000;
 
-    /** How far some work gives way to clients. The share of slow samples at which its rate settles is proportional to its step. */
-    public enum Policy {
-        /** Moves and loads restore redundancy, capacity or data, so they go on however busy the node is. */
-        URGENT(0.25, 0.005),
-        /** Nothing waits for a backup, so it leaves clients their tail latency. */
-        DEFERRABLE(0.1, 0.001);
+    /** The first part of a quiet period, in which queues drain. */
+    private static final long DRAIN_MICROS = 100_000;
 
-        private final double minFraction;
-        private final double increaseStep;
+    private static final double THROUGHPUT_TIME_CONSTANT_SECONDS = 0.5;
 
-        Policy(double minFraction, double increaseStep) {
-            this.minFraction = minFraction;
-            this.increaseStep = increaseStep;
-        }
-    }
+    /** Moves 150 GB in under a day. */
+    private static final double MIN_BYTES_PER_SECOND = 2e6;
+
+    private static final double INITIAL_BYTES_PER_SECOND = 8e6;
+
+    /** Delays count relative to the baseline of a round, but no client notices a fraction of less than this. */
+    private static final long MIN_DELAY_SCALE_NANOS = Duration.ofMillis(2).toNanos();
+
+    /** The tolerated excess, as a fraction of the delay scale, at {@link #REFERENCE_BYTES_PER_SECOND}. */
+    private static final double TOLERANCE = 0.08;
+
+    private static final double REFERENCE_BYTES_PER_SECOND = 50e6;
+
+    /** Steps of the rate's logarithm per sample. The rate settles where about 5% of the samples cause the full decrease. */
+    private static final double INCREASE_STEP = 0.0125;
+
+    private static final double MAX_DECREASE_STEP = 0.25;
+
+    /** A stall with another cause lowers the rate too, so each sample without excess undoes this part of a drop below the recent mean. */
+    private static final double RECOVERY_FRACTION = 0.06;
+
+    private static final double MEAN_RATE_SAMPLE_COUNT = 200;
+    private static final int MIN_CHUNK_BYTES = 32 << 10;
 
     private final Environment environment;
-    private final DataPlaneBarrier barrier;
-    private final BooleanSupplier clientActivity;
-    private final long maxBytesPerSecond;
-    private final Map<Policy, Double> fractions = new EnumMap<>(Policy.class);
-    private boolean sampling;
-    private boolean servingClients;
+    private final DelayMonitor rounds;
+    private final DelayMonitor stores;
+    private final double minBytesPerSecond;
+    private final double maxBytesPerSecond;
+    private double bytesPerSecond;
+    private double meanBytesPerSecond;
+    private double usedBytesPerSecond;
+    private long bytesSinceSample;
+    private long delayScaleNanos = MIN_DELAY_SCALE_NANOS;
+    private long lastSampleNanos;
+    private long nanosWithoutClients = CLIENT_TIMEOUT_NANOS;
+    private boolean inQuietPeriod;
+    private @Nullable Cancellable idleTimer;
 
-    public StreamingRate(
-            Environment environment, DataPlaneBarrier barrier, BooleanSupplier clientActivity, long maxBytesPerSecond) {
+    public StreamingRate(Environment environment, RequestHealth health, long maxBytesPerSecond) {
         this.environment = environment;
-        this.barrier = barrier;
-        this.clientActivity = clientActivity;
-        this.maxBytesPerSecond = maxBytesPerSecond;
-        Stream.of(Policy.values()).forEach(policy -> fractions.put(policy, 1.0));
+        this.rounds = new DelayMonitor(health, RequestHealth.Stage.ROUND);
+        this.stores = new DelayMonitor(health, RequestHealth.Stage.LOCAL_STORE);
+        this.maxBytesPerSecond = (double) maxBytesPerSecond;
+        this.minBytesPerSecond = Math.min(MIN_BYTES_PER_SECOND, this.maxBytesPerSecond / 4);
+        this.bytesPerSecond = this.maxBytesPerSecond;
+        this.lastSampleNanos = environment.clock().getTimeNanos();
     }
 
-    public double getBytesPerSecond(Policy policy) {
-        return Objects.requireNonNull(fractions.get(policy)) * (double) maxBytesPerSecond;
+    /** Starts sampling, so that the baseline is known before there is any background work. */
+    public void start() {
+        takeSample();
     }
 
-    /** Returns whether the node was serving clients at the latest sample. */
+    public double getBytesPerSecond() {
+        return inQuietPeriod ? minBytesPerSecond : bytesPerSecond;
+    }
+
     public boolean isServingClients() {
-        return servingClients;
+        return nanosWithoutClients < CLIENT_TIMEOUT_NANOS;
+    }
+
+    /**
+     * Returns the size of the next chunk. A chunk occupies a link or a core at full speed whatever the rate, and 1 MiB takes 8 ms at
+     * 1 Gbit/s. So with clients it holds only what the rate allows during one of their rounds.
+     */
+    public int limitChunkBytes(int maxChunkBytes) {
+        return isServingClients()
+                ? (int) Math.min(
+                        maxChunkBytes, Math.max(MIN_CHUNK_BYTES, getBytesPerSecond() * (double) delayScaleNanos / 1e9))
+                : maxChunkBytes;
     }
 
     /** Returns the time that {@code byteCount} takes at the present rate. */
-    long chargeBytes(long byteCount, Policy policy) {
-        if (!sampling && byteCount > 0) {
-            sampling = true;
-            environment.loop().schedule(SAMPLE_DELAY, this::takeSample);
+    long computeCostNanos(long byteCount) {
+        return (long) ((double) byteCount * 1e9 / getBytesPerSecond());
+    }
+
+    void recordBytes(long byteCount) {
+        bytesSinceSample += byteCount;
+        if (idleTimer != null && byteCount > 0) {
+            idleTimer.cancel();
+            takeSample();
         }
-        return (long) ((double) byteCount * 1e9 / getBytesPerSecond(policy));
     }
 
     private void takeSample() {
-        long startNanos = environment.clock().getTimeNanos();
-        barrier.runAfterPendingWrites(() -> {
-            servingClients = clientActivity.getAsBoolean();
-            boolean slow = servingClients && environment.clock().getTimeNanos() - startNanos > TARGET_LATENCY_NANOS;
-            fractions.replaceAll((policy, fraction) -> Math.clamp(
-                    slow ? fraction * DECREASE_FACTOR : fraction + policy.increaseStep, policy.minFraction, 1));
-            sampling = false;
-        });
+        long elapsedNanos = environment.clock().getTimeNanos() - lastSampleNanos;
+        lastSampleNanos += elapsedNanos;
+        long cycleMicros = Math.floorMod(environment.clock().getWallTimeMicros(), QUIET_CYCLE_MICROS);
+        if (!inQuietPeriod) {
+            usedBytesPerSecond *= Math.exp((double) -elapsedNanos / 1e9 / THROUGHPUT_TIME_CONSTANT_SECONDS);
+            usedBytesPerSecond += (double) bytesSinceSample / THROUGHPUT_TIME_CONSTANT_SECONDS;
+        }
+        boolean unused = usedBytesPerSecond < minBytesPerSecond / 4;
+        boolean quiet = unused || (inQuietPeriod && cycleMicros >= DRAIN_MICROS);
+        boolean hasEvents = rounds.takeSample(quiet);
+        hasEvents |= stores.takeSample(quiet);
+        // A node without slots coordinates no rounds, of which its stores are only a part.
+        delayScaleNanos = Math.max(
+                MIN_DELAY_SCALE_NANOS,
+                rounds.getLongTermBaselineNanos() > 0
+                        ? rounds.getLongTermBaselineNanos()
+                        : 3 * stores.getLongTermBaselineNanos());
+        nanosWithoutClients = hasEvents ? 0 : nanosWithoutClients + elapsedNanos;
+        inQuietPeriod = isServingClients() && cycleMicros < QUIET_PERIOD_MICROS;
+        if (!inQuietPeriod) {
+            bytesPerSecond = isServingClients() ? computeNextRate() : maxBytesPerSecond;
+            meanBytesPerSecond += (bytesPerSecond - meanBytesPerSecond) / MEAN_RATE_SAMPLE_COUNT;
+        }
+
+        boolean idle = !hasEvents && bytesSinceSample == 0 && unused;
+        bytesSinceSample = 0;
+        Cancellable timer =
+                environment.loop().schedule(idle ? IDLE_SAMPLE_INTERVAL : SAMPLE_INTERVAL, this::takeSample);
+        idleTimer = idle ? timer : null;
+    }
+
+    private double computeNextRate() {
+        long excessNanos = Math.max(rounds.getExcessNanos(), stores.getExcessNanos());
+        double tolerance = TOLERANCE * Math.sqrt(REFERENCE_BYTES_PER_SECOND / bytesPerSecond);
+        double congestion = Math.clamp((double) excessNanos / (double) delayScaleNanos - tolerance, 0, 1);
+        double recoveryStep =
+                congestion > 0 ? 0 : RECOVERY_FRACTION * Math.log(Math.max(1, meanBytesPerSecond / bytesPerSecond));
+        double nextBytesPerSecond =
+                bytesPerSecond * Math.exp(INCREASE_STEP + recoveryStep - MAX_DECREASE_STEP * congestion);
+        // The delay says nothing about a rate that was not used.
+        double verifiedBytesPerSecond = Math.max(INITIAL_BYTES_PER_SECOND, 2 * usedBytesPerSecond);
+        return Math.clamp(Math.min(nextBytesPerSecond, verifiedBytesPerSecond), minBytesPerSecond, maxBytesPerSecond);
     }
 }

@@ -20,6 +20,9 @@ public final class Throttle {
     /** Unused time up to this much is credited, so that the waits for timers and for the peer's throttle do not lower the rate. */
     private static final long BURST_NANOS = Duration.ofMillis(40).toNanos();
 
+    /** Clients would queue behind a longer burst. */
+    private static final long BURST_WITH_CLIENTS_NANOS = Duration.ofMillis(4).toNanos();
+
     private static final Duration PAUSE_POLL_INTERVAL = Duration.ofMillis(2);
 
     /** A pause lets one task through after this many polls, so that it cannot stop a move altogether. */
@@ -34,7 +37,6 @@ public final class Throttle {
     private final Environment environment;
     private final int maxRunningCount;
     private final StreamingRate rate;
-    private final StreamingRate.Policy policy;
     private final BooleanSupplier pauseCondition;
     private final Queue<Consumer<Permit>> transferTasks = new ArrayDeque<>();
     private final Queue<Consumer<Permit>> backgroundTasks = new ArrayDeque<>();
@@ -42,6 +44,7 @@ public final class Throttle {
     private int runningCount;
     private int runningTransferCount;
     private int pausePollCount;
+    private long meanTaskBytes;
     /** When the cost of all tasks is paid. */
     private long nextStartNanos;
     /** When the next transfer task may start. Never after {@link #nextStartNanos}. */
@@ -52,19 +55,9 @@ public final class Throttle {
     private Cancellable rateTimer = () -> {};
 
     public Throttle(Environment environment, int maxRunningCount, StreamingRate rate, BooleanSupplier pauseCondition) {
-        this(environment, maxRunningCount, rate, StreamingRate.Policy.URGENT, pauseCondition);
-    }
-
-    public Throttle(
-            Environment environment,
-            int maxRunningCount,
-            StreamingRate rate,
-            StreamingRate.Policy policy,
-            BooleanSupplier pauseCondition) {
         this.environment = environment;
         this.maxRunningCount = maxRunningCount;
         this.rate = rate;
-        this.policy = policy;
         this.pauseCondition = pauseCondition;
         this.nextStartNanos = environment.clock().getTimeNanos();
         this.nextTransferStartNanos = nextStartNanos;
@@ -74,10 +67,12 @@ public final class Throttle {
     /** The right of one task to run. */
     public final class Permit {
         private final Priority priority;
+        private final long prepaidBytes;
         private boolean released;
 
-        private Permit(Priority priority) {
+        private Permit(Priority priority, long prepaidBytes) {
             this.priority = priority;
+            this.prepaidBytes = prepaidBytes;
         }
 
         public boolean isReleased() {
@@ -91,17 +86,12 @@ public final class Throttle {
             }
             released = true;
             runningCount--;
-            long nowNanos = environment.clock().getTimeNanos();
-            long costNanos = rate.chargeBytes(byteCount, policy);
-            long delayNanos = Math.max(nextStartNanos - nowNanos, -BURST_NANOS) + costNanos;
-            nextStartNanos = nowNanos + delayNanos;
             if (priority == Priority.TRANSFER) {
                 runningTransferCount--;
-                long sharedDelayNanos = Math.max(nextTransferStartNanos - nowNanos, -BURST_NANOS)
-                        + costNanos
-                        + Math.ceilDiv(costNanos, MAX_CONSECUTIVE_TRANSFER_TASKS);
-                nextTransferStartNanos = nowNanos + Math.min(delayNanos, sharedDelayNanos);
             }
+            rate.recordBytes(byteCount);
+            meanTaskBytes += (byteCount - meanTaskBytes) / 4;
+            addCost(priority, rate.computeCostNanos(byteCount - prepaidBytes));
             scheduleDispatch();
         }
     }
@@ -183,6 +173,23 @@ public final class Throttle {
     private void startTask(Priority priority) {
         pausePollCount = 0;
         runningCount++;
-        getQueue(priority).remove().accept(new Permit(priority));
+        // A task's size is known only at its end. Without an advance payment, all slots would start at once.
+        long prepaidBytes =
+                rate.isServingClients() ? rate.limitChunkBytes(Math.clamp(meanTaskBytes, 0, Integer.MAX_VALUE)) : 0;
+        addCost(priority, rate.computeCostNanos(prepaidBytes));
+        getQueue(priority).remove().accept(new Permit(priority, prepaidBytes));
+    }
+
+    private void addCost(Priority priority, long costNanos) {
+        long nowNanos = environment.clock().getTimeNanos();
+        long burstNanos = rate.isServingClients() ? BURST_WITH_CLIENTS_NANOS : BURST_NANOS;
+        long delayNanos = Math.max(nextStartNanos - nowNanos, -burstNanos) + costNanos;
+        nextStartNanos = nowNanos + delayNanos;
+        if (priority == Priority.TRANSFER) {
+            long sharedDelayNanos = Math.max(nextTransferStartNanos - nowNanos, -burstNanos)
+                    + costNanos
+                    + Math.ceilDiv(costNanos, MAX_CONSECUTIVE_TRANSFER_TASKS);
+            nextTransferStartNanos = nowNanos + Math.min(delayNanos, sharedDelayNanos);
+        }
     }
 }

@@ -98,8 +98,8 @@ final class ChangeMerger {
             onFinished.run();
             return;
         }
-        int groupSize = Math.clamp(
-                context.settings().chunkBytes() / TYPICAL_RECORD_BYTES, MIN_GROUP_SIZE, KeyLookup.MAX_KEY_COUNT);
+        int groupSize =
+                Math.clamp(context.getChunkBytes() / TYPICAL_RECORD_BYTES, MIN_GROUP_SIZE, KeyLookup.MAX_KEY_COUNT);
         Completion onGroupFinished =
                 Completions.joinAll(Math.ceilDiv(changes.size(), groupSize), _ -> onFinished.run());
         changes.stream()

@@ -43,6 +43,11 @@ public record PullContext(
                 PullMetrics.register(environment.metrics()));
     }
 
+    /** Returns the size of the next chunk, which is smaller while the node serves clients. */
+    public int getChunkBytes() {
+        return rate.limitChunkBytes(settings.chunkBytes());
+    }
+
     public long getTimeNanos() {
         return environment.clock().getTimeNanos();
     }

@@ -43,9 +43,8 @@ final class StreamStep {
     void requestChunk(ScanPosition position) {
         RangeSet requested =
                 Intervals.getFirstRanges(position.ranges(), loader == null ? CopyProtocol.MAX_RANGES_PER_REQUEST : 1);
-        ChunkRequest request = new ChunkRequest(
-                new ScanPosition(requested, position.afterKey()),
-                context.settings().chunkBytes());
+        ChunkRequest request =
+                new ChunkRequest(new ScanPosition(requested, position.afterKey()), context.getChunkBytes());
         session.runThrottled(permit -> session.callUntilServed(CopyProtocol.READ_CHUNK, request, chunk -> {
             listener.checkSource(chunk.states());
             if (session.isOpen()) {

@@ -10,6 +10,7 @@ import dev.tessaline.core.repair.copy.KeyLookup;
 import dev.tessaline.core.repair.copy.LocalCopy;
 import dev.tessaline.core.repair.copy.RangeScan;
 import dev.tessaline.core.repair.copy.SharedRanges;
+import dev.tessaline.core.repair.pacing.StreamingRate;
 import dev.tessaline.core.repair.pacing.Throttle;
 import dev.tessaline.core.repair.protocol.BlockHashes;
 import dev.tessaline.core.repair.protocol.CopyProtocol;
@@ -31,6 +32,7 @@ import dev.tessaline.core.repair.protocol.PurgeBounds;
 import dev.tessaline.core.repair.protocol.RecordBatch;
 import dev.tessaline.core.repair.protocol.ThrottledReply;
 import dev.tessaline.core.repair.protocol.ThrottledRequest;
+import dev.tessaline.core.repair.pull.PullContext;
 import dev.tessaline.core.repair.settings.RepairSettings;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.IntervalSnapshot;
@@ -60,6 +62,7 @@ public final class RecordSource {
     private final SharedRanges sharedRanges;
     private final BooleanSupplier transferring;
     private final Throttle sendThrottle;
+    private final StreamingRate rate;
     private final RepairSettings.Streaming settings;
     private final Metrics.Counter sentBytes;
 
@@ -70,22 +73,18 @@ public final class RecordSource {
 
     /** @param transferring tells whether this node sends or receives a transfer */
     public RecordSource(
-            RepairSettings.Streaming settings,
-            Metrics metrics,
-            Rpc rpc,
-            LocalProcess localProcess,
-            LocalCopy copy,
-            SharedRanges sharedRanges,
-            Throttle sendThrottle,
-            BooleanSupplier transferring) {
-        this.settings = settings;
-        this.rpc = rpc;
-        this.localProcess = localProcess;
-        this.copy = copy;
+            PullContext context, SharedRanges sharedRanges, Throttle sendThrottle, BooleanSupplier transferring) {
+        this.settings = context.settings();
+        this.rpc = context.peers().rpc();
+        this.localProcess = context.localProcess();
+        this.copy = context.copy();
+        this.rate = context.rate();
         this.sharedRanges = sharedRanges;
         this.sendThrottle = sendThrottle;
         this.transferring = transferring;
-        this.sentBytes = metrics.registerCounter("streaming_sent_bytes", "Record bytes sent for transfers and repair");
+        this.sentBytes = context.environment()
+                .metrics()
+                .registerCounter("streaming_sent_bytes", "Record bytes sent for transfers and repair");
     }
 
     public void registerHandlers() {
@@ -97,7 +96,7 @@ public final class RecordSource {
                 (_, request, reply) -> copy.getFeed()
                         .readChanges(
                                 request,
-                                settings.chunkBytes() / 4,
+                                rate.limitChunkBytes(settings.chunkBytes() / 4),
                                 Callback.of(page -> reply.accept(adaptToLevel(page)), _ -> {})));
         rpc.register(
                 CopyProtocol.RESOLVE,
@@ -177,7 +176,7 @@ public final class RecordSource {
         RangeScan.scanRecords(
                 copy.getStore(),
                 request.position(),
-                Math.clamp(request.maxBytes(), 1, settings.chunkBytes()),
+                Math.clamp(request.maxBytes(), 1, rate.limitChunkBytes(settings.chunkBytes())),
                 Callback.of(onPage, _ -> permit.release(0)));
     }
 
@@ -212,7 +211,7 @@ public final class RecordSource {
         KeyLookup.readRecords(
                 copy.getStore(),
                 request.keys(),
-                Math.clamp(request.maxBytes(), 1, settings.chunkBytes()),
+                Math.clamp(request.maxBytes(), 1, rate.limitChunkBytes(settings.chunkBytes())),
                 Callback.of(onResult, _ -> permit.release(0)));
     }
 

@@ -1,7 +1,7 @@
 package dev.tessaline.server.backup.task;
 
 import dev.tessaline.core.backup.BackupService;
-import dev.tessaline.core.repair.pacing.StreamingRate;
+import dev.tessaline.core.repair.pacing.Direction;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.wire.Empty;
@@ -25,15 +25,15 @@ final class TaskControl {
 
     private final BackupService service;
     private final Executor controlLoop;
-    private final StreamingRate.Policy policy;
+    private final Direction direction;
     private final AtomicLong processedBytes = new AtomicLong();
     private final PermitExchange permits = new PermitExchange();
     private volatile long lastPollNanos = System.nanoTime();
 
-    TaskControl(BackupService service, Executor controlLoop, StreamingRate.Policy policy) {
+    TaskControl(BackupService service, Executor controlLoop, Direction direction) {
         this.service = service;
         this.controlLoop = controlLoop;
-        this.policy = policy;
+        this.direction = direction;
     }
 
     /** Adapts {@code callback} to an operation without a result. */
@@ -76,7 +76,7 @@ final class TaskControl {
     /** Counts {@code byteCount} as progress, and waits until the streaming rate allows more. */
     void pace(long byteCount) throws IOException {
         processedBytes.addAndGet(byteCount);
-        awaitCompletion(completion -> service.pace(policy, byteCount, () -> completion.onComplete(null)));
+        awaitCompletion(completion -> service.pace(direction, byteCount, () -> completion.onComplete(null)));
     }
 
     void runOnControlLoop(Runnable action) {

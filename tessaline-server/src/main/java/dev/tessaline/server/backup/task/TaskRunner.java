@@ -2,7 +2,7 @@ package dev.tessaline.server.backup.task;
 
 import dev.tessaline.core.backup.BackupService;
 import dev.tessaline.core.backup.KeyReplacer;
-import dev.tessaline.core.repair.pacing.StreamingRate;
+import dev.tessaline.core.repair.pacing.Direction;
 import dev.tessaline.server.backup.format.DamagedFileException;
 import dev.tessaline.server.backup.format.FileNames.Stage;
 import dev.tessaline.server.backup.format.PartSummary;
@@ -67,9 +67,7 @@ final class TaskRunner implements AutoCloseable {
         }
         Run run = runs.computeIfAbsent(task.id(), _ -> {
             var control = new TaskControl(
-                    service,
-                    controlLoop,
-                    task.kind() == Task.Kind.LOAD ? StreamingRate.Policy.URGENT : StreamingRate.Policy.DEFERRABLE);
+                    service, controlLoop, task.kind() == Task.Kind.LOAD ? Direction.RECEIVE : Direction.SEND);
             return new Run(control, CompletableFuture.supplyAsync(() -> runTask(task, control), threads));
         });
         run.control.recordPoll();
