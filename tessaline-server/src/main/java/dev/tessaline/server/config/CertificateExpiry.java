@@ -3,9 +3,11 @@ package dev.tessaline.server.config;
 import dev.tessaline.core.health.LocalHealth;
 import dev.tessaline.core.health.Problem;
 import dev.tessaline.core.health.ProblemKind;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,6 +26,30 @@ public final class CertificateExpiry implements LocalHealth.Check {
             Duration remaining = Duration.between(Instant.now(), end);
             return remaining.compareTo(WARNING_PERIOD) < 0
                     && remaining.compareTo(Duration.between(start, end).dividedBy(WARNING_DIVISOR)) < 0;
+        }
+    }
+
+    /**
+     * Rejects a reload of {@code flag} whose {@code chain} is not valid now. The first load passes, because a node that clients
+     * cannot reach is still a replica.
+     */
+    void checkReplacement(String flag, List<X509Certificate> chain) {
+        if (!validityByFlag.containsKey(flag)) {
+            return;
+        }
+        for (X509Certificate certificate : chain) {
+            try {
+                certificate.checkValidity();
+            } catch (CertificateException failure) {
+                throw new ConfigurationException(
+                        "the certificate of %s in %s is valid only from %s to %s"
+                                .formatted(
+                                        certificate.getSubjectX500Principal(),
+                                        flag,
+                                        certificate.getNotBefore().toInstant(),
+                                        certificate.getNotAfter().toInstant()),
+                        failure);
+            }
         }
     }
 

@@ -58,6 +58,7 @@ public final class TlsOptions {
             return null;
         }
         List<X509Certificate> chain = PemFiles.readCertificates("--tls-cert-file", certificateFile);
+        expiry.checkReplacement("--tls-cert-file", chain);
         PrivateKey key = PemFiles.readPrivateKey("--tls-key-file", keyFile, chain.getFirst());
         try {
             SslContext context = SslContextBuilder.forServer(key, chain).build();
@@ -84,6 +85,7 @@ public final class TlsOptions {
         List<X509Certificate> chain = PemFiles.readCertificates("--peer-tls-cert-file", peerCertificateFile);
         PrivateKey key = PemFiles.readPrivateKey("--peer-tls-key-file", peerKeyFile, chain.getFirst());
         List<X509Certificate> authorities = PemFiles.readCertificates("--peer-tls-ca-file", peerAuthorityFile);
+        expiry.checkReplacement("--peer-tls-cert-file", chain);
         try {
             Tls contexts = new Tls(
                     SslContextBuilder.forServer(key, chain)

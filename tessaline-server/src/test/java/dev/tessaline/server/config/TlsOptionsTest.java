@@ -117,6 +117,22 @@ class TlsOptionsTest {
         assertThat(expiry.findProblem("n1")).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"P2D, -P1D", "-P1D, P2D"})
+    void rejectsAReplacementThatIsNotValidNow(Duration age, Duration remaining) throws Exception {
+        TlsOptions options = writeCertificate(Duration.ofDays(1), Duration.ofDays(365));
+        options.createClientPortContext();
+        options.createPeerContexts();
+
+        writeCertificate(age, remaining);
+
+        assertThatThrownBy(options::createClientPortContext)
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContaining("CN=node in --tls-cert-file is valid only from");
+        assertThatThrownBy(options::createPeerContexts).hasMessageContaining("--peer-tls-cert-file is valid only from");
+        assertThat(options.getExpiry().findProblem("n1")).isEmpty();
+    }
+
     private TlsOptions writeCertificate(Duration age, Duration remaining) throws Exception {
         identity = new CertificateBuilder()
                 .subject("CN=node")
