@@ -16,6 +16,9 @@ final class SectorCounts {
     private final double[] ringFractions;
     private final Deque<Recount> recentRecounts = new ArrayDeque<>();
 
+    /** The highest density of the first sectors. It stands for the earlier count of a sector that has none, as in a new cluster. */
+    private double initialDensity;
+
     /** A density is a key count divided by its fraction of the ring. */
     private record Recount(double oldDensity, double newDensity) {
         /** Returns the part of this change that a sector with {@code density} does not show yet. */
@@ -33,7 +36,11 @@ final class SectorCounts {
     void recordSector(int index, double keyCount, double ringFraction) {
         if (ringFraction > 0) {
             double density = keyCount / ringFraction;
-            recentRecounts.addLast(new Recount(ringFractions[index] > 0 ? getDensity(index) : density, density));
+            if (recentRecounts.size() < TREND_SECTOR_COUNT) {
+                initialDensity = Math.max(initialDensity, density);
+            }
+            double oldDensity = ringFractions[index] > 0 ? getDensity(index) : Math.min(initialDensity, density);
+            recentRecounts.addLast(new Recount(oldDensity, density));
             if (recentRecounts.size() > TREND_SECTOR_COUNT) {
                 recentRecounts.removeFirst();
             }

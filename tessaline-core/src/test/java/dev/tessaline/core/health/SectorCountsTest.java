@@ -21,6 +21,13 @@ class SectorCountsTest {
     }
 
     @Test
+    void bulkLoadDuringTheFirstPassShowsAfterThreeSectors() {
+        recordSectors(43, index -> index < 40 ? 0 : 1000);
+
+        assertThat(counts.estimateDensity()).hasValue(SECTOR_COUNT * 1000);
+    }
+
+    @Test
     void changeOfTwoHashTagsIsNotExtrapolated() {
         recordSectors(SECTOR_COUNT, _ -> 0);
         recordSectors(2, _ -> 5000);

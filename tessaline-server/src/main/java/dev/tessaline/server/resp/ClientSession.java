@@ -23,6 +23,10 @@ final class ClientSession {
     final String remoteAddress;
     final String localAddress;
     final RedirectPolicy redirectPolicy = new RedirectPolicy();
+
+    /** Whether the library sends {@code DBSIZE} to every node and adds up the replies. */
+    boolean libraryAddsKeyCounts;
+
     final ValueSizeEstimator valueSizes = new ValueSizeEstimator();
     private final long startNanos;
     Access access;

@@ -116,6 +116,7 @@ final class ConnectionCommands {
 
     private static void runSetInfo(Request request) {
         if (request.getKeyword(2).equals("lib-name")) {
+            request.getSession().libraryAddsKeyCounts = request.getKeyword(3).startsWith("go-redis");
             request.getSession().redirectPolicy.setLibraryName(request.getKeyword(3));
         }
         request.complete(Reply.OK);

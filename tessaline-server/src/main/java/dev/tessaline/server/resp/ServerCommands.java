@@ -79,8 +79,6 @@ final class ServerCommands {
     private List<Section> getSections() {
         long uptimeSeconds = TimeUnit.NANOSECONDS.toSeconds(server.getClock().getTimeNanos() - startNanos);
         Runtime runtime = Runtime.getRuntime();
-        // Tools add this number up over the nodes, so each replica of a key counts for its share.
-        long keyShare = Math.ceilDiv(statistics.localKeyCount().getAsLong(), Member.RACK_COUNT);
         return List.of(
                 new Section(
                         "Server",
@@ -110,13 +108,21 @@ final class ServerCommands {
                                         + statistics.commandCount().getAsLong())),
                 new Section("Replication", List.of("role:master", "connected_slaves:0", "master_repl_offset:0")),
                 new Section("Cluster", List.of("cluster_enabled:1")),
-                new Section("Keyspace", List.of("db0:keys=" + keyShare + ",expires=0,avg_ttl=0")));
+                new Section("Keyspace", List.of("db0:keys=" + computeKeyShare() + ",expires=0,avg_ttl=0")));
     }
 
-    /** Like SCAN, it covers the whole cluster. */
+    /** Like SCAN, it covers the whole cluster, unless the client adds up the nodes' replies. */
     private void runDbSize(Request request) {
         server.checkMember();
-        request.complete(Reply.ofInteger(statistics.clusterKeyCount().getAsLong()));
+        request.complete(Reply.ofInteger(
+                request.getSession().libraryAddsKeyCounts
+                        ? computeKeyShare()
+                        : statistics.clusterKeyCount().getAsLong()));
+    }
+
+    /** Returns a count whose sum over all nodes has each key once. */
+    private long computeKeyShare() {
+        return Math.ceilDiv(statistics.localKeyCount().getAsLong(), Member.RACK_COUNT);
     }
 
     private void runTime(Request request) {

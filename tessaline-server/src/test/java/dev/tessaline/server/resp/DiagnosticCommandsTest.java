@@ -54,6 +54,15 @@ class DiagnosticCommandsTest {
     }
 
     @Test
+    void dbSizeIsTheNodesShareOnlyForALibraryThatAddsUpTheNodes() throws IOException {
+        assertThat(client.runInline("DBSIZE")).isEqualTo(":1000");
+
+        client.runInline("CLIENT SETINFO LIB-NAME go-redis(,go1.24.0)");
+
+        assertThat(client.runInline("DBSIZE")).isEqualTo(":100");
+    }
+
+    @Test
     void slowLogHoldsKeysAndNoOtherArgument() throws IOException {
         runSlowPipeline(
                 "SETEX a 60 secret\nMSET b secret c secret\nAUTH client-secret\nHELLO 2 AUTH admin admin-secret\n"
