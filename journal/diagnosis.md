@@ -34,6 +34,15 @@ counts, so a real reply is some tens of bytes larger.
 A caller used to join a running poll. With background polls, `leave` would often have read a status from before its own
 command and reported a cancellation, so a caller now waits for the next poll.
 
+## Whether nodes can stop
+
+Counting three owners per range is not enough. A write also needs a majority of the owners and pending nodes, so an owner and its receiver,
+which are in one rack, cannot stop together. Enumerating the quorum rule gives one condition: at most one of a range's owners and receivers may be out.
+`AvailabilityTest` stops the nodes after each check and compares the verdict with real writes.
+
+Asking each owner for its pending nodes would be exact only for an instant, since a queued handoff can start at any time, and it would need a new message. The check instead
+counts every target that lacks a range which another node of its rack votes on. The price is a needless refusal beside a dead joiner, until that is removed.
+
 ## Counting keys
 
 An exact counter must follow expiry, range erasure and loaded tables, and survive crashes. RocksDB's estimate counts
@@ -47,6 +56,12 @@ queueing. Now each scan costs 25 ms of a budget that grows in real time and hold
 
 That makes a pass take 14 minutes, so `SectorCounts` applies the change that the last three sectors agree on to the others, and
 sectors are a quarter of their former size. Using only the latest sectors would have been simpler, but wrong for hash tags.
+
+The trend at first needed an earlier count of the same sector, so in a new cluster the sectors that were counted before the load stayed at 0 for a whole
+pass. A sector's first count is now compared with the first sectors of the process.
+
+go-redis adds up `DBSIZE` over all nodes, and nothing on a connection tells its `ClusterClient` from its plain `Client`. A share for every client would match Redis Cluster,
+but break each script that asks one node. So only that library gets the share, at the cost of its plain client.
 
 One run each, on three nodes with 3 M keys and `--memory 512m` that share four cores of a busy machine. CPU is that of the scan
 thread, from `/proc`; the control loop adds about a seventh.

@@ -90,3 +90,29 @@ test("reports an unreachable node and recovers", async () => {
   await page.unrouteAll();
   await page.getByText("All keys are available").waitFor();
 });
+
+test("marks nodes that fail requests, do not vote or must stay up", async () => {
+  const status = structuredClone(liveStatus);
+  const [failingNode, restartedNode, requiredNode] = status.nodes;
+  failingNode.load.failures_per_second = 250;
+  Object.assign(restartedNode, { ready: false, not_voting: true });
+  requiredNode.must_stay_up = true;
+  const page = await openPage(url, { status });
+  const getRowText = (node) => page.locator("#node-table tbody tr", { hasText: node.address }).textContent();
+  assert.match(await getRowText(failingNode), /group 0.*failing requests.*250/);
+  assert.match(await getRowText(restartedNode), /not voting/);
+  assert.match(await getRowText(requiredNode), /must stay up/);
+  assert.equal(await page.locator(".tile.warning").count(), 2);
+  assert.equal(await page.locator(".tile.required").count(), 1);
+  await saveScreenshot(page, "conditions");
+});
+
+test("does not show a leaver that stops early as finished", async () => {
+  const status = structuredClone(liveStatus);
+  Object.assign(status.nodes.find((node) => node.name === status.name),
+    { state: "LEAVING", progress: { fraction: 0.05, moved_bytes: 1e9, estimated_seconds_left: 900 } });
+  const page = await openPage(url, { status });
+  await page.route("**/status", (route) => route.abort());
+  await page.getByText("its leave is unfinished").waitFor();
+  assert.match(await page.textContent("#verdict-detail"), /at 5%/);
+});

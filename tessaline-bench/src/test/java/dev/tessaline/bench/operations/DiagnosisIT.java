@@ -105,7 +105,9 @@ class DiagnosisIT {
                 "of keys are unavailable",
                 "n4 is DOWN",
                 "the disk of n3 refuses writes",
-                "found no majority");
+                "found no majority",
+                "failing requests",
+                "healthy, must stay up");
     }
 
     @Test
@@ -146,6 +148,31 @@ class DiagnosisIT {
         assertPageShows(leaver, "leaving", "MB, about \\d+ s left", "n4 was leaving and has stopped");
         assertThat(leave.awaitSuccess(ProgramResult.TIMEOUT))
                 .containsPattern("n4: \\d+%, [\\d.]+ MB of about (9|1[01])[\\d.]* MB, about \\d+ s left");
+    }
+
+    @Test
+    void showsKilledLeaverAsUnfinishedAndItsReceiverWithoutTimeLeft() throws Exception {
+        for (int index = 0; index < 2000; index++) {
+            client.set("vehicle-" + index, "x".repeat(20_000));
+        }
+        NodeProcess receiver = cluster.getNode(0);
+        NodeProcess leaver = cluster.getNode(3);
+        cluster.startCommand(leaver, "leave");
+        Polling.waitUntil(
+                "both nodes estimate the time left",
+                ProgramResult.TIMEOUT,
+                () -> NodeHttp.fetchBody(receiver.getAddress(), "/status")
+                                .orElse("")
+                                .split("estimated_seconds_left", -1)
+                                .length
+                        > 2);
+
+        leaver.kill();
+
+        assertPageShows(receiver, "killed-leaver", "n4 went down while leaving", "moves of n1 are blocked by n4");
+        assertThat(NodeHttp.fetchBody(receiver.getAddress(), "/status").orElseThrow())
+                .contains("moved_bytes")
+                .doesNotContain("estimated_seconds_left");
     }
 
     private void assertProblemReported(String kind, String nodeName, String expectedCause) throws Exception {

@@ -12,6 +12,7 @@ import dev.tessaline.bench.cluster.NodeHttp;
 import dev.tessaline.bench.cluster.NodeProcess;
 import dev.tessaline.bench.cluster.Polling;
 import dev.tessaline.core.ring.NodeAddress;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -60,6 +61,42 @@ class MaintenanceIT {
                 session.checkAcknowledgedKeys();
             }
         }
+    }
+
+    @Test
+    void patchingBesideADeadNodeSkipsItsGroupUntilItIsReplaced() throws Exception {
+        cluster = LocalCluster.start(ClusterSettings.createSmall(directory), 6);
+        importKeys();
+        NodeProcess contact = cluster.getNode(4);
+        NodeProcess dead = cluster.getNode(5);
+        String host = formatHostFlag(contact);
+        dead.kill();
+        cluster.waitUntilDown(contact, dead, TIMEOUT);
+        cluster.retireNode(dead);
+
+        assertThat(runTessaline("status", host).assertSuccess()).containsPattern("Must stay up: +n4, n5");
+        runTessaline("check-stop", "n4", host)
+                .assertFailure(1, "50% of keys would be unavailable without n4; they already lack n6");
+        runTessaline("check-stop", "n1", "n2", host).assertFailure(1, "one rack at a time");
+        runTessaline("check-stop", "n9", host).assertFailure(1, "no member is named 'n9'");
+        assertThat(NodeHttp.fetchBody(contact.getAddress(), "/check-stop")).isEmpty();
+        assertThat(NodeHttp.fetchBody(contact.getAddress(), "/check-stop/n1,n6"))
+                .isPresent();
+        try (StockClient client = new JedisClient(contact.getAddress(), StockClient.Mode.PLAIN)) {
+            ClientSession session = new ClientSession("patching", StockClient.Mode.PLAIN, client);
+            assertThat(ClientSession.collectErrorsDuring(List.of(session), () -> {
+                        for (NodeProcess node : cluster.getNodes().subList(0, 3)) {
+                            rebootWhenSafe(node, host);
+                        }
+                        NodeProcess spare = cluster.addNode("r3");
+                        spare.setOption("--replace", "n6");
+                        spare.start();
+                        rebootWhenSafe(cluster.getNode(3), host);
+                    }))
+                    .isEmpty();
+            session.checkAcknowledgedKeys();
+        }
+        cluster.waitUntilSettled(TIMEOUT);
     }
 
     @Test
@@ -130,6 +167,17 @@ class MaintenanceIT {
     private void startCluster(String... startArguments) throws Exception {
         cluster = LocalCluster.start(ClusterSettings.createSmall(directory).withStartArguments(startArguments), 4);
         importKeys();
+    }
+
+    private static void rebootWhenSafe(NodeProcess node, String hostFlag) throws IOException, InterruptedException {
+        Polling.waitUntil(
+                node + " can stop",
+                TIMEOUT,
+                () -> runTessaline("check-stop", node.getName(), hostFlag).exitCode() == 0);
+        node.terminate();
+        node.deleteDiskProof();
+        node.start();
+        node.waitUntilReady(TIMEOUT);
     }
 
     private void importKeys() throws Exception {

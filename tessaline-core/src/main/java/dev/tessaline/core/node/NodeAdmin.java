@@ -1,6 +1,7 @@
 package dev.tessaline.core.node;
 
 import dev.tessaline.core.liveness.MembershipService;
+import dev.tessaline.core.node.status.Availability;
 import dev.tessaline.core.node.status.ClusterStatus;
 import dev.tessaline.core.node.status.ClusterStatus.MemberStatus;
 import dev.tessaline.core.node.status.ConfirmationOutcome;
@@ -9,6 +10,7 @@ import dev.tessaline.core.node.status.KeyLocation;
 import dev.tessaline.core.node.status.KeyLocation.ReplicaLocation;
 import dev.tessaline.core.node.status.PlannedMove;
 import dev.tessaline.core.node.status.RebalanceShare;
+import dev.tessaline.core.node.status.StopCheck;
 import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
@@ -20,6 +22,7 @@ import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.Key;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -65,6 +68,10 @@ public final class NodeAdmin {
         creation.initialize(expectedCount, scheme, callback);
     }
 
+    public String getLocalName() {
+        return context.settings().name();
+    }
+
     /** Returns whether the node votes on every range that it should own. */
     public boolean isReady() {
         return lifecycle.isStarted() && services.getOwnership().getStatus().ready();
@@ -85,8 +92,18 @@ public final class NodeAdmin {
                     0,
                     RangeSet.ALL,
                     RangeSet.ALL,
+                    Availability.NONE,
                     List.of()));
         }
+    }
+
+    /** Reports whether every key stays available if the members with {@code names} stop now. */
+    public void checkStop(List<String> names, Consumer<StopCheck> callback) throws AdminException {
+        List<String> memberNames = new ArrayList<>();
+        for (String name : names) {
+            memberNames.add(findMembers(name).getFirst().name());
+        }
+        getStatus(status -> callback.accept(StopCheck.of(status, memberNames)));
     }
 
     StatusCollector getStatusCollector() {

@@ -6,19 +6,19 @@ import dev.tessaline.core.node.NodeMessages.HealthReply;
 import dev.tessaline.core.node.NodeMessages.HealthRequest;
 import dev.tessaline.core.node.NodeMessages.StatusSummary;
 import dev.tessaline.core.node.identity.ClusterName;
+import dev.tessaline.core.node.status.Availability;
 import dev.tessaline.core.node.status.ClusterStatus;
 import dev.tessaline.core.node.status.ClusterStatus.MemberReport;
 import dev.tessaline.core.node.status.ClusterStatus.MemberStatus;
 import dev.tessaline.core.node.status.Load;
+import dev.tessaline.core.ownership.status.MoveKind;
 import dev.tessaline.core.ownership.status.MoveStatus;
 import dev.tessaline.core.ownership.status.OwnershipStatus;
 import dev.tessaline.core.ring.ClusterIdentity;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
-import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenMap;
-import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.MetadataStore;
 import dev.tessaline.core.wire.Empty;
 import java.time.Duration;
@@ -27,8 +27,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -176,13 +178,7 @@ final class StatusCollector {
     }
 
     private ClusterStatus createStatus(ClusterIdentity cluster, Replies replies) {
-        RangeSet underReplicated = RangeSet.EMPTY;
-        RangeSet unavailable = RangeSet.EMPTY;
-        for (int rack = 0; rack < Member.RACK_COUNT; rack++) {
-            RangeSet withoutVoter = findRangesWithoutVoter(replies, rack);
-            unavailable = unavailable.union(underReplicated.intersect(withoutVoter));
-            underReplicated = underReplicated.union(withoutVoter);
-        }
+        Availability availability = createAvailability(replies);
         List<MemberStatus> nodes = replies.members.stream()
                 .map(member -> createMemberStatus(cluster, replies, member))
                 .toList();
@@ -195,28 +191,29 @@ final class StatusCollector {
                 localProcess.getFeatureLevel(),
                 replies.tokenMap.getDigest(),
                 replies.tokenMap.getPendingRangesDigest(),
-                unavailable,
-                underReplicated,
+                availability.findUnavailableRanges(),
+                availability.findUnderReplicatedRanges(),
+                availability,
                 nodes);
     }
 
-    private static RangeSet findRangesWithoutVoter(Replies replies, int rack) {
-        List<TokenRange> targetRanges = new ArrayList<>();
-        List<TokenRange> votingRanges = new ArrayList<>();
+    private static Availability createAvailability(Replies replies) {
+        Set<NodeId> blockingIds = replies.details.values().stream()
+                .flatMap(detail -> detail.moves().stream())
+                .filter(move -> move.blocked() && move.kind() == MoveKind.HANDOFF_OUT)
+                .map(MoveStatus::peer)
+                .collect(Collectors.toSet());
+        List<Availability.UnsettledMember> members = new ArrayList<>();
         for (Member member : replies.unsettledMembers) {
-            if (member.rack() == rack) {
-                OwnershipStatus detail = replies.details.get(member.id());
-                targetRanges.addAll(
-                        replies.tokenMap.getTargetRanges(member.id()).getRanges());
-                HealthReply reply = replies.summaries.get(member.id());
-                if (detail != null && reply != null && reply.summary().diskWritable()) {
-                    votingRanges.addAll(detail.votingRanges().getRanges());
-                }
-            }
+            HealthReply reply = replies.summaries.get(member.id());
+            OwnershipStatus detail = replies.details.get(member.id());
+            members.add(new Availability.UnsettledMember(
+                    member,
+                    reply != null && reply.summary().diskWritable(),
+                    blockingIds.contains(member.id()),
+                    detail == null ? null : detail.votingRanges()));
         }
-        return replies.tokenMap.getNodeCount(rack) == 0
-                ? RangeSet.ALL
-                : RangeSet.of(targetRanges).subtract(RangeSet.of(votingRanges));
+        return new Availability(replies.tokenMap, members);
     }
 
     private MemberStatus createMemberStatus(ClusterIdentity cluster, Replies replies, Member member) {

@@ -9,6 +9,8 @@ public enum AdminOperation {
     INIT_INDEPENDENT(1),
     /** Takes a key. */
     LOCATE(1),
+    /** Takes node names, separated by commas. */
+    CHECK_STOP(1),
     PLAN_LEAVE(0),
     LEAVE(0),
     /** Takes a node name. */

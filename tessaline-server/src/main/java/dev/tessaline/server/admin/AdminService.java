@@ -88,6 +88,7 @@ public final class AdminService implements AdminHandler {
                 Key key = Key.of(argument);
                 yield result -> result.complete(LocationDocument.of(admin.locateKey(key)));
             }
+            case CHECK_STOP -> result -> admin.checkStop(List.of(text.split(",", -1)), result::complete);
             case PLAN_LEAVE -> result -> result.complete(admin.planLeave());
             case LEAVE -> result -> admin.startLeave(createCompletion(result));
             case PLAN_REMOVE -> result -> result.complete(admin.planRemoval(text));

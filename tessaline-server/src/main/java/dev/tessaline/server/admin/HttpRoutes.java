@@ -1,17 +1,21 @@
 package dev.tessaline.server.admin;
 
+import dev.tessaline.core.node.AdminException;
 import dev.tessaline.core.node.NodeAdmin;
 import dev.tessaline.core.node.status.ClusterStatus;
 import dev.tessaline.core.readiness.Readiness;
 import dev.tessaline.server.monitoring.PrometheusMetrics;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 
-/** The content of each HTTP path. No path takes input or returns a key or a value. Thread-safe. */
+/** The content of each HTTP path. No path changes anything or returns a key or a value. Thread-safe. */
 public final class HttpRoutes implements HttpServer.ContentSource {
+    private static final String CHECK_STOP_PREFIX = "/check-stop/";
+
     private final NodeAdmin admin;
     private final Readiness readiness;
     private final Executor controlLoop;
@@ -37,6 +41,9 @@ public final class HttpRoutes implements HttpServer.ContentSource {
         return switch (path) {
             case "/ready" -> CompletableFuture.supplyAsync(this::getReadiness, controlLoop);
             case "/status" -> collectStatus().thenApplyAsync(HttpRoutes::formatStatus, httpLoop);
+            case "/check-stop" -> checkStop(admin.getLocalName());
+            case String _
+            when path.startsWith(CHECK_STOP_PREFIX) -> checkStop(path.substring(CHECK_STOP_PREFIX.length()));
             case "/metrics" ->
                 metrics.formatMetrics(controlLoop, httpLoop)
                         .thenApply(
@@ -62,8 +69,27 @@ public final class HttpRoutes implements HttpServer.ContentSource {
         return status;
     }
 
+    private CompletionStage<HttpContent> checkStop(String names) {
+        CompletableFuture<HttpContent> content = new CompletableFuture<>();
+        controlLoop.execute(() -> {
+            try {
+                admin.checkStop(
+                        List.of(names.split(",", -1)),
+                        check -> content.complete(formatJson(
+                                check.safe() ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE, check)));
+            } catch (AdminException refusal) {
+                content.complete(
+                        HttpContent.ofText(HttpResponseStatus.BAD_REQUEST, String.valueOf(refusal.getMessage())));
+            }
+        });
+        return content;
+    }
+
     private static HttpContent formatStatus(ClusterStatus status) {
-        return new HttpContent(
-                HttpResponseStatus.OK, "application/json", Json.encodeDocument(StatusDocument.of(status)) + "\n");
+        return formatJson(HttpResponseStatus.OK, StatusDocument.of(status));
+    }
+
+    private static HttpContent formatJson(HttpResponseStatus code, Object document) {
+        return new HttpContent(code, "application/json", Json.encodeDocument(document) + "\n");
     }
 }

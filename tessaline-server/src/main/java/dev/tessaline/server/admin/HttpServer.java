@@ -101,6 +101,12 @@ public final class HttpServer implements Closeable {
                     channel,
                     createResponse(
                             HttpContent.ofText(HttpResponseStatus.METHOD_NOT_ALLOWED, "method must be GET or HEAD")));
+        } else if (request.uri().startsWith("/check-stop?")) {
+            // Ignoring the query would answer for this node instead of the intended ones.
+            sendResponse(
+                    channel,
+                    createResponse(HttpContent.ofText(
+                            HttpResponseStatus.BAD_REQUEST, "pass the nodes as /check-stop/NAME,NAME")));
         } else {
             waitersByPath
                     .computeIfAbsent(new QueryStringDecoder(request.uri()).rawPath(), this::requestContent)

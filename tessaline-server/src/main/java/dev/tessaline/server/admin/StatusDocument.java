@@ -4,6 +4,7 @@ import dev.tessaline.core.health.HealthReport;
 import dev.tessaline.core.health.Measure;
 import dev.tessaline.core.health.Problem;
 import dev.tessaline.core.health.Severity;
+import dev.tessaline.core.node.status.Availability;
 import dev.tessaline.core.node.status.ClusterStatus;
 import dev.tessaline.core.node.status.ClusterStatus.MemberReport;
 import dev.tessaline.core.node.status.ClusterStatus.MemberStatus;
@@ -14,11 +15,15 @@ import dev.tessaline.core.ownership.status.MoveStatus;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.NodeState;
+import dev.tessaline.core.ring.TokenSets;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +67,9 @@ public record StatusDocument(
      * One member.
      *
      * @param ownership the fraction of all keys that it should hold
+     * @param groups the indexes of its token sets; null with independent tokens
+     * @param notVoting whether some range lacks a working replica because of it
+     * @param mustStayUp whether it serves a range that has no replica to spare
      * @param tokenMapDigest its own digest, or null if it did not answer
      */
     public record NodeRow(
@@ -72,7 +80,10 @@ public record StatusDocument(
             Liveness liveness,
             long generation,
             double ownership,
+            @Nullable List<Integer> groups,
             boolean ready,
+            boolean notVoting,
+            boolean mustStayUp,
             boolean diskRefusesWrites,
             int moveCount,
             @Nullable String tokenMapDigest,
@@ -153,7 +164,7 @@ public record StatusDocument(
                 status.featureLevel().getNumber(),
                 Load.ofCluster(status),
                 ProblemFinder.findProblems(status).stream().map(ProblemRow::of).toList(),
-                status.nodes().stream().map(StatusDocument::createNodeRow).toList(),
+                createNodeRows(status),
                 createMoveRows(status),
                 status.candidates().stream()
                         .map(node -> new BlankNodeRow(
@@ -165,7 +176,21 @@ public record StatusDocument(
         return nodes.stream().filter(node -> node.name().equals(nodeName)).findFirst();
     }
 
-    private static NodeRow createNodeRow(MemberStatus status) {
+    private static List<NodeRow> createNodeRows(ClusterStatus status) {
+        Set<NodeId> requiredIds = status.availability().findRequiredNodes();
+        Set<NodeId> blockedIds = status.nodes().stream()
+                .flatMap(node -> node.getMoves().stream()
+                        .filter(MoveStatus::blocked)
+                        .flatMap(move -> Stream.of(node.member().id(), move.peer())))
+                .collect(Collectors.toSet());
+        return status.nodes().stream()
+                .map(node -> createNodeRow(node, status.availability(), requiredIds, blockedIds))
+                .toList();
+    }
+
+    private static NodeRow createNodeRow(
+            MemberStatus status, Availability availability, Set<NodeId> requiredIds, Set<NodeId> blockedIds) {
+        MoveProgress progress = MoveProgress.of(status.getHealth());
         Member member = status.member();
         MemberReport report = status.report();
         return new NodeRow(
@@ -176,14 +201,17 @@ public record StatusDocument(
                 Liveness.of(status.up()),
                 member.generation(),
                 status.ownership(),
+                member.tokens() instanceof TokenSets sets ? sets.indexes() : null,
                 report != null && report.ready(),
+                !availability.findRangesAwaiting(member).isEmpty(),
+                requiredIds.contains(member.id()),
                 report != null && !report.diskWritable(),
                 report == null ? 0 : report.moveCount(),
                 report == null ? null : formatDigest(report.tokenMapDigest()),
                 report == null ? null : report.health().release(),
                 Load.ofNode(status.getHealth()),
                 HostRow.of(status.getHealth()),
-                MoveProgress.of(status.getHealth()));
+                progress != null && blockedIds.contains(member.id()) ? progress.withoutTimeLeft() : progress);
     }
 
     private static List<MoveRow> createMoveRows(ClusterStatus status) {

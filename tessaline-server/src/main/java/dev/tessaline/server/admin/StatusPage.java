@@ -30,7 +30,8 @@ final class StatusPage {
         String contentType = CONTENT_TYPES.get(filePath);
         if (contentType == null) {
             return HttpContent.ofText(
-                    HttpResponseStatus.NOT_FOUND, "not found; the paths are /, /status, /ready and /metrics");
+                    HttpResponseStatus.NOT_FOUND,
+                    "not found; the paths are /, /status, /ready, /check-stop and /metrics");
         }
         try (InputStream input = StatusPage.class.getResourceAsStream(filePath.substring(1))) {
             return new HttpContent(

@@ -34,6 +34,7 @@ public final class Main {
             StartCommand.class,
             InitCommand.class,
             StatusCommand.class,
+            CheckStopCommand.class,
             TopCommand.class,
             LocateCommand.class,
             LeaveCommand.class,

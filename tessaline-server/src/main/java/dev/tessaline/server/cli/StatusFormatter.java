@@ -54,6 +54,11 @@ final class StatusFormatter {
                 .filter(move -> move.blocked() && names.contains(move.node()))
                 .findFirst()
                 .map(move -> "; %s is blocked on %s: %s".formatted(move.node(), move.range(), move.cause()))
+                .or(() -> status.problems().stream()
+                        .filter(problem -> problem.kind().equals(ProblemKind.MOVE_BLOCKED.name())
+                                && names.contains(problem.node()))
+                        .findFirst()
+                        .map(problem -> "; " + problem.cause()))
                 .orElse("");
         String progress = StatusTables.formatProgress(awaitedNodes)
                 .map(text -> ": " + text)
@@ -116,6 +121,13 @@ final class StatusFormatter {
                                 status.nodes().stream().filter(NodeRow::isUp).count(),
                                 status.nodes().size(),
                                 status.name()));
+        List<String> requiredNames = status.nodes().stream()
+                .filter(NodeRow::mustStayUp)
+                .map(NodeRow::name)
+                .toList();
+        if (!requiredNames.isEmpty()) {
+            table.addRow("Must stay up:", formatNames(requiredNames));
+        }
         Load load = status.load();
         if (load != null) {
             table.addRow(

@@ -10,6 +10,7 @@ import dev.tessaline.server.admin.StatusDocument.NodeRow;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Formats the nodes and moves of a status for a terminal. A table without rows is an empty string. */
@@ -21,7 +22,17 @@ final class StatusTables {
 
     static String formatNodes(StatusDocument status) {
         TextTable table = new TextTable(
-                "NAME", "RACK", "ADDRESS", "STATE", "LIVENESS", "READY", "GENERATION", "OWNERSHIP", "RELEASE");
+                "NAME",
+                "RACK",
+                "ADDRESS",
+                "STATE",
+                "LIVENESS",
+                "READY",
+                "GENERATION",
+                "OWNERSHIP",
+                "RELEASE",
+                "GROUPS",
+                "MUST STAY UP");
         for (NodeRow node : status.nodes()) {
             table.addRow(
                     node.name(),
@@ -32,7 +43,11 @@ final class StatusTables {
                     node.ready() ? "yes" : "no",
                     node.generation(),
                     TextTable.formatPercentage(node.ownership()),
-                    Objects.requireNonNullElse(node.release(), NO_VALUE));
+                    Objects.requireNonNullElse(node.release(), NO_VALUE),
+                    node.groups() == null
+                            ? NO_VALUE
+                            : node.groups().stream().map(String::valueOf).collect(Collectors.joining(",")),
+                    node.mustStayUp() ? "yes" : NO_VALUE);
         }
         return table.toString();
     }

@@ -9,6 +9,8 @@ const FETCH_TIMEOUT_MS = 8000;
 const HISTORY_MS = 120_000;
 const MAX_LABELLED_TILE_COUNT = 48;
 const MAX_PROBLEMS_PER_KIND = 3;
+// A leave with less time left than this can end between two refreshes.
+const LEAVE_END_SECONDS = 10;
 const LOAD_SERIES = [
   { title: "Reads per second", field: "reads_per_second", format: formatNumber },
   { title: "Writes per second", field: "writes_per_second", format: formatNumber },
@@ -25,15 +27,26 @@ const isAlarm = (problem) => problem.severity !== "NOTICE";
 const countUpNodes = (members) => members.filter((node) => node.liveness === "UP").length;
 const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 
-function getCondition(node) {
-  if (node.liveness === "DOWN") return "down";
-  return node.problems.length ? "warning" : node.state.toLowerCase();
+function listWarnings(node) {
+  const warnings = node.problems.map((problem) => formatConstant(problem.kind.replace(/^NODE_/, "")));
+  if (node.not_voting && !warnings.length) warnings.push("not voting");
+  if (node.load?.failures_per_second > 0) warnings.push("failing requests");
+  return warnings;
 }
 
+function getCondition(node) {
+  if (node.liveness === "DOWN") return "down";
+  return listWarnings(node).length ? "warning" : node.state.toLowerCase();
+}
+
+const describeGroups = (node) => (node.groups ? `group ${node.groups.join(", ")}` : "");
+
 function describeCondition(node) {
-  const conditions = node.problems.map((problem) => formatConstant(problem.kind.replace(/^NODE_/, "")));
+  const conditions = listWarnings(node);
   if (node.state !== "NORMAL") conditions.push(formatConstant(node.state));
-  return conditions.join(", ") || (node.ready ? "healthy" : "catching up");
+  if (!conditions.length) conditions.push(node.ready ? "healthy" : "catching up");
+  if (node.must_stay_up) conditions.push("must stay up");
+  return conditions.join(", ");
 }
 
 function showVerdict(tone, title, detail) {
@@ -94,7 +107,7 @@ function renderSummary(status) {
 
 function createTile(node, compact) {
   const description = `${node.name}: ${describeCondition(node)}, ${formatPercentage(node.ownership)} of keys`;
-  return createElement("button", { className: `tile ${getCondition(node)}`, title: description, ariaLabel: description, value: node.address },
+  return createElement("button", { className: `tile ${getCondition(node)} ${node.must_stay_up ? "required" : ""}`, title: description, ariaLabel: description, value: node.address },
     compact ? "" : `${node.name} · ${formatPercentage(node.ownership)}`);
 }
 
@@ -114,12 +127,13 @@ function renderRing(status) {
 const defineNumberColumn = (title, getValue, format) => ({ title, className: "number", getCell: (node) => formatOptional(getValue(node), format) });
 
 const NODE_COLUMNS = [
-  { title: "Node", className: "wide", getCell: (node) => createElement("div", {}, createElement("strong", {}, node.name), createNote(`${node.rack} · ${node.address}`)) },
-  { title: "Condition", className: "wide", getCell: (node) => createLabel(describeCondition(node), getCondition(node)) },
+  { title: "Node", className: "wide", getCell: (node) => createElement("div", {}, createElement("strong", {}, node.name), createNote([node.rack, describeGroups(node), node.address].filter(Boolean).join(" · "))) },
+  { title: "Condition", className: "wide condition", getCell: (node) => createLabel(describeCondition(node), getCondition(node)) },
   defineNumberColumn("Keys (est.)", (node) => node.load?.estimated_keys, formatNumber),
   defineNumberColumn("On disk", (node) => node.load?.stored_bytes, formatBytes),
   defineNumberColumn("Free", (node) => node.host?.disk_free_bytes, formatBytes),
   defineNumberColumn("Requests/s", ({ load }) => load && load.reads_per_second + load.writes_per_second, formatNumber),
+  defineNumberColumn("Failures/s", (node) => node.load?.failures_per_second, formatNumber),
   defineNumberColumn("p99", (node) => node.load?.p99_millis, formatMillis),
   defineNumberColumn("Disk sync", (node) => node.host?.sync_millis, formatMillis),
   defineNumberColumn("Paused", (node) => node.host?.paused_fraction, formatPercentage),
@@ -128,14 +142,14 @@ const NODE_COLUMNS = [
 ];
 
 function getUrgency(node) {
-  if (node.liveness === "DOWN" || node.problems.length) return 2;
-  return node.ready && node.state === "NORMAL" ? 0 : 1;
+  if (node.liveness === "DOWN" || listWarnings(node).length) return 2;
+  return node.ready && node.state === "NORMAL" && !node.must_stay_up ? 0 : 1;
 }
 
 function renderNodes() {
   const filter = getElement("node-filter").value.trim().toLowerCase();
   const matches = nodes
-    .filter((node) => [node.name, node.rack, node.address, node.state, node.liveness, describeCondition(node)].some((field) => field.toLowerCase().includes(filter)))
+    .filter((node) => [node.name, node.rack, node.address, node.state, node.liveness, describeGroups(node), describeCondition(node)].some((field) => field.toLowerCase().includes(filter)))
     .sort((left, right) => getUrgency(right) - getUrgency(left));
   updateChildren("node-count", new Text(filter ? `${formatNumber(matches.length)} of ${formatNumber(nodes.length)}` : "unhealthy and moving nodes first"));
   updateChildren("node-table", matches.length ? createTable(NODE_COLUMNS, matches) : createNote("No node matches the filter."));
@@ -150,6 +164,11 @@ const MOVE_COLUMNS = [
 ];
 
 function createProgressPanel({ name, state, move_count, progress }) {
+  if (!progress) {
+    return createElement("div", { className: "panel" },
+      createElement("h3", {}, createLabel(`${name} went down while ${formatConstant(state)}`, "down")),
+      createNote("Its move is unfinished, and continues when it runs again."));
+  }
   const total = progress.estimated_total_bytes == null ? "" : ` of about ${formatBytes(progress.estimated_total_bytes)}`;
   const timeLeft = progress.estimated_seconds_left == null ? "" : `, about ${formatSeconds(progress.estimated_seconds_left)} left`;
   const title = `${name} is ${state === "NORMAL" ? "catching up" : formatConstant(state)}: ${Math.floor(progress.fraction * 100)}%`;
@@ -160,7 +179,7 @@ function createProgressPanel({ name, state, move_count, progress }) {
 }
 
 function renderMoves({ moves }) {
-  const movingNodes = nodes.filter((node) => node.progress);
+  const movingNodes = nodes.filter((node) => node.progress || (node.liveness === "DOWN" && node.state !== "NORMAL"));
   const blockedMoves = moves.filter((move) => move.blocked);
   getElement("moves").hidden = movingNodes.length + blockedMoves.length === 0;
   getElement("move-table").hidden = blockedMoves.length === 0;
@@ -209,13 +228,17 @@ function renderPage(status) {
 function renderFetchFailure(error) {
   document.body.className = "stale";
   const localNode = nodes.find((node) => node.name === lastStatus.name);
-  if (lastStatus?.initialized && (localNode?.state ?? "LEAVING") === "LEAVING") {
+  const progress = localNode?.progress;
+  if (!lastStatus?.initialized || (localNode && localNode.state !== "LEAVING")) {
+    showVerdict("critical", "This node is unreachable",
+      `${error.message}. The data below is out of date. Every other node serves this page too.`);
+  } else if (!localNode || progress?.estimated_seconds_left <= LEAVE_END_SECONDS || (!progress && !localNode.problems.length)) {
     showVerdict("notice", `${lastStatus.name} was leaving and has stopped`,
-      "A node stops once it has handed off its ranges. The page of any other node shows whether it has left.");
-    return;
+      "Keep its disk until the page of another node no longer lists it. Only that shows that it has left.");
+  } else {
+    showVerdict("critical", `${lastStatus.name} is unreachable, and its leave is unfinished`,
+      `${progress ? `It was last seen at ${Math.floor(progress.fraction * 100)}%. ` : ""}Keep its disk, and restart it to continue.`);
   }
-  showVerdict("critical", "This node is unreachable",
-    `${error.message}. The data below is out of date. Every other node serves this page too.`);
 }
 
 function refreshPage() {

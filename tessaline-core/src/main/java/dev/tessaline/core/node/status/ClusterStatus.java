@@ -36,7 +36,20 @@ public record ClusterStatus(
         long pendingRangesDigest,
         RangeSet unavailableRanges,
         RangeSet underReplicatedRanges,
+        Availability availability,
         List<MemberStatus> nodes) {
+
+    /** Returns the members for lack of which some of {@code ranges} have no working owner in a rack. */
+    public List<String> findAwaitedNames(RangeSet ranges) {
+        return nodes.stream()
+                .map(MemberStatus::member)
+                .filter(member -> !availability
+                        .findRangesAwaiting(member)
+                        .intersect(ranges)
+                        .isEmpty())
+                .map(Member::name)
+                .toList();
+    }
 
     public Map<NodeId, String> getNamesById() {
         return nodes.stream().map(MemberStatus::member).collect(Collectors.toMap(Member::id, Member::name));

@@ -35,4 +35,8 @@ public record MoveProgress(
                         Math.round(movedBytes / fraction),
                         report.findMeasure(Measure.MOVE_SECONDS_LEFT));
     }
+
+    public MoveProgress withoutTimeLeft() {
+        return new MoveProgress(fraction, movedBytes, estimatedTotalBytes, null);
+    }
 }

@@ -12,6 +12,7 @@ import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.node.status.ClusterStatus.MemberStatus;
 import dev.tessaline.core.ring.NodeState;
+import dev.tessaline.core.ring.TokenSets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,11 +30,12 @@ public final class ProblemFinder {
     private static final List<Function<ClusterStatus, Stream<Problem>>> RULES = List.of(
             ProblemFinder::findUnavailableKeys,
             ProblemFinder::findFailingRequests,
-            applyToMembers(ProblemFinder::findSilence),
+            ProblemFinder::findSilentNodes,
             applyToMembers(ProblemFinder::findDiskProblem),
             applyToMembers(ProblemFinder::findOverload),
             applyToMembers(node -> node.getHealth().problems().stream()),
             SlowNodeFinder::findSlowNodes,
+            ProblemFinder::findLeavingRacks,
             BlockedMoveFinder::findBlockedMoves,
             ProblemFinder::findHeldBackLevel);
 
@@ -69,11 +71,7 @@ public final class ProblemFinder {
         if (status.unavailableRanges().isEmpty()) {
             return Stream.empty();
         }
-        List<String> names = findNames(
-                status,
-                node -> node.report() == null
-                        || !node.report().ready()
-                        || !node.report().diskWritable());
+        List<String> names = status.findAwaitedNames(status.unavailableRanges());
         return Stream.of(new Problem(
                 ProblemKind.KEYS_UNAVAILABLE,
                 null,
@@ -101,7 +99,14 @@ public final class ProblemFinder {
                 null));
     }
 
-    private static Stream<Problem> findSilence(MemberStatus node) {
+    private static Stream<Problem> findSilentNodes(ClusterStatus status) {
+        List<String> awaitedNames = status.findAwaitedNames(status.unavailableRanges());
+        return status.nodes().stream()
+                .flatMap(node ->
+                        findSilence(node, awaitedNames.contains(node.member().name())));
+    }
+
+    private static Stream<Problem> findSilence(MemberStatus node, boolean holdsUnavailableKeys) {
         String name = node.member().name();
         if (node.report() != null) {
             return Stream.empty();
@@ -118,8 +123,31 @@ public final class ProblemFinder {
                 ProblemKind.NODE_DOWN,
                 name,
                 name + " is DOWN" + (state == NodeState.NORMAL ? "" : " while " + state),
-                "restart it, or check the network if it is running; if it is lost, replace it or run `tessaline remove %s`"
-                        .formatted(name)));
+                "restart it, or check the network if it is running; "
+                        + (holdsUnavailableKeys
+                                ? "keep its disk, because it may have the only copy of acknowledged writes"
+                                : "if its disk is lost, start a blank node with `%s %s`"
+                                        .formatted(
+                                                node.member().tokens() instanceof TokenSets ? "--replace" : "--name",
+                                                name))));
+    }
+
+    private static Stream<Problem> findLeavingRacks(ClusterStatus status) {
+        return status.nodes().stream()
+                .map(MemberStatus::rackName)
+                .distinct()
+                .filter(rack -> findNames(
+                                status,
+                                node -> node.rackName().equals(rack)
+                                        && node.member().state().isStaying())
+                        .isEmpty())
+                .flatMap(rack -> findNames(status, node -> node.rackName().equals(rack)).stream()
+                        .map(name -> new Problem(
+                                ProblemKind.MOVE_BLOCKED,
+                                name,
+                                "the leave of %s cannot finish, because every node of rack %s is leaving"
+                                        .formatted(name, rack),
+                                "run `tessaline cancel` against one of them, or add a node to that rack")));
     }
 
     private static Stream<Problem> findDiskProblem(MemberStatus node) {

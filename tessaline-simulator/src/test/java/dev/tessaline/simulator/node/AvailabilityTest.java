@@ -1,0 +1,148 @@
+package dev.tessaline.simulator.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.core.health.Problem;
+import dev.tessaline.core.messaging.Lane;
+import dev.tessaline.core.node.status.ProblemFinder;
+import dev.tessaline.core.node.status.StopCheck;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.simulator.client.Call;
+import dev.tessaline.simulator.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Compares what status and {@code check-stop} say with the requests that then succeed. */
+class AvailabilityTest {
+    private static final int DESCRIBE_COPY_TYPE = 112;
+    private static final Duration DOWN_VERDICT_DURATION = Duration.ofSeconds(10);
+
+    private final SimulatedCluster cluster = SimulatedCluster.create(1, 6);
+
+    enum Condition {
+        HEALTHY,
+        B1_DEAD,
+        B1_DISK_FULL,
+        B1_NOT_VOTING,
+        A3_RECEIVING,
+        A3_REFUSING_HANDOFFS,
+        A3_AND_B3_RECEIVING
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "HEALTHY, a1 a2, true",
+        "HEALTHY, a1 b2, true",
+        "HEALTHY, a1 b1, false",
+        "B1_DEAD, a2, true",
+        "B1_DEAD, b1 b2, true",
+        "B1_DEAD, a1, false",
+        "B1_DISK_FULL, a2, true",
+        "B1_DISK_FULL, a1, false",
+        "B1_NOT_VOTING, a2, true",
+        "B1_NOT_VOTING, a1, false",
+        "A3_RECEIVING, a3, true",
+        "A3_RECEIVING, b1, true",
+        "A3_RECEIVING, a1 a3, false",
+        "A3_RECEIVING, b1 a3, false",
+        "A3_REFUSING_HANDOFFS, b1, false",
+        "A3_AND_B3_RECEIVING, a3 b3, false"
+    })
+    void stopIsSafeExactlyIfEveryWriteThenSucceeds(Condition condition, String names, boolean expectedSafe) {
+        applyCondition(condition);
+        List<String> stoppedNames = List.of(names.split(" ", -1));
+
+        StopCheck check = cluster.runCommand(
+                "check-stop",
+                callback -> cluster.getNode("c2").getAdmin().checkStop(stoppedNames, callback::onSuccess));
+        stoppedNames.forEach(name -> cluster.getNode(name).crash());
+
+        assertThat(check.safe()).as(check.reason()).isEqualTo(expectedSafe);
+        assertThat(tryWrites()).isEqualTo(expectedSafe);
+    }
+
+    @Test
+    void onlyTheGroupOfADeadNodeMustStayUp() {
+        applyCondition(Condition.B1_DEAD);
+
+        assertThat(cluster.getStatus("c2").availability().findRequiredNodes())
+                .containsExactlyInAnyOrder(
+                        cluster.getNode("a1").getId(), cluster.getNode("c1").getId());
+    }
+
+    @Test
+    void outageNamesOnlyTheNodesWhoseReturnEndsIt() {
+        List.of("b2", "c2", "c1").forEach(name -> cluster.getNode(name).crash());
+        cluster.runFor(DOWN_VERDICT_DURATION);
+
+        List<Problem> problems = ProblemFinder.findProblems(cluster.getStatus("a1"));
+
+        assertThat(problems.getFirst().cause()).endsWith("for lack of b2, c2");
+        assertThat(problems)
+                .filteredOn(problem -> String.valueOf(problem.advice()).contains("keep its disk"))
+                .map(Problem::getLabel)
+                .containsExactly("NODE_DOWN of b2", "NODE_DOWN of c2");
+    }
+
+    @Test
+    void rackWhoseNodesAllLeaveIsAProblemUntilOneCancels() {
+        cluster.partition("a1");
+        cluster.leave("a1");
+        cluster.leave("a2");
+        cluster.getNetwork().heal();
+        cluster.runFor(DOWN_VERDICT_DURATION);
+
+        assertThat(ProblemFinder.findProblems(cluster.getStatus("b1")))
+                .hasSize(2)
+                .allMatch(problem -> problem.cause().endsWith("every node of rack a is leaving"));
+
+        cluster.runCommand(
+                "cancel", callback -> cluster.getNode("a1").getAdmin().cancelMove(_ -> callback.onSuccess(true)));
+        cluster.awaitSettled();
+        assertThat(ProblemFinder.findProblems(cluster.getStatus("b1"))).isEmpty();
+    }
+
+    private void applyCondition(Condition condition) {
+        SimulatedNode node = cluster.getNode("b1");
+        switch (condition) {
+            case HEALTHY -> {}
+            case B1_DEAD -> {
+                node.crash();
+                cluster.runFor(DOWN_VERDICT_DURATION);
+            }
+            case B1_DISK_FULL -> {
+                node.getDisk().setFull(true);
+                assertThat(tryWrites()).isTrue();
+            }
+            case B1_NOT_VOTING -> {
+                cluster.getNetwork().drop(packet -> packet.lane() == Lane.BULK);
+                node.restart();
+                cluster.runUntil("b1 is a member", node::isMember);
+            }
+            case A3_RECEIVING -> startStalledJoins("a3");
+            case A3_REFUSING_HANDOFFS -> {
+                cluster.getNetwork().drop(packet -> packet.lane() == Lane.BULK);
+                cluster.join("a3");
+                cluster.runFor(Duration.ofSeconds(30));
+            }
+            case A3_AND_B3_RECEIVING -> startStalledJoins("a3", "b3");
+        }
+    }
+
+    private void startStalledJoins(String... names) {
+        cluster.getNetwork().drop(packet -> packet.lane() == Lane.BULK && packet.type() > DESCRIBE_COPY_TYPE);
+        List.of(names).forEach(cluster::join);
+        cluster.runFor(Duration.ofSeconds(4));
+    }
+
+    private boolean tryWrites() {
+        List<Call> calls = IntStream.range(0, 60)
+                .mapToObj(index -> cluster.getClient().startSet(cluster.getNode("c2"), Key.of("vehicle:" + index)))
+                .toList();
+        return calls.stream().map(cluster::awaitReply).allMatch(Call::isSuccessful);
+    }
+}
