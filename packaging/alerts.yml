@@ -121,3 +121,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refuses reports for their event time. A sender has a wrong clock or time unit."
+
+      - alert: TessalineBackupOverdue
+        expr: time() - max(tessaline_last_backup_timestamp_seconds > 0) > 36 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "The last complete backup began {{ $value | humanizeDuration }} ago."

@@ -13,12 +13,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tessaline.bench.cluster.AdminCommand;
 import dev.tessaline.bench.cluster.ClusterSettings;
 import dev.tessaline.bench.cluster.LocalCluster;
+import dev.tessaline.bench.cluster.NodeHttp;
 import dev.tessaline.bench.cluster.NodeProcess;
 import dev.tessaline.bench.cluster.Polling;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -95,6 +98,38 @@ class BackupIT {
     }
 
     @Test
+    void anOverwriteIsUndoneWithinItsTimeAndGoodReportsAreReplayed() throws Exception {
+        startCluster(3);
+        try (Jedis jedis = connect(cluster.getNode(0))) {
+            String[] keys = {"untouched", "damaged", "healed"};
+            Stream.of(keys).forEach(key -> sendReport(jedis, key, EVENT_TIME_MILLIS, "backed up"));
+            long startSeconds = Instant.now().getEpochSecond();
+            runBackup("create").assertSuccess();
+            assertThat(NodeHttp.fetchMetric(cluster.getNode(1).getAddress(), "last_backup_timestamp_seconds"))
+                    .isBetween((double) startSeconds, (double) Instant.now().getEpochSecond());
+            sendReport(jedis, "untouched", EVENT_TIME_MILLIS + 1000, "good");
+            sendReport(jedis, "damaged", EVENT_TIME_MILLIS + 3000, "bad");
+            sendReport(jedis, "healed", EVENT_TIME_MILLIS + 5000, "good");
+            String after = "--changed-after=" + Instant.ofEpochMilli(EVENT_TIME_MILLIS + 2000);
+            String before = "--changed-before=" + Instant.ofEpochMilli(EVENT_TIME_MILLIS + 4000);
+
+            runBackup("restore", "--dry-run").assertFailure(2, "need --match");
+            assertThat(runBackup("restore", "--match=*", "--dry-run").assertSuccess())
+                    .contains("3 of them would be replaced");
+            assertThat(jedis.mget(keys)).containsExactly("good", "bad", "good");
+            runBackup("restore", "--match=*", after, before).assertSuccess();
+            assertThat(jedis.mget(keys)).containsExactly("good", "backed up", "good");
+
+            jedis.sendCommand(
+                    () -> "RESTOREREPORT".getBytes(StandardCharsets.UTF_8),
+                    "damaged",
+                    Long.toString(EVENT_TIME_MILLIS + 1000),
+                    "replayed");
+            assertThat(jedis.get("damaged")).isEqualTo("replayed");
+        }
+    }
+
+    @Test
     void aLostClusterReturnsAtAnotherSizeAlthoughNodesAndCommandsDie() throws Exception {
         startCluster(3, SLOW_STREAMING_FLAG);
         BackupData.writeKeys(cluster.getNode(0));
@@ -108,13 +143,20 @@ class BackupIT {
         Polling.waitUntil("the backup runs", TIMEOUT, () -> create.readOutput().contains("backing up"));
         cluster.getNode(0).kill();
         create.awaitSuccess(TIMEOUT);
+        assertThat(create.readOutput()).contains("discarding backup 000001-");
+        assertThat(location.resolve("data").toFile().list()).hasSize(1);
         cluster.close();
 
         startCluster(4, SLOW_STREAMING_FLAG);
         interruptRestore("restoring");
         NodeProcess.killAll(cluster.getNodes());
         cluster.startStoppedNodes();
-        cluster.waitUntilSettled(TIMEOUT);
+        for (NodeProcess node : cluster.getNodes()) {
+            node.waitUntilReady(TIMEOUT);
+        }
+        ProgramResult status = runTessaline("status", formatHostFlag(cluster.getNode(0)));
+        assertThat(status.exitCode()).isNotZero();
+        assertThat(status.output()).contains("may hold only a part of backup");
         assertReadsRefused();
         runBackup("create").assertFailure(1, "has an unfinished restore");
         runBackup("restore").assertSuccess();

@@ -12,6 +12,7 @@ import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.DataPlaneBarrier;
 import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.MetadataStore;
 import java.util.List;
 
 /** A node's part in backups and restores. Confined to the control loop. */
@@ -21,17 +22,23 @@ public final class BackupService {
     private final SharedRanges sharedRanges;
     private final Throttle sendThrottle;
     private final LocalRestore restore;
+    private final LastBackupTime lastBackupTime;
     private final List<KeyReplacer> replacers;
     private int nextReplacerIndex;
 
     /** Takes one of {@code replacers} for each data loop. */
     public BackupService(
-            RepairService repair, LocalProcess localProcess, DataPlaneBarrier barrier, List<KeyReplacer> replacers) {
+            RepairService repair,
+            LocalProcess localProcess,
+            DataPlaneBarrier barrier,
+            MetadataStore metadata,
+            List<KeyReplacer> replacers) {
         this.context = repair.getPullContext();
         this.localProcess = localProcess;
         this.sharedRanges = repair.getSharedRanges();
         this.sendThrottle = repair.getSendThrottle();
         this.restore = new LocalRestore(context, context.copy().getRestoreMarker(), barrier);
+        this.lastBackupTime = new LastBackupTime(metadata, context.environment().metrics());
         this.replacers = replacers;
     }
 
@@ -45,14 +52,22 @@ public final class BackupService {
         return new RangeReader(context, localProcess.getNodeId(), sharedRanges, range);
     }
 
+    public LastBackupTime getLastBackupTime() {
+        return lastBackupTime;
+    }
+
     public LocalRestore getRestore() {
         return restore;
     }
 
     /** Runs {@link KeyReplacer#replaceKeys} on the next data loop. */
-    public void replaceKeys(List<KeyedValue> records, WritePermits permits, Callback<KeyReplacer.Result> callback) {
+    public void replaceKeys(
+            List<KeyedValue> records,
+            KeyReplacer.Selection selection,
+            WritePermits permits,
+            Callback<KeyReplacer.Result> callback) {
         nextReplacerIndex = (nextReplacerIndex + 1) % replacers.size();
-        replacers.get(nextReplacerIndex).replaceKeys(records, permits, callback);
+        replacers.get(nextReplacerIndex).replaceKeys(records, selection, permits, callback);
     }
 
     /** Charges {@code byteCount} to the streaming rate, and runs {@code nextStep} when that rate allows. */

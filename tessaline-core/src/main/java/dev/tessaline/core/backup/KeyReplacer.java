@@ -69,6 +69,21 @@ public final class KeyReplacer {
         }
     }
 
+    /**
+     * Which keys that differ from the backup count as changed: those that are absent, or have a timestamp within the bounds.
+     *
+     * @param dryRun whether they are only counted
+     */
+    public record Selection(long minTimestampMicros, long maxTimestampMicros, boolean dryRun) {
+        public static final Selection ALL = new Selection(Long.MIN_VALUE, Long.MAX_VALUE, false);
+
+        boolean includes(StoredRecord stored) {
+            return stored.value() == null
+                    || (minTimestampMicros <= stored.getTimestampMicros()
+                            && stored.getTimestampMicros() <= maxTimestampMicros);
+        }
+    }
+
     public KeyReplacer(Environment environment, ClusterClock clock, Coordinator coordinator, Duration requestTimeout) {
         this.loop = environment.loop();
         this.calls = new ReplacerCalls(environment, requestTimeout);
@@ -77,8 +92,8 @@ public final class KeyReplacer {
     }
 
     /** Any thread may call this method, and {@code callback} runs on the data loop. A failure may have replaced some keys. */
-    void replaceKeys(List<KeyedValue> records, WritePermits permits, Callback<Result> callback) {
-        loop.execute(new Batch(records, permits, callback)::startAttempt);
+    void replaceKeys(List<KeyedValue> records, Selection selection, WritePermits permits, Callback<Result> callback) {
+        loop.execute(new Batch(records, selection, permits, callback)::startAttempt);
     }
 
     /** The progress of one key. */
@@ -100,7 +115,7 @@ public final class KeyReplacer {
         }
     }
 
-    private void readKey(KeyState state, Completion completion) {
+    private void readKey(KeyState state, Selection selection, Completion completion) {
         VersionedValue expected = state.expected.value();
         Consumer<StoredRecord> onRead = stored -> {
             TimeBounds now = clock.getTime();
@@ -109,19 +124,22 @@ public final class KeyReplacer {
                 return;
             }
             VersionedValue current = stored.value();
+            boolean same = Replacement.hasSameState(current, expected, now);
+            boolean excluded = !same && !selection.includes(stored);
             if (state.result == null) {
-                state.result = Replacement.hasSameState(current, expected, now)
+                state.result = same || excluded
                         ? Result.UNCHANGED_KEY
                         : new Result(
                                 1, 1, current == null ? 0 : current.version().timestampMicros());
             }
-            state.replacement = Replacement.planReplacement(stored, expected, now);
+            state.replacement =
+                    excluded || selection.dryRun() ? null : Replacement.planReplacement(stored, expected, now);
             state.done = state.replacement == null;
             completion.onComplete(null);
         };
         coordinator.readRecord(state.expected.key(), calls.createCall(onRead, failure -> {
             if (ReplacerCalls.isOverloaded(failure)) {
-                loop.schedule(RETRY_DELAY, () -> readKey(state, completion));
+                loop.schedule(RETRY_DELAY, () -> readKey(state, selection, completion));
             } else {
                 completion.onComplete(failure);
             }
@@ -146,20 +164,25 @@ public final class KeyReplacer {
     /** Takes keys through the steps together, so that they share their permits. A key whose step fails starts again. */
     private final class Batch {
         private final List<KeyState> remainingKeys = new ArrayList<>();
+        private final Selection selection;
         private final WritePermits permits;
         private final Callback<Result> callback;
         private Result total = Result.EMPTY;
         private int failedAttemptCount;
         private @Nullable Exception lastFailure;
 
-        Batch(List<KeyedValue> records, WritePermits permits, Callback<Result> callback) {
+        Batch(List<KeyedValue> records, Selection selection, WritePermits permits, Callback<Result> callback) {
             records.forEach(record -> remainingKeys.add(new KeyState(record)));
+            this.selection = selection;
             this.permits = permits;
             this.callback = callback;
         }
 
         void startAttempt() {
-            runStep(remainingKeys, KeyReplacer.this::readKey, readKeys -> storeKeys(readKeys, true));
+            runStep(
+                    remainingKeys,
+                    (key, completion) -> readKey(key, selection, completion),
+                    readKeys -> storeKeys(readKeys, true));
         }
 
         private void storeKeys(List<KeyState> keys, boolean provisional) {

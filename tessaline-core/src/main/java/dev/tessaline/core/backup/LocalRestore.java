@@ -19,7 +19,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -60,18 +59,22 @@ public final class LocalRestore {
                 .orElseThrow();
     }
 
-    /** Reports a restore that is unfinished and not making progress. */
+    /** Reports a restore that has yet to load ranges of this node, or that has not finished long after it loaded them. */
     public Optional<Problem> findProblem(String nodeName) {
-        BooleanSupplier loaded =
-                () -> getLoadedRanges().containsAll(context.copy().findRanges(RangeSet.ALL, ReplicaState::voting));
-        return Optional.ofNullable(getBackupId())
-                .filter(_ -> loaded.getAsBoolean() ? !marker.wasActiveWithin(LOADED_IDLE_TIMEOUT) : !marker.isActive())
-                .map(id -> new Problem(
-                        ProblemKind.RESTORE_UNFINISHED,
-                        nodeName,
-                        "%s may hold only a part of backup %s".formatted(nodeName, id),
-                        "repeat `tessaline backup restore --id %s`, or accept the missing keys with `tessaline backup abandon-restore`"
-                                .formatted(id)));
+        String id = getBackupId();
+        if (id == null) {
+            return Optional.empty();
+        }
+        boolean loaded = getLoadedRanges().containsAll(context.copy().findRanges(RangeSet.ALL, ReplicaState::voting));
+        if (loaded && marker.wasActiveWithin(LOADED_IDLE_TIMEOUT)) {
+            return Optional.empty();
+        }
+        return Optional.of(new Problem(
+                ProblemKind.RESTORE_UNFINISHED,
+                nodeName,
+                "%s may hold only a part of backup %s".formatted(nodeName, id),
+                "%srepeat `tessaline backup restore --id %s`, or accept the missing keys with `tessaline backup abandon-restore`"
+                        .formatted(marker.isActive() ? "unless the restore is still running, " : "", id)));
     }
 
     /** Counts the verification of a file of {@code backupId} as progress of its restore. */

@@ -114,7 +114,7 @@ final class NodeServices {
                         coordinators.get(index),
                         settings.replication().requestTimeout()))
                 .toList();
-        backup = new BackupService(repair, context.localProcess(), barrier, replacers);
+        backup = new BackupService(repair, context.localProcess(), barrier, context.metadata(), replacers);
         health.addCheck(ownership::findUnconfirmedDisk);
         health.addCheck(backup.getRestore()::findProblem);
     }

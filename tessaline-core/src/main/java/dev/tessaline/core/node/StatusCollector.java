@@ -75,7 +75,7 @@ final class StatusCollector {
         });
         context.rpc().register(NodeMessages.GET_OWNERSHIP, (_, _, reply) -> {
             if (started.getAsBoolean()) {
-                reply.accept(services.getOwnership().getStatus().withMostUrgentMoves(MAX_MOVES_PER_MEMBER));
+                reply.accept(getServingStatus().withMostUrgentMoves(MAX_MOVES_PER_MEMBER));
             }
         });
     }
@@ -152,11 +152,18 @@ final class StatusCollector {
             Map<NodeId, HealthReply> summaries,
             Map<NodeId, OwnershipStatus> details) {}
 
+    /** A range that a restore has yet to load counts in no quorum of a read. */
+    private OwnershipStatus getServingStatus() {
+        OwnershipStatus status = services.getOwnership().getStatus();
+        return status.withVotingRanges(status.votingRanges()
+                .subtract(services.getRepair().getLoadFence().getUnloadedRanges()));
+    }
+
     private HealthReply serveHealthRequest(HealthRequest request) {
         if (request.clusterKeyCount() >= 0) {
             clusterKeyCount = request.clusterKeyCount();
         }
-        OwnershipStatus status = services.getOwnership().getStatus();
+        OwnershipStatus status = getServingStatus();
         return new HealthReply(
                 createSummary(status),
                 status.moves().size(),

@@ -43,6 +43,10 @@ public final class LoadFence {
         unloadedRanges = previous.subtract(ranges);
     }
 
+    public RangeSet getUnloadedRanges() {
+        return unloadedRanges;
+    }
+
     /** Returns whether reads of any token of {@code ranges} are refused. */
     public boolean refusesReads(RangeSet ranges) {
         return !unloadedRanges.intersect(ranges).isEmpty();

@@ -5,9 +5,12 @@ import dev.tessaline.server.backup.format.Manifest;
 import dev.tessaline.server.backup.job.BackupCluster;
 import dev.tessaline.server.backup.repository.Repository;
 import dev.tessaline.server.client.NodeClient;
+import dev.tessaline.server.config.ConfigurationException;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,11 +35,30 @@ final class BackupRestoreCommand extends ClientCommand {
             description = "Replace the current values of the backup's keys that match this pattern of SCAN MATCH.")
     private @Nullable String pattern;
 
+    @Option(
+            names = "--changed-after",
+            paramLabel = "TIME",
+            description =
+                    "With --match: leave keys whose last write or event time is before this time, such as 2027-01-07T09:00:00Z.")
+    private @Nullable Instant changedAfter;
+
+    @Option(
+            names = "--changed-before",
+            paramLabel = "TIME",
+            description = "With --match: leave keys whose last write or event time is after this time.")
+    private @Nullable Instant changedBefore;
+
+    @Option(
+            names = "--dry-run",
+            description = "With --match: count the keys that would be replaced, and change nothing.")
+    private boolean dryRun;
+
     @Mixin
     private final ProgressWaiter waiter = new ProgressWaiter();
 
     @Override
     void runCommand(NodeClient client) throws IOException, InterruptedException {
+        KeyReplacer.Selection selection = parseSelection();
         BackupJobRunner.runJob(source.parseLocation(), waiter, job -> {
             Manifest backup = new Repository(job.store()).findManifest(id);
             var cluster = new BackupCluster(client, this::createClient);
@@ -44,7 +66,15 @@ final class BackupRestoreCommand extends ClientCommand {
                 job.restoreCluster(cluster, backup);
                 return "Restored backup %s: %s.".formatted(backup.id(), BackupJobRunner.describeContents(backup));
             }
-            KeyReplacer.Result result = job.restoreKeys(cluster, backup, pattern);
+            KeyReplacer.Result result = job.restoreKeys(cluster, backup, pattern, selection);
+            if (dryRun) {
+                return String.format(
+                        Locale.ROOT,
+                        "Dry run with backup %s: %,d keys match, and %,d of them would be replaced. Nothing was changed.",
+                        backup.id(),
+                        result.matchedCount(),
+                        result.replacedCount());
+            }
             Instant latestTime = Instant.ofEpochMilli(result.latestReplacedMicros() / 1000);
             if (latestTime.isAfter(Instant.now())) {
                 System.err.printf(
@@ -53,10 +83,30 @@ final class BackupRestoreCommand extends ClientCommand {
             }
             return String.format(
                     Locale.ROOT,
-                    "Restored from backup %s: %,d keys match, and %,d of them had changed.",
+                    "Restored from backup %s: %,d keys match, and %,d of them had changed.%s",
                     backup.id(),
                     result.matchedCount(),
-                    result.replacedCount());
+                    result.replacedCount(),
+                    result.replacedCount() == 0
+                            ? ""
+                            : "\nThose keys ignore a SETNEWER up to the time of the replaced value; replay earlier reports with RESTOREREPORT.");
         });
+    }
+
+    private KeyReplacer.Selection parseSelection() {
+        var selection = new KeyReplacer.Selection(
+                convertToMicros(changedAfter, Long.MIN_VALUE), convertToMicros(changedBefore, Long.MAX_VALUE), dryRun);
+        if (pattern == null && !selection.equals(KeyReplacer.Selection.ALL)) {
+            throw new ConfigurationException("--dry-run, --changed-after and --changed-before need --match");
+        }
+        if (selection.minTimestampMicros() > selection.maxTimestampMicros()) {
+            throw new ConfigurationException("--changed-after must not be later than --changed-before, got %s and %s"
+                    .formatted(changedAfter, changedBefore));
+        }
+        return selection;
+    }
+
+    private static long convertToMicros(@Nullable Instant time, long defaultMicros) {
+        return time == null ? defaultMicros : TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, time));
     }
 }

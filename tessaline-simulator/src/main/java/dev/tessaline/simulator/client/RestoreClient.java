@@ -1,6 +1,7 @@
 package dev.tessaline.simulator.client;
 
 import dev.tessaline.core.backup.BackupService;
+import dev.tessaline.core.backup.KeyReplacer;
 import dev.tessaline.core.backup.WritePermits;
 import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.EventTimeWrite;
@@ -222,6 +223,7 @@ public final class RestoreClient implements NodeObserver {
                         .eventLoop()
                         .execute(() -> service.replaceKeys(
                                 List.of(new KeyedValue(key, record)),
+                                KeyReplacer.Selection.ALL,
                                 permits,
                                 Callback.of(_ -> endJob(true), _ -> {})));
             }

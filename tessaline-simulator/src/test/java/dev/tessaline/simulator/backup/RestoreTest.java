@@ -7,6 +7,9 @@ import dev.tessaline.core.backup.LocalRestore;
 import dev.tessaline.core.backup.RangeReader;
 import dev.tessaline.core.backup.RangeRestore;
 import dev.tessaline.core.backup.WritePermits;
+import dev.tessaline.core.health.Problem;
+import dev.tessaline.core.health.ProblemKind;
+import dev.tessaline.core.node.status.ProblemFinder;
 import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.Coordinator;
 import dev.tessaline.core.replication.EventTimeWrite;
@@ -14,6 +17,7 @@ import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.ReplicationSettings;
 import dev.tessaline.core.replication.Versions;
 import dev.tessaline.core.replication.WriteResult;
+import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
@@ -103,8 +107,13 @@ class RestoreTest {
         cluster.getNodes().getAllNodes().forEach(SimulatedNode::restart);
         cluster.awaitSettled();
         assertReadsRefused("a1");
+        assertThat(cluster.getStatus("a1").unavailableRanges()).isEqualTo(RangeSet.ALL);
+        assertThat(ProblemFinder.findProblems(cluster.getStatus("a1")))
+                .extracting(Problem::kind)
+                .contains(ProblemKind.KEYS_UNAVAILABLE, ProblemKind.RESTORE_UNFINISHED);
 
         loadRanges("b1", "c1");
+        assertThat(cluster.getStatus("a1").unavailableRanges()).isEqualTo(RangeSet.EMPTY);
 
         assertThat(readKey(key)).isEqualTo(value);
     }
@@ -297,7 +306,11 @@ class RestoreTest {
         cluster.getNode("b1")
                 .getNode()
                 .getBackupService()
-                .replaceKeys(List.of(laterRecord), delayingPermits, Callback.of(_ -> {}, _ -> {}));
+                .replaceKeys(
+                        List.of(laterRecord),
+                        KeyReplacer.Selection.ALL,
+                        delayingPermits,
+                        Callback.of(_ -> {}, _ -> {}));
         cluster.runUntil("the permit is in transit", () -> permits.size() == delayedPermitNumber);
 
         replaceKey(value);
@@ -366,6 +379,7 @@ class RestoreTest {
                         .getBackupService()
                         .replaceKeys(
                                 List.of(new KeyedValue(key, replacement)),
+                                KeyReplacer.Selection.ALL,
                                 permit -> permit.onComplete(null),
                                 callback));
     }

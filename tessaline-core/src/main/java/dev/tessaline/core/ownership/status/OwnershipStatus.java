@@ -23,6 +23,10 @@ public record OwnershipStatus(boolean ready, RangeSet votingRanges, int interval
                 reader.readList(MoveStatus::decode));
     }
 
+    public OwnershipStatus withVotingRanges(RangeSet ranges) {
+        return new OwnershipStatus(ready, ranges, intervalCount, moves);
+    }
+
     public OwnershipStatus withMostUrgentMoves(int maxCount) {
         return new OwnershipStatus(
                 ready,

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 
 /** The nodes that a job talks to, on their client ports. Failures are {@link ClientException}s. */
 public final class BackupCluster {
@@ -59,6 +60,17 @@ public final class BackupCluster {
         }
     }
 
+    /** Sends {@code request} to the members that are UP, and returns the replies of those that answer. */
+    List<ReplicaSummary> fetchAvailableSummaries(BackupRequest request) {
+        List<MemberList.Row> members = refreshMembers();
+        return members.stream()
+                .filter(MemberList.Row::up)
+                .gather(Gatherers.<MemberList.Row, Optional<ReplicaSummary>>mapConcurrent(
+                        members.size(), member -> tryFetchSummary(member, request)))
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
     /** Returns the members as the first one that answers knows them, or else as they were. */
     List<MemberList.Row> refreshMembers() {
         memberList = memberList.members().stream()
@@ -68,6 +80,14 @@ public final class BackupCluster {
                 .findFirst()
                 .orElse(memberList);
         return memberList.members();
+    }
+
+    private Optional<ReplicaSummary> tryFetchSummary(MemberList.Row member, BackupRequest request) {
+        try {
+            return Optional.of(fetchSummary(member, request));
+        } catch (IOException _) {
+            return Optional.empty();
+        }
     }
 
     private Optional<MemberList> tryFetchMembers(MemberList.Row member) {

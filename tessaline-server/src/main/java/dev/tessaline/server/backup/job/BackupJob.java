@@ -35,6 +35,8 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
     /** Creates a backup, which reuses the files of the latest one unless {@code full}. */
     public Manifest createBackup(BackupCluster cluster, boolean full) throws IOException, InterruptedException {
         var repository = new Repository(store);
+        var unfinishedBackups = new UnfinishedBackups(store, cluster, progress);
+        unfinishedBackups.discardInterruptedBackups();
         Optional<String> ageLimit = full ? Optional.empty() : store.findAgeLimit();
         ageLimit.ifPresent(rule -> progress.reportWarning(rule
                 + " in this location, so this backup is a full one; replace the rule by `tessaline backup prune`"));
@@ -46,13 +48,11 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
         var phase = new SingleCopyPhase(
                 cluster, new TaskTemplate(Task.Kind.CREATE, location, started), token -> token | tokenMask);
         try {
-            return writeAndCommit(cluster, phase, started);
-        } catch (JobException failure) {
-            try {
-                repository.abandonBackup(started.id());
-            } catch (IOException cleanupFailure) {
-                failure.addSuppressed(cleanupFailure);
-            }
+            Manifest backup = writeAndCommit(cluster, phase, started);
+            var _ = cluster.fetchAvailableSummaries(new BackupRequest(Instant.parse(backup.startTime())));
+            return backup;
+        } catch (JobException | IOException failure) {
+            unfinishedBackups.discardBackup(started.id());
             throw failure;
         }
     }
@@ -129,12 +129,13 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
     }
 
     /** Gives the keys of {@code backup} that match {@code pattern} the state that they have there. */
-    public KeyReplacer.Result restoreKeys(BackupCluster cluster, Manifest backup, String pattern)
+    public KeyReplacer.Result restoreKeys(
+            BackupCluster cluster, Manifest backup, String pattern, KeyReplacer.Selection selection)
             throws InterruptedException {
         verifyOnNodes(cluster, backup);
         var phase = new SingleCopyPhase(
-                cluster, new TaskTemplate(Task.Kind.REPLACE, location, backup, pattern), backup::getPartEnd);
-        new PhaseRunner(cluster, phase, progress).runUntilDone("restoring");
+                cluster, new TaskTemplate(Task.Kind.REPLACE, location, backup, pattern, selection), backup::getPartEnd);
+        new PhaseRunner(cluster, phase, progress).runUntilDone(selection.dryRun() ? "comparing" : "restoring");
         return phase.getResults().stream()
                 .map(TaskStatus.Result::replacements)
                 .reduce(KeyReplacer.Result.EMPTY, KeyReplacer.Result::add);

@@ -74,6 +74,7 @@ public final class Pruner {
             // Nothing is deleted if a backup that is meant to remain cannot be read.
             markUsedFiles(Stage.MANIFEST, id);
         }
+        store.checkDeletable(FileNames.DATA_DIRECTORY);
         Catalog kept = Catalog.read(store, keptIds);
         for (String id : Stage.STARTED.findIds(stageFiles)) {
             if (findIdsOfSameCluster(kept, Stage.STARTED, id).stream().anyMatch(keptId -> !precedes(keptId, id))) {
@@ -103,6 +104,16 @@ public final class Pruner {
             }
         }
         return deletedFileCount.get();
+    }
+
+    /** Cancels the backup {@code id} and deletes its files, unless it has begun to commit. */
+    public void discardStartedBackup(String id) throws IOException {
+        store.deleteFile(Stage.STARTED.getFileName(id));
+        markFilesOfAllStages();
+        String directory = FileNames.getDataDirectory(id);
+        if (!unfinishedDirectories.contains(directory)) {
+            deleteUnusedFiles(directory);
+        }
     }
 
     private List<String> findIdsOfSameCluster(Catalog catalog, Stage stage, String id) throws IOException {

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +93,17 @@ public final class Repository {
         }
     }
 
+    /** Returns the ids of the backups of {@code clusterId} that have started, and are running or were interrupted. */
+    public List<String> findStartedIds(String clusterId) throws IOException {
+        List<String> ids = new ArrayList<>();
+        for (String id : listBackups().incompleteIds) {
+            if (Catalog.readClusterId(store, Stage.STARTED, id).equals(Optional.of(clusterId))) {
+                ids.add(id);
+            }
+        }
+        return ids;
+    }
+
     /** Registers a new backup. The parts of the result are those that it may reuse files from: none if {@code full}. */
     public Manifest startBackup(String clusterId, Instant startTime, boolean full) throws IOException {
         while (true) {
@@ -147,7 +159,7 @@ public final class Repository {
     }
 
     /** Leaves the files of an unfinished backup to the next pruning. */
-    public void abandonBackup(String id) throws IOException {
+    private void abandonBackup(String id) throws IOException {
         store.deleteFile(Stage.STARTED.getFileName(id));
     }
 

@@ -6,12 +6,12 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.Map;
@@ -24,7 +24,11 @@ import org.jspecify.annotations.Nullable;
 /** A directory that all nodes have mounted at the same path. */
 public final class DirectoryStore implements ObjectStore {
     /** The files hold every value, so only the users of the nodes and the command, through their group, get access. */
-    private static final Set<PosixFilePermission> DIRECTORY_PERMISSIONS = PosixFilePermissions.fromString("rwxrwx---");
+    private static final int DIRECTORY_MODE = 0770;
+
+    private static final int FILE_MODE = 0640;
+    private static final String MODE_ATTRIBUTE = "unix:mode";
+    private static final String GROUP_ATTRIBUTE = "unix:gid";
 
     private final Path root;
     private final Set<Path> durableDirectories = ConcurrentHashMap.newKeySet();
@@ -43,12 +47,14 @@ public final class DirectoryStore implements ObjectStore {
             Files.deleteIfExists(temporaryFile);
             try (FileChannel channel =
                     FileChannel.open(temporaryFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+                shareWithGroup(temporaryFile, FILE_MODE);
                 Channels.newOutputStream(channel).write(contents, 0, length);
                 channel.force(true);
             }
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
             DurableFiles.syncParentDirectory(file);
         } catch (IOException failure) {
+            var _ = temporaryFile.toFile().delete();
             throw describeFailure("write", file, failure);
         }
     }
@@ -97,6 +103,21 @@ public final class DirectoryStore implements ObjectStore {
         }
     }
 
+    @Override
+    public void checkDeletable(String directory) throws IOException {
+        Path path = root.resolve(directory);
+        if (!Files.isWritable(path) && Files.exists(path)) {
+            throw new IOException(
+                    "this user may not delete files in %s, so nothing was deleted; run `chmod -R g+rwX %s` as their owner"
+                            .formatted(path, root));
+        }
+        for (String name : listDirectory(directory)) {
+            if (name.endsWith("/")) {
+                checkDeletable(name);
+            }
+        }
+    }
+
     /** Returns false if {@code path} is a directory with entries, or if another thread has deleted it or its parent. */
     private boolean tryDelete(Path path) throws IOException {
         try {
@@ -111,12 +132,35 @@ public final class DirectoryStore implements ObjectStore {
 
     /** Other nodes create the same directories concurrently, so even an existing one may not be durable yet. */
     private void createDirectories(Path directory) throws IOException {
-        if (!durableDirectories.contains(directory)) {
-            Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(DIRECTORY_PERMISSIONS));
-            for (Path path = directory; !path.equals(root); path = getParent(path)) {
-                DurableFiles.syncParentDirectory(path);
-            }
-            durableDirectories.add(directory);
+        if (durableDirectories.contains(directory)) {
+            return;
+        }
+        boolean isRoot = directory.equals(root);
+        if (isRoot) {
+            Files.createDirectories(getParent(root));
+        } else {
+            createDirectories(getParent(directory));
+        }
+        try {
+            Files.createDirectory(
+                    directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwxrwx---")));
+            shareWithGroup(directory, DIRECTORY_MODE);
+        } catch (FileAlreadyExistsException _) {
+            // Its creator sets the permissions.
+        }
+        if (!isRoot) {
+            DurableFiles.syncParentDirectory(directory);
+        }
+        durableDirectories.add(directory);
+    }
+
+    /** Gives {@code path} the group of the root, and the bits of {@code mode} that the umask has removed. */
+    private void shareWithGroup(Path path, int mode) {
+        try {
+            Files.setAttribute(path, MODE_ATTRIBUTE, (Integer) Files.getAttribute(path, MODE_ATTRIBUTE) | mode);
+            Files.setAttribute(path, GROUP_ATTRIBUTE, Files.getAttribute(root, GROUP_ATTRIBUTE));
+        } catch (IOException _) {
+            // This user is not in that group, or the mount options fix both.
         }
     }
 

@@ -32,6 +32,9 @@ public interface ObjectStore extends AutoCloseable {
         return Optional.empty();
     }
 
+    /** Throws if it is evident that this user cannot delete some file under {@code directory}. */
+    default void checkDeletable(String directory) throws IOException {}
+
     default boolean hasFile(String name) throws IOException {
         return readFile(name, 0, 1) != null;
     }

@@ -54,6 +54,9 @@ public final class BackupEndpoint implements Closeable {
                 String backupId = requireBackupId(request);
                 yield summarizeAfter(completion -> restore.finish(backupId, completion));
             }
+            case RECORD_BACKUP ->
+                summarizeAfter(completion ->
+                        node.getBackupService().getLastBackupTime().recordBackup(request.startSeconds(), completion));
             case RUN_TASK -> pollTask(requireField(request.task(), "task"), request.answeredChallenge());
         };
     }
@@ -109,6 +112,7 @@ public final class BackupEndpoint implements Closeable {
                 Runtime.getRuntime().availableProcessors(),
                 empty,
                 node.getBackupService().getVotingRanges().getRanges(),
+                tasks.findRunningBackupIds(),
                 restore.getBackupId(),
                 restore.getInitialPurgedRound(),
                 restore.getPurgedRound(),

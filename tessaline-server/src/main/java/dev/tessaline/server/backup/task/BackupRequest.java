@@ -1,5 +1,6 @@
 package dev.tessaline.server.backup.task;
 
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,33 +10,40 @@ import org.jspecify.annotations.Nullable;
  * @param initialPurgedRound for BEGIN_RESTORE
  * @param task for RUN_TASK
  * @param answeredChallenge for RUN_TASK, the {@link TaskStatus#permitChallenge} of the last reply, or 0; null from release 0.4.0
+ * @param startSeconds for RECORD_BACKUP, the Unix time at which a backup began that is now complete
  */
 public record BackupRequest(
         Kind kind,
         @Nullable String backupId,
         long initialPurgedRound,
         @Nullable Task task,
-        @Nullable Long answeredChallenge) {
+        @Nullable Long answeredChallenge,
+        long startSeconds) {
     public BackupRequest(Kind kind) {
-        this(kind, null, 0, null, null);
+        this(kind, null, 0, null, null, 0);
     }
 
     public BackupRequest(Kind kind, String backupId, long initialPurgedRound) {
-        this(kind, backupId, initialPurgedRound, null, null);
+        this(kind, backupId, initialPurgedRound, null, null, 0);
     }
 
     public BackupRequest(Task task, long answeredChallenge) {
-        this(Kind.RUN_TASK, null, 0, task, answeredChallenge);
+        this(Kind.RUN_TASK, null, 0, task, answeredChallenge, 0);
+    }
+
+    public BackupRequest(Instant backupStartTime) {
+        this(Kind.RECORD_BACKUP, null, 0, null, null, backupStartTime.getEpochSecond());
     }
 
     /** What to do, and what the reply is. */
     public enum Kind {
         /** Replies with a {@link MemberList}. */
         LIST_MEMBERS,
-        /** Replies with a {@link ReplicaSummary}, as the next two do. */
+        /** Replies with a {@link ReplicaSummary}, as the next three do. */
         INSPECT,
         BEGIN_RESTORE,
         FINISH_RESTORE,
+        RECORD_BACKUP,
         /** Starts the task unless it is running. Replies with a {@link TaskStatus} when it ends or needs a permit, or after a second. */
         RUN_TASK
     }

@@ -2,6 +2,7 @@ package dev.tessaline.server.backup.task;
 
 import dev.tessaline.core.ring.TokenRange;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fencingWrites whether every member orders the writes of clients after those of an ended job
  * @param taskSlotCount the tasks that it runs at a time
+ * @param runningBackupIds the backups whose command has polled it in the last seconds; null from release 0.4.0
  * @param restoringId the backup of its unfinished restore
  */
 public record ReplicaSummary(
@@ -18,6 +20,7 @@ public record ReplicaSummary(
         int coreCount,
         boolean empty,
         List<TokenRange> votingRanges,
+        @Nullable Set<String> runningBackupIds,
         @Nullable String restoringId,
         long initialPurgedRound,
         long purgedRound,

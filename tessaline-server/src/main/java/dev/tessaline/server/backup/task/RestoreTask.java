@@ -15,6 +15,7 @@ import dev.tessaline.server.resp.GlobPattern;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 
 /** Reads the records of a backup in one range, and loads or replaces them. Confined to the task's thread. */
@@ -38,8 +39,9 @@ record RestoreTask(Task task, TaskControl control, ObjectStore store) {
         List<KeyReplacer.Result> results = new ArrayList<>();
         forEachChunk(
                 key -> pattern.matches(key.getBytes()),
-                records -> results.add(control.awaitResult(
-                        callback -> control.getService().replaceKeys(records, control.getPermits(), callback))));
+                records -> results.add(control.awaitResult(callback -> control.getService()
+                        .replaceKeys(
+                                records, Objects.requireNonNull(task.selection()), control.getPermits(), callback))));
         return results.stream().reduce(KeyReplacer.Result.EMPTY, KeyReplacer.Result::add);
     }
 

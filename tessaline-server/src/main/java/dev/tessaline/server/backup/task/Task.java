@@ -1,5 +1,6 @@
 package dev.tessaline.server.backup.task;
 
+import dev.tessaline.core.backup.KeyReplacer;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.server.backup.format.FileNames;
 import dev.tessaline.server.backup.format.PartSummary;
@@ -7,6 +8,7 @@ import dev.tessaline.server.backup.store.StoreLocation;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The work of one node on one range.
@@ -14,6 +16,7 @@ import java.util.stream.Stream;
  * @param id identifies this attempt
  * @param parts those that overlap {@code tokens}; for CREATE, those of the previous backup
  * @param pattern the keys of REPLACE
+ * @param selection for REPLACE
  */
 public record Task(
         long id,
@@ -22,7 +25,8 @@ public record Task(
         String backupId,
         TokenRange tokens,
         List<PartSummary> parts,
-        String pattern) {
+        String pattern,
+        KeyReplacer.@Nullable Selection selection) {
     /** What a task does. */
     public enum Kind {
         /** Writes a part for a prefix of the range. */

@@ -16,12 +16,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +39,7 @@ final class TaskRunner implements AutoCloseable {
     private final ThreadPoolExecutor threads;
     private final Map<Long, Run> runs = new HashMap<>();
 
-    private record Run(TaskControl control, CompletableFuture<TaskStatus> outcome) {
+    private record Run(String backupId, TaskControl control, CompletableFuture<TaskStatus> outcome) {
         TaskStatus getStatus() {
             return outcome.getNow(new TaskStatus(
                     control.getProcessedBytes(), control.getPermits().getChallenge(), null, null));
@@ -68,12 +70,21 @@ final class TaskRunner implements AutoCloseable {
         Run run = runs.computeIfAbsent(task.id(), _ -> {
             var control = new TaskControl(
                     service, controlLoop, task.kind() == Task.Kind.LOAD ? Direction.RECEIVE : Direction.SEND);
-            return new Run(control, CompletableFuture.supplyAsync(() -> runTask(task, control), threads));
+
+            return new Run(
+                    task.backupId(), control, CompletableFuture.supplyAsync(() -> runTask(task, control), threads));
         });
         run.control.recordPoll();
         return CompletableFuture.anyOf(run.outcome, run.control.getPermits().grantPermit(answeredChallenge))
                 .completeOnTimeout(run.getStatus(), POLL_DURATION.toMillis(), TimeUnit.MILLISECONDS)
                 .thenApply(_ -> run.getStatus());
+    }
+
+    synchronized Set<String> findRunningBackupIds() {
+        return runs.values().stream()
+                .filter(run -> !run.control.isAbandoned())
+                .map(Run::backupId)
+                .collect(Collectors.toSet());
     }
 
     @Override
