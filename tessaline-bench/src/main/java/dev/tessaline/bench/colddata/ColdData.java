@@ -27,7 +27,7 @@ final class ColdData implements AutoCloseable {
     ColdData(Driver driver, long totalBytes, int firstKeyNumber, long seed) {
         this.totalBytes = totalBytes;
         int nextKeyNumber = firstKeyNumber;
-        for (SizeClass sizeClass : SIZE_CLASSES) {
+        for (SizeClass sizeClass : totalBytes == 0 ? List.<SizeClass>of() : SIZE_CLASSES) {
             int valueBytes = sizeClass.valueBytes();
             int keyCount = Math.toIntExact((long) Math.ceil(totalBytes * sizeClass.byteFraction() / valueBytes));
             var workload =

@@ -44,7 +44,8 @@ public final class ColdDataCommand implements Callable<Integer> {
     @Option(
             names = "--cold-ratio",
             paramLabel = "F",
-            description = "Cold data per node, as a multiple of --memory-limit.")
+            description =
+                    "Cold data per node, as a multiple of --memory-limit. With 0, only the hot keys are measured.")
     double coldRatio = 5;
 
     @Option(names = "--cold-traffic", paramLabel = "MIB", description = "Cold values read or written per second.")
@@ -97,7 +98,7 @@ public final class ColdDataCommand implements Callable<Integer> {
 
     private void checkOptions() {
         Arguments.checkRange("--memory-limit", memoryLimitMebibytes, 256L, 1L << 20);
-        Arguments.checkRange("--cold-ratio", coldRatio, 0.01, 100.0);
+        Arguments.checkRange("--cold-ratio", coldRatio, 0.0, 100.0);
         Arguments.checkRange("--cold-traffic", coldMebibytesPerSecond, 1L, 10_000L);
         rateOptions.checkOptions();
     }
@@ -105,6 +106,10 @@ public final class ColdDataCommand implements Callable<Integer> {
     private void compareRates(LoadGenerator generator, ColdData coldData) throws InterruptedException {
         generator.preloadKeys();
         Rates alone = measureRates(generator, rateOptions.getWarmUpDuration());
+        if (coldRatio == 0) {
+            generator.readBackKeys();
+            return;
+        }
         coldData.preloadKeys();
         generator.preloadKeys();
         coldData.startTraffic(coldMebibytesPerSecond << 20);

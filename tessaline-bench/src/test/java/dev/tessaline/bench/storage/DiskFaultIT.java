@@ -39,7 +39,7 @@ class DiskFaultIT {
     private static final Pacing PACING = new Pacing.OpenLoop(500);
 
     /** More than the log of a 64m node holds, so that some records are in table files. */
-    private static final int KEY_COUNT = 70_000;
+    private static final int KEY_COUNT = 230_000;
 
     @TempDir
     Path directory;

@@ -188,6 +188,10 @@ public final class RecordBuffer {
         return valueLength == TOMBSTONE;
     }
 
+    public boolean isPermanentTombstone() {
+        return isTombstone() && getVersion().hasReportHistory();
+    }
+
     /** Returns whether the record has a value, loaded or not. */
     public boolean hasValue() {
         return valueLength >= 0;

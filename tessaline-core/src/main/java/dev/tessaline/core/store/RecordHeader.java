@@ -37,6 +37,10 @@ public record RecordHeader(Key key, Version version, boolean tombstone, long exp
 
     /** Returns the Unix time from which the age of this record counts toward its purge, or {@link Long#MAX_VALUE} for never. */
     public long getPurgeDueMillis() {
+        return computePurgeDueMillis(version, tombstone, expiresAtMillis);
+    }
+
+    public static long computePurgeDueMillis(Version version, boolean tombstone, long expiresAtMillis) {
         if (!tombstone) {
             return expiresAtMillis == VersionedValue.NO_EXPIRY
                     ? Long.MAX_VALUE

@@ -5,6 +5,7 @@ import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.directory.DiskFullException;
 import dev.tessaline.server.storage.directory.DiskSpace;
+import dev.tessaline.server.storage.directory.IoFutures;
 import dev.tessaline.server.storage.format.LogEntry;
 import dev.tessaline.server.storage.log.FrameHeader;
 import dev.tessaline.server.storage.log.RingLog;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
@@ -24,6 +26,9 @@ final class LogWriter {
     /** The headers of one frame may take this fraction of the memory for headers. */
     private static final int FRAME_HEADER_DIVISOR = 16;
 
+    /** Preparing a smaller frame takes less time than waking two threads. */
+    private static final int MIN_OVERLAPPED_BYTES = 64 << 10;
+
     /** Records leave this fraction of the log to range erasures, which must succeed while a full disk stops the checkpoints. */
     private static final int ERASURE_HEADROOM_DIVISOR = 256;
 
@@ -33,6 +38,7 @@ final class LogWriter {
     private final RingLog log;
     private final DiskSpace space;
     private final Executor checkpointThread;
+    private final Executor syncThread;
     private final MemoryPopulator populator;
     private final LogSizer sizer;
     private final FrameBuilder frame;
@@ -50,7 +56,8 @@ final class LogWriter {
         void addEntries() throws IOException;
     }
 
-    LogWriter(RecordDatabase records, DataDirectory directory, Executor checkpointThread) {
+    LogWriter(RecordDatabase records, DataDirectory directory, Executor checkpointThread, Executor syncThread) {
+        this.syncThread = syncThread;
         this.records = records;
         this.checkpointThread = checkpointThread;
         space = directory.getSpace();
@@ -107,18 +114,20 @@ final class LogWriter {
         if (frame.hasKeys()) {
             space.checkNotFull();
         }
+        // The sizer's view of the oldest entries is outdated if a checkpoint ends after this.
+        boolean checkpointIdle = checkpoint.isDone();
         sizer.adjustSize();
         waitForSpace();
         reserveHalfUsed = sizer.getReserveUsage() > 0.5;
         records.cold().getPacer().setUnlimited(reserveHalfUsed);
-        if (sizer.isCheckpointDue() && !space.isFull()) {
+        if (checkpointIdle && sizer.isCheckpointDue() && !space.isFull()) {
             startCheckpoint();
         }
         populator.populateAhead();
         frameRequired = true;
-        FrameHeader header = log.append(frame.getPayloadBytes());
+        FrameHeader header = writeAndPrepareFrame();
         frameRequired = false;
-        records.hot().publishFrame(header, frame.getPayloadOffset());
+        records.hot().publishFrame(header);
         records.hot().sweepIndex();
         frame.clear();
     }
@@ -146,6 +155,20 @@ final class LogWriter {
     /** Returns whether appends have used half of the reserve during the running checkpoint. For any thread. */
     boolean isCheckpointBehind() {
         return reserveHalfUsed && !checkpoint.isDone();
+    }
+
+    /** The sync thread writes a large frame while this thread copies it to memory. */
+    private FrameHeader writeAndPrepareFrame() throws IOException {
+        long position = log.getTail();
+        int payloadBytes = frame.getPayloadBytes();
+        var write = new FutureTask<>(() -> log.append(payloadBytes));
+        if (payloadBytes >= MIN_OVERLAPPED_BYTES) {
+            syncThread.execute(write);
+        }
+        records.hot().prepareFrame(position, frame.getPayloadOffset(), payloadBytes);
+        // This has no effect if the sync thread has started the write.
+        write.run();
+        return IoFutures.getResult(write);
     }
 
     private void waitForSpace() throws IOException {
@@ -185,5 +208,6 @@ final class LogWriter {
 
     private void advanceHead() throws IOException {
         new Checkpoint(records).advanceTo(sizer.chooseCheckpointTarget());
+        records.cold().getTuner().refreshState();
     }
 }

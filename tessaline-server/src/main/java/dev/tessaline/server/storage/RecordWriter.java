@@ -19,6 +19,7 @@ final class RecordWriter implements AutoCloseable {
     private final ThreadPoolExecutor compactionThread = StorageThreads.createPool("storage-compact", 1);
     private final ThreadPoolExecutor readThreads = StorageThreads.createPool("storage-version", READ_THREAD_COUNT);
 
+    private final ThreadPoolExecutor syncThread = StorageThreads.createHelperPool("storage-sync", 1);
     private final LogWriter logWriter;
     private final StateLoader stateLoader;
     private final ChangeBuffer changes;
@@ -27,7 +28,7 @@ final class RecordWriter implements AutoCloseable {
 
         // A compaction that is dropped only delays the return of space.
         compactionThread.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
-        logWriter = new LogWriter(records, health.getDirectory(), checkpointThread);
+        logWriter = new LogWriter(records, health.getDirectory(), checkpointThread, syncThread);
         stateLoader = new StateLoader(records, readThreads);
         changes = new ChangeBuffer(records, logWriter, stateLoader);
         var _ = checkpointThread.scheduleWithFixedDelay(
@@ -74,5 +75,6 @@ final class RecordWriter implements AutoCloseable {
         checkpointThread.close();
         compactionThread.close();
         readThreads.close();
+        syncThread.close();
     }
 }

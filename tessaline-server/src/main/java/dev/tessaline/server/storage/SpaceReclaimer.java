@@ -5,6 +5,7 @@ import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +23,7 @@ final class SpaceReclaimer implements Runnable {
     private final StorageHealth health;
     private final Executor compactionThread;
     private final AtomicReference<RangeSet> rangesToRetry = new AtomicReference<>(RangeSet.EMPTY);
+    private final AtomicBoolean compactingStreamedFiles = new AtomicBoolean();
     private RangeSet uncompactedRanges = RangeSet.EMPTY;
     private long lastPosition;
     private long reclaimedRecordCount;
@@ -37,7 +39,10 @@ final class SpaceReclaimer implements Runnable {
     public void run() {
         try {
             reclaimErasedRanges();
-            records.cold().adjustBlobCollection();
+            records.cold().getTuner().refreshState();
+            if (!compactingStreamedFiles.getAndSet(true)) {
+                compactionThread.execute(this::compactStreamedFiles);
+            }
             if (records.getPosition() == lastPosition) {
                 truncateIdleLog();
             }
@@ -97,6 +102,19 @@ final class SpaceReclaimer implements Runnable {
                 }
             });
         }
+    }
+
+    /** Takes one file per task, so that erased ranges do not wait for all of them. */
+    private void compactStreamedFiles() {
+        try {
+            if (!health.getSpace().isFull() && records.cold().compactStreamedFile()) {
+                compactionThread.execute(this::compactStreamedFiles);
+                return;
+            }
+        } catch (IOException e) {
+            reportFailure(e);
+        }
+        compactingStreamedFiles.set(false);
     }
 
     private void reportFailure(IOException cause) {

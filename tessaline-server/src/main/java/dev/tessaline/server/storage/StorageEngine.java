@@ -14,6 +14,7 @@ import dev.tessaline.server.storage.directory.DirectoryMarker;
 import dev.tessaline.server.storage.directory.DiskProof;
 import dev.tessaline.server.storage.directory.ResourceScope;
 import dev.tessaline.server.storage.memory.StorageSettings;
+import dev.tessaline.server.storage.records.PurgeScanner;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.Closeable;
 import java.io.IOException;
@@ -65,6 +66,7 @@ public final class StorageEngine implements Closeable {
                 health,
                 committer,
                 new TableLoaders(databases.records(), loadDirectory, health, committer.getCheckpointThread()),
+                new PurgeScanner(databases.records()),
                 new PointReader(databases.records(), health),
                 new BackgroundReader("storage-scan", SCAN_THREAD_COUNT, health),
                 StorageThreads.createHelperPool("storage-scan-value", SCAN_VALUE_THREAD_COUNT));

@@ -22,6 +22,7 @@ import dev.tessaline.core.store.StorageException;
 import dev.tessaline.server.storage.cold.ScanKind;
 import dev.tessaline.server.storage.hot.ChangeReader;
 import dev.tessaline.server.storage.hot.Prefetcher;
+import dev.tessaline.server.storage.records.PurgeScanner;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -41,6 +42,7 @@ final class StorageSession implements RecordStore, MetadataStore {
             StorageHealth health,
             Committer committer,
             TableLoaders loaders,
+            PurgeScanner purgeScanner,
             PointReader pointReader,
             BackgroundReader scanReader,
             ThreadPoolExecutor scanValueThreads) {}
@@ -134,7 +136,7 @@ final class StorageSession implements RecordStore, MetadataStore {
         backend.scanReader()
                 .submit(
                         loop,
-                        () -> records.scan(ScanKind.selectPurgeCandidates(dueByMillis), range, afterKey, maxCount),
+                        () -> backend.purgeScanner().scanCandidates(range, afterKey, dueByMillis, maxCount),
                         callback);
     }
 

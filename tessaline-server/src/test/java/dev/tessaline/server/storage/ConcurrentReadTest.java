@@ -75,7 +75,7 @@ class ConcurrentReadTest {
         try (DataDirectory files = DataDirectory.open(directory)) {
             RocksDatabase.loadNativeLibrary(files.getRoot());
             try (RecordDatabase records = RecordDatabase.open(files, TestStore.SMALL)) {
-                var writer = new LogWriter(records, files, Runnable::run);
+                var writer = new LogWriter(records, files, Runnable::run, Runnable::run);
                 TestStore.appendRecord(writer, key, TestStore.createValue(0, 50_000));
                 RecordBuffer record = RecordBuffer.of(key, null);
                 long address = records.hot().readHeader(record, record);

@@ -11,8 +11,10 @@ import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Gatherers;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,20 +59,36 @@ class SpaceReclaimerTest {
             values.stream().gather(Gatherers.windowFixed(20)).forEach(store::writeAll);
             TestStore.mutate(done -> store.session.deleteRanges(RangeSet.of(erased), done));
         }
-        try (DataDirectory files = DataDirectory.open(directory);
-                RecordDatabase records = RecordDatabase.open(files, TestStore.SMALL)) {
-            SpaceReclaimer reclaimer = createReclaimer(files, records);
-            for (int attempt = 0; TestFiles.getSizeBytes(files.getTablesDirectory()) > DATA_BYTES / 2; attempt++) {
-                assertThat(attempt).isLessThan(600);
-                reclaimer.run();
-                Thread.sleep(50);
-            }
-        }
+        runReclaimerUntilTablesFit(DATA_BYTES / 2);
         try (var store = new TestStore(directory)) {
             assertThat(store.scanAll())
                     .containsExactlyInAnyOrderElementsOf(values.stream()
                             .filter(record -> !erased.contains(record.key().getToken()))
                             .toList());
+        }
+    }
+
+    @Test
+    @Tag("slow")
+    void returnsTheSpaceOfStreamedLargeValuesThatAreOverwritten() throws Exception {
+        int valueBytes = 50_000;
+        List<KeyedValue> streamed = TestStore.createRecords(0, 400, valueBytes).stream()
+                .sorted(Comparator.comparing(KeyedValue::key))
+                .toList();
+        List<KeyedValue> written = streamed.stream()
+                .map(record -> new KeyedValue(
+                        record.key(),
+                        TestStore.createValue(1000 + record.value().version().timestampMicros(), valueBytes)))
+                .toList();
+        try (var store = new TestStore(directory)) {
+            store.loadRecords(TokenRange.ALL, streamed);
+            written.stream().gather(Gatherers.windowFixed(10)).forEach(store::writeAll);
+        }
+
+        runReclaimerUntilTablesFit(3L * valueBytes * written.size() / 2);
+
+        try (var store = new TestStore(directory)) {
+            assertThat(store.scanAll()).isEqualTo(written);
         }
     }
 
@@ -82,7 +100,7 @@ class SpaceReclaimerTest {
         }
         try (DataDirectory files = DataDirectory.open(directory);
                 RecordDatabase records = RecordDatabase.open(files, TestStore.SMALL)) {
-            var writer = new LogWriter(records, files, Runnable::run);
+            var writer = new LogWriter(records, files, Runnable::run, Runnable::run);
             writer.truncate();
             TestStore.appendRecord(
                     writer, values.getLast().key(), values.getLast().value());
@@ -95,9 +113,21 @@ class SpaceReclaimerTest {
     private static SpaceReclaimer createReclaimer(DataDirectory files, RecordDatabase records) {
         return new SpaceReclaimer(
                 records,
-                new LogWriter(records, files, Runnable::run),
+                new LogWriter(records, files, Runnable::run, Runnable::run),
                 new StorageHealth(files, _ -> {}),
                 Runnable::run);
+    }
+
+    private void runReclaimerUntilTablesFit(long limitBytes) throws IOException, InterruptedException {
+        try (DataDirectory files = DataDirectory.open(directory);
+                RecordDatabase records = RecordDatabase.open(files, TestStore.SMALL)) {
+            SpaceReclaimer reclaimer = createReclaimer(files, records);
+            for (int attempt = 0; TestFiles.getSizeBytes(files.getTablesDirectory()) > limitBytes; attempt++) {
+                assertThat(attempt).isLessThan(600);
+                reclaimer.run();
+                Thread.sleep(50);
+            }
+        }
     }
 
     private void reclaimSpaceAndAwaitSize(long limitBytes) throws IOException, InterruptedException {

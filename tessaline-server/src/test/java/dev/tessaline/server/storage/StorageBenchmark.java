@@ -44,7 +44,8 @@ final class StorageBenchmark {
     private static final int CHUNK_BYTES = 1 << 20;
     private static final int RANGE_BYTES = 64 << 20;
     private static final int BATCH_SIZE = Math.clamp(CHUNK_BYTES / BenchmarkRecords.VALUE_BYTES, 1, 64);
-    private static final int MAX_BATCHES_IN_FLIGHT = 32;
+    private static final int MAX_BATCHES_IN_FLIGHT =
+            Math.clamp(8L * CHUNK_BYTES / BATCH_SIZE / BenchmarkRecords.VALUE_BYTES, 1, 32);
     private static final int MAX_READS_IN_FLIGHT = 1024;
     private static final long SCATTERING_PRIME = 2_654_435_761L;
 
@@ -84,7 +85,7 @@ final class StorageBenchmark {
         long startNanos = System.nanoTime();
         long startCpuNanos = getCpuNanos();
         long startAllocatedBytes = threads.getTotalThreadAllocatedBytes();
-        long startWrittenBytes = readProcessCounter("io", "write_bytes");
+        long startWrittenBytes = readProcessCounter("io", "wchar");
         diskReadCount = 0;
         double count = runPhase(phase.split(":", -1));
         readPermits.acquire(MAX_READS_IN_FLIGHT);
@@ -98,7 +99,7 @@ final class StorageBenchmark {
                 (getCpuNanos() - startCpuNanos) / 1e3 / count,
                 (threads.getTotalThreadAllocatedBytes() - startAllocatedBytes) / count,
                 diskReadCount / count,
-                (readProcessCounter("io", "write_bytes") - startWrittenBytes) / 1_000_000,
+                (readProcessCounter("io", "wchar") - startWrittenBytes) / 1_000_000,
                 TestFiles.getSizeBytes(directory) / 1_000_000,
                 Files.size(directory.resolve("records/ring.log")) / 1_000_000,
                 readProcessCounter("status", "VmHWM") * 1024 / 1_000_000);

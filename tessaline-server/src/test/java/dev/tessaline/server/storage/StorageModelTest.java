@@ -143,7 +143,8 @@ class StorageModelTest {
         VersionedValue value = TestStore.createValue(random.nextLong(1L << 40, 1L << 50), random.nextInt(16, 20_000));
         try (DataDirectory files = DataDirectory.open(directory);
                 RecordDatabase records = RecordDatabase.open(files, settings)) {
-            TestStore.appendRecord(new LogWriter(records, files, Runnable::run), model.chooseKey(random), value);
+            TestStore.appendRecord(
+                    new LogWriter(records, files, Runnable::run, Runnable::run), model.chooseKey(random), value);
         }
         byte[] after = Files.readAllBytes(logFile);
         byte[] old = Arrays.copyOf(before, after.length);

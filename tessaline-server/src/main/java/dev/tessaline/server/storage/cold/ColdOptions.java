@@ -9,6 +9,7 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
@@ -18,13 +19,14 @@ import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
 
-/** The RocksDB options of the cold store, and the native objects that they share. See journal/storage-engine.md. */
+/** The RocksDB options of the cold store, and the native objects that they share. See journal/large-tables.md. */
 final class ColdOptions implements Closeable {
     static final double MAX_BLOB_GARBAGE_FRACTION = 0.2;
 
-    private static final int FILTER_BITS_PER_KEY = 14;
+    private static final int FILTER_BITS_PER_KEY = 12;
     private static final int BACKGROUND_JOB_COUNT = 3;
     private static final int BLOCK_BYTES = 8192;
+    private static final int FASTEST_COMPRESSION_LEVEL = 1;
     private static final double MEMTABLE_FILTER_FRACTION = 0.01;
     private static final double INDEX_CACHE_FRACTION = 0.8;
     private static final int AUTOMATIC_SHARD_BITS = -1;
@@ -34,6 +36,8 @@ final class ColdOptions implements Closeable {
 
     private static final int SMALL_FAMILY_COMPACTION_FILE_COUNT = 4;
     private static final int BASE_LEVEL_MEMTABLE_COUNT = 3 * LEVEL_0_COMPACTION_FILE_COUNT;
+    private static final int LEVEL_SIZE_MULTIPLIER = 10;
+    private static final int UPPER_LEVELS_WRITE_AMPLIFICATION = 4;
     private static final int LEVEL_0_SLOWDOWN_FILE_COUNT = 128;
     private static final int LEVEL_0_STOP_FILE_COUNT = 192;
 
@@ -51,6 +55,7 @@ final class ColdOptions implements Closeable {
     private final StorageSettings settings;
     private final TableWritePacer pacer = new TableWritePacer();
     private final LRUCache blockCache;
+    private final CompressionOptions compressionOptions = new CompressionOptions().setLevel(FASTEST_COMPRESSION_LEVEL);
     private final BloomFilter filter = new BloomFilter(FILTER_BITS_PER_KEY);
 
     ColdOptions(StorageSettings settings) {
@@ -65,6 +70,13 @@ final class ColdOptions implements Closeable {
     /** Returns the usual size limit of level 0 and the level below it. */
     long getUpperLevelsBytes() {
         return (LEVEL_0_COMPACTION_FILE_COUNT + BASE_LEVEL_MEMTABLE_COUNT) * settings.getMemtableBytes();
+    }
+
+    /** Returns how often a flushed row is written if its family has {@code familyBytes}. */
+    double estimateWriteAmplification(long familyBytes) {
+        double baseLevelBytes = (double) BASE_LEVEL_MEMTABLE_COUNT * settings.getMemtableBytes();
+        double lowerLevelCount = Math.log(Math.max(1, familyBytes / baseLevelBytes)) / Math.log(LEVEL_SIZE_MULTIPLIER);
+        return UPPER_LEVELS_WRITE_AMPLIFICATION + lowerLevelCount * LEVEL_SIZE_MULTIPLIER / 2;
     }
 
     /**
@@ -94,18 +106,25 @@ final class ColdOptions implements Closeable {
                 .toList();
     }
 
-    /** Filters stay outside the block cache, at 1.75 bytes per key: a lookup probes one for each level-0 file. */
+    /** Filters and indexes are in the block cache, which bounds them. Those of level 0 are pinned: a lookup probes them all. */
     ColumnFamilyOptions createFamilyOptions(ColdFamily family) {
         return new ColumnFamilyOptions()
                 .setWriteBufferSize(settings.getMemtableBytes())
                 .setMemtableWholeKeyFiltering(true)
                 .setMemtablePrefixBloomSizeRatio(MEMTABLE_FILTER_FRACTION)
-                .setCompressionType(CompressionType.NO_COMPRESSION)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
+                .setBlobCompressionType(CompressionType.ZSTD_COMPRESSION)
+                .setCompressionOptions(compressionOptions)
+                .setTargetFileSizeBase(2 * settings.getMemtableBytes())
+                .setBlobFileSize(settings.getMemtableBytes())
+                .setMaxBytesForLevelMultiplier(LEVEL_SIZE_MULTIPLIER)
                 .setLevel0FileNumCompactionTrigger(
                         family == ColdFamily.RECORDS
                                 ? LEVEL_0_COMPACTION_FILE_COUNT
                                 : SMALL_FAMILY_COMPACTION_FILE_COUNT)
-                .setMaxBytesForLevelBase(BASE_LEVEL_MEMTABLE_COUNT * settings.getMemtableBytes())
+                .setMaxBytesForLevelBase(
+                        (family == ColdFamily.RECORDS ? BASE_LEVEL_MEMTABLE_COUNT : 1) * settings.getMemtableBytes())
                 .setLevel0SlowdownWritesTrigger(LEVEL_0_SLOWDOWN_FILE_COUNT)
                 .setLevel0StopWritesTrigger(LEVEL_0_STOP_FILE_COUNT)
                 .setEnableBlobFiles(family == ColdFamily.LARGE_VALUES)
@@ -114,13 +133,23 @@ final class ColdOptions implements Closeable {
                         .setBlockCache(blockCache)
                         .setBlockSize(BLOCK_BYTES)
                         .setFilterPolicy(filter)
+                        .setPartitionFilters(true)
+                        .setCacheIndexAndFilterBlocks(true)
+                        .setCacheIndexAndFilterBlocksWithHighPriority(true)
+                        .setPinTopLevelIndexAndFilter(true)
+                        .setPinL0FilterAndIndexBlocksInCache(true)
                         .setIndexType(IndexType.kTwoLevelIndexSearch));
     }
 
-    /** Returns the options of a table file that is written outside RocksDB. */
-    Options createFileOptions(ColdFamily family) {
+    /** Returns the options of a table file that is written outside RocksDB. Compression slows a move, so a small store omits it. */
+    Options createFileOptions(ColdFamily family, boolean compressed) {
         try (DBOptions databaseOptions = createDatabaseOptions();
                 ColumnFamilyOptions familyOptions = createFamilyOptions(family)) {
+            if (!compressed) {
+                familyOptions
+                        .setCompressionType(CompressionType.NO_COMPRESSION)
+                        .setBottommostCompressionType(CompressionType.NO_COMPRESSION);
+            }
             return new Options(databaseOptions, familyOptions);
         }
     }
@@ -129,6 +158,7 @@ final class ColdOptions implements Closeable {
     public void close() {
         pacer.close();
         filter.close();
+        compressionOptions.close();
         blockCache.close();
     }
 }

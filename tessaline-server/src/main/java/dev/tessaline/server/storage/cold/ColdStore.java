@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
-import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
@@ -40,6 +39,7 @@ public final class ColdStore implements Closeable {
     private final ColdOptions coldOptions;
     private final RecordCache cache;
     private final ColdReader reader;
+    private final TableTuner tuner;
     private final RocksDatabase database;
     private final VersionSummary versions = new VersionSummary();
 
@@ -50,9 +50,6 @@ public final class ColdStore implements Closeable {
 
     /** The range erasures before this log position are durable here, and must not be applied again. */
     private long erasurePosition;
-
-    /** The instance on which blob collection is switched on, if any. A reopened instance starts with it off. */
-    private @Nullable RocksDB collectingInstance;
 
     public ColdStore(Path directory, StorageSettings settings) throws IOException {
         try (var resources = new ResourceScope()) {
@@ -66,6 +63,7 @@ public final class ColdStore implements Closeable {
                     coldOptions.describeFamilies(),
                     ColdOptions::renewFileManager);
             reader = new ColdReader(database, cache);
+            tuner = new TableTuner(database, coldOptions);
             resources.release();
         }
     }
@@ -115,7 +113,7 @@ public final class ColdStore implements Closeable {
 
     /** Returns empty files for {@link #ingestFiles}, whose names start with {@code pathPrefix}. */
     public TableFiles createTableFiles(Path pathPrefix, boolean directIo) {
-        return new TableFiles(pathPrefix, coldOptions::createFileOptions, directIo);
+        return new TableFiles(pathPrefix, family -> coldOptions.createFileOptions(family, tuner.isLarge()), directIo);
     }
 
     public long getErasurePosition() {
@@ -227,6 +225,7 @@ public final class ColdStore implements Closeable {
         write(List.of(), checkpoint);
         flush();
         durableLoadCount = loadCount;
+        tuner.refreshState();
     }
 
     /** Makes all writes durable. If it or any of them fails, the writes since the last flush may be lost. */
@@ -264,23 +263,13 @@ public final class ColdStore implements Closeable {
         return Math.min(getFileBytes(), coldOptions.getUpperLevelsBytes());
     }
 
-    /**
-     * Lets compactions rewrite the oldest blob files, but only while there is garbage to gain. RocksDB would otherwise
-     * rewrite a quarter of all large values at each compaction, which makes a bulk load quadratic.
-     */
-    public void adjustBlobCollection() throws IOException {
-        boolean needed = getProperty("rocksdb.live-blob-file-garbage-size")
-                > ColdOptions.MAX_BLOB_GARBAGE_FRACTION * getProperty("rocksdb.live-blob-file-size");
-        database.run((rocks, families) -> {
-            if (needed != rocks.equals(collectingInstance)) {
-                rocks.setOptions(
-                        ColdFamily.LARGE_VALUES.getHandle(families),
-                        MutableColumnFamilyOptions.builder()
-                                .setEnableBlobGarbageCollection(needed)
-                                .build());
-                collectingInstance = needed ? rocks : null;
-            }
-        });
+    public TableTuner getTuner() {
+        return tuner;
+    }
+
+    /** See {@link StreamedValueCompactor#compactNextFile}. For any thread. */
+    public boolean compactStreamedFile() throws IOException {
+        return StreamedValueCompactor.compactNextFile(database);
     }
 
     /** Returns the sum of an integer property of RocksDB over all families, or 0 while the database is being reopened. */
@@ -314,7 +303,13 @@ public final class ColdStore implements Closeable {
             maxFileCount =
                     Math.max(maxFileCount, Integer.parseInt(rocks.getProperty(family, "rocksdb.num-files-at-level0")));
         }
-        getPacer().adjustRate(unflushedBytes, maxFileCount / ColdOptions.LEVEL_0_COMPACTION_FILE_COUNT);
+        double amplification =
+                coldOptions.estimateWriteAmplification(rocks.getLongProperty("rocksdb.live-sst-files-size"));
+        getPacer()
+                .adjustRate(
+                        amplification * unflushedBytes,
+                        maxFileCount / ColdOptions.LEVEL_0_COMPACTION_FILE_COUNT,
+                        tuner.getDebt());
         unflushedBytes = 0;
     }
 }

@@ -12,6 +12,8 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Accesses the entry at an offset of some memory, without allocation. Integers are little-endian.
@@ -158,8 +160,13 @@ public final class LogEntry {
                 hasFlag(memory, offset, TOMBSTONE) ? RecordBuffer.TOMBSTONE : getValueLength(memory, offset));
     }
 
-    public static TokenRange decodeRange(MemorySegment memory, long offset) {
-        return new TokenRange(getToken(memory, offset), memory.get(LONG, offset + TIMESTAMP_OFFSET));
+    /** Decodes the range erasures that fill {@code sizeBytes} from {@code startOffset}. */
+    public static List<TokenRange> decodeRanges(MemorySegment memory, long startOffset, int sizeBytes) {
+        List<TokenRange> ranges = new ArrayList<>();
+        for (long offset = startOffset; offset < startOffset + sizeBytes; offset += MIN_BYTES) {
+            ranges.add(new TokenRange(getToken(memory, offset), memory.get(LONG, offset + TIMESTAMP_OFFSET)));
+        }
+        return ranges;
     }
 
     private static long compareWord(MemorySegment memory, long keyOffset, byte[] key, int index) {

@@ -51,12 +51,14 @@ public final class RowCodec {
         } else {
             consumer.acceptRow(ColdFamily.RECORDS, encodeValue(value));
         }
-        if (isPurgeCandidate(value.isTombstone(), value.expiresAtMillis())) {
+        // Earlier releases also wrote this row for permanent tombstones, so those still count as having side rows.
+        boolean permanent = value.isTombstone() && value.version().hasReportHistory();
+        if (isPurgeCandidate(value.isTombstone(), value.expiresAtMillis()) && !permanent) {
             consumer.acceptRow(ColdFamily.PURGE_CANDIDATES, encodeHeader(value));
         }
     }
 
-    static boolean isLarge(int valueLength) {
+    public static boolean isLarge(int valueLength) {
         return valueLength >= MIN_LARGE_VALUE_BYTES;
     }
 
@@ -65,11 +67,11 @@ public final class RowCodec {
     }
 
     public static boolean isPurgeCandidate(RecordBuffer record) {
-        return isPurgeCandidate(record.isTombstone(), record.getExpiresAtMillis());
+        return isPurgeCandidate(record.isTombstone(), record.getExpiresAtMillis()) && !record.isPermanentTombstone();
     }
 
     public static boolean needsSideRows(RecordBuffer record) {
-        return isLarge(record.getValueLength()) || isPurgeCandidate(record);
+        return isLarge(record.getValueLength()) || isPurgeCandidate(record.isTombstone(), record.getExpiresAtMillis());
     }
 
     public static boolean needsSideRows(VersionedValue value) {

@@ -4,41 +4,69 @@ import dev.tessaline.core.store.ChangeListener;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.server.storage.format.LogEntry;
-import dev.tessaline.server.storage.format.RowCodec;
 import dev.tessaline.server.storage.log.FrameHeader;
+import dev.tessaline.server.storage.memory.NativeMemory;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.zip.CRC32C;
 
-/** Copies the entries of a durable frame to memory, and indexes them. One thread at a time uses it. */
+/**
+ * Copies the entries of a frame to memory, which may overlap with its write, and indexes them once it is durable. One thread at a
+ * time uses it.
+ */
 final class EntryIndexer {
+    /** What {@link #indexEntries} needs of a copied entry. */
+    private static final class CopiedEntry {
+        long token;
+        long address;
+        long replacedAddress;
+        long logPosition;
+        long fingerprint;
+        long purgeDueMillis;
+        boolean isRecord;
+        boolean hasValue;
+        boolean endsDeletion;
+    }
+
     private final Prefetcher prefetcher;
     private final HotIndex index;
     private final HeaderLog headers;
     private final ValueRing values;
+    private final PurgeSchedule purgeSchedule;
     private final MemorySegment frameBuffer;
     private final ByteBuffer frameView;
     private final long cachedLogBytes;
     private final RecordBuffer record = new RecordBuffer();
     private final CRC32C checksum = new CRC32C();
+    private final List<CopiedEntry> entries = new ArrayList<>();
+    private int entryCount;
     private volatile ChangeListener changeListener = ChangeListener.NONE;
 
     /** @param cachedLogBytes the length of log whose values all fit in memory */
-    EntryIndexer(HotIndex index, HeaderLog headers, ValueRing values, MemorySegment frameBuffer, long cachedLogBytes) {
+    EntryIndexer(
+            HotIndex index,
+            HeaderLog headers,
+            ValueRing values,
+            PurgeSchedule purgeSchedule,
+            MemorySegment frameBuffer,
+            long cachedLogBytes) {
         this.index = index;
         this.headers = headers;
         this.values = values;
+        this.purgeSchedule = purgeSchedule;
         prefetcher = new Prefetcher(index, headers);
         this.frameBuffer = frameBuffer;
         this.cachedLogBytes = cachedLogBytes;
-        frameView = frameBuffer.asByteBuffer();
+        frameView = NativeMemory.createUnscopedView(frameBuffer);
     }
 
     void setChangeListener(ChangeListener listener) {
         changeListener = listener;
     }
 
-    /** Prefetches what {@link #indexFrame} looks up, and returns the size of the headers that it would add. */
+    /** Prefetches what {@link #copyEntries} looks up, and returns the size of the headers that it would add. */
     long prefetchFrame(FrameHeader frame, long payloadOffset) {
         long[] tokens = new long[frame.payloadBytes() / LogEntry.computeSizeBytes(0, 0)];
         int count = 0;
@@ -53,43 +81,72 @@ final class EntryIndexer {
         return headerBytes;
     }
 
-    /** Indexes a frame without range erasures. Returns how many of its entries end a deletion. */
-    int indexFrame(FrameHeader frame, long payloadOffset) {
-        int deletionCount = 0;
-        for (int distance = 0; distance < frame.payloadBytes(); ) {
-            long offset = payloadOffset + distance;
-            LogEntry.readKey(frameBuffer, offset, record);
-            LogEntry.readHeader(frameBuffer, offset, record);
-            indexEntry(offset, frame.getPayloadStart() + distance);
-            if (!record.isAbsent()) {
-                changeListener.onWrite(
-                        record.getToken(), computeFingerprint(), frame.getPayloadStart() + distance, frame.position());
+    /** Copies the entries of a frame without range erasures. No reader can reach them yet. */
+    void copyEntries(long payloadPosition, long payloadOffset, int payloadBytes) {
+        entryCount = 0;
+        for (int distance = 0; distance < payloadBytes; entryCount++) {
+            if (entryCount == entries.size()) {
+                entries.add(new CopiedEntry());
             }
-            // No erasure follows a tombstone with a report history.
-            if (record.isAbsent()
-                    || (record.isTombstone() && record.getVersion().hasReportHistory())) {
-                deletionCount++;
-            }
+            LogEntry.readKey(frameBuffer, payloadOffset + distance, record);
+            LogEntry.readHeader(frameBuffer, payloadOffset + distance, record);
+            copyEntry(payloadOffset + distance, payloadPosition + distance, entries.get(entryCount));
             distance += LogEntry.computeSizeBytes(record.getKeyLength(), record.getValueLength());
+        }
+    }
+
+    /** Makes the copied entries visible, and returns how many of them end a deletion. */
+    int indexEntries(long framePosition) {
+        long head = headers.getHead();
+        ChangeListener listener = changeListener;
+        int deletionCount = 0;
+        for (int entryIndex = 0; entryIndex < entryCount; entryIndex++) {
+            CopiedEntry entry = entries.get(entryIndex);
+            indexEntry(entry, head);
+            if (entry.isRecord) {
+                listener.onWrite(entry.token, entry.fingerprint, entry.logPosition, framePosition);
+            }
+            deletionCount += entry.endsDeletion ? 1 : 0;
         }
         return deletionCount;
     }
 
-    private void indexEntry(long offset, long logPosition) {
-        long head = headers.getHead();
-        long token = record.getToken();
-        long replaced = index.findKey(record, head, headers);
+    private void copyEntry(long offset, long logPosition, CopiedEntry entry) {
+        long replacedAddress = index.findKey(record, headers.getHead(), headers);
         long valueOffset = offset + LogEntry.KEY_OFFSET + record.getKeyLength();
         int valueLength = Math.max(0, record.getValueLength());
-        boolean cached = replaced == HotIndex.NOT_FOUND
-                || logPosition - headers.getLogPosition(replaced) <= cachedLogBytes
-                || values.wasReadRecently(token);
+        boolean cached = replacedAddress == HotIndex.NOT_FOUND
+                || logPosition - headers.getLogPosition(replacedAddress) <= cachedLogBytes
+                || values.wasReadRecently(record.getToken());
         long valuePosition = cached ? values.append(frameBuffer, valueOffset, valueLength) : ValueRing.NOT_CACHED;
-        long address = headers.append(
+        entry.address = headers.append(
                 frameBuffer, offset, logPosition, valuePosition, computeChecksum((int) valueOffset, valueLength));
-        index.put(token, address, replaced, head, record.hasValue(), RowCodec.isPurgeCandidate(record));
-        if (replaced != HotIndex.NOT_FOUND) {
-            headers.markReplaced(replaced);
+        entry.token = record.getToken();
+        entry.replacedAddress = replacedAddress;
+        entry.logPosition = logPosition;
+        entry.fingerprint = computeFingerprint();
+        entry.purgeDueMillis = RecordHeader.computePurgeDueMillis(
+                record.getVersion(), record.isTombstone(), record.getExpiresAtMillis());
+        entry.isRecord = !record.isAbsent();
+        entry.hasValue = record.hasValue();
+        entry.endsDeletion = record.isAbsent() || record.isPermanentTombstone();
+    }
+
+    private void indexEntry(CopiedEntry entry, long head) {
+        boolean purgeCandidate = entry.purgeDueMillis != Long.MAX_VALUE;
+        long reference = HotIndex.createReference(entry.address, entry.hasValue, purgeCandidate);
+        long replacedAddress = entry.replacedAddress;
+        if (replacedAddress < head || !index.tryReplace(entry.token, replacedAddress, reference)) {
+            // The key is new, has left the log meanwhile, or has an earlier entry in this frame.
+            headers.readEntry(entry.address, record);
+            replacedAddress = index.findKey(record, head, headers);
+            index.put(entry.token, reference, replacedAddress, head);
+        }
+        if (replacedAddress != HotIndex.NOT_FOUND) {
+            headers.markReplaced(replacedAddress);
+        }
+        if (purgeCandidate) {
+            purgeSchedule.addRecord(entry.token, entry.purgeDueMillis);
         }
     }
 

@@ -102,6 +102,11 @@ public final class HeaderLog {
         return address;
     }
 
+    /** Drops the headers of a frame whose write has failed, if any. */
+    void beginFrame() {
+        tail = visibleTail;
+    }
+
     /** Ends the headers of {@code frame}. */
     void finishFrame(FrameHeader frame) {
         if (tail == visibleTail) {

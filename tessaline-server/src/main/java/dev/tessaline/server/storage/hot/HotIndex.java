@@ -94,8 +94,24 @@ final class HotIndex {
         return table[cell] + table[Math.min(cell + 3 * CELL_LENGTH, table.length) - 1];
     }
 
-    /** Indexes {@code address}, instead of {@code replacedAddress} unless that is {@link #NOT_FOUND}. */
-    void put(long token, long address, long replacedAddress, long head, boolean hasValue, boolean purgeCandidate) {
+    static long createReference(long address, boolean hasValue, boolean purgeCandidate) {
+        return address | OCCUPIED_FLAG | (hasValue ? VALUE_FLAG : 0) | (purgeCandidate ? PURGE_CANDIDATE_FLAG : 0);
+    }
+
+    /** Indexes {@code reference} instead of {@code replacedAddress}, or returns false if no cell has that. */
+    boolean tryReplace(long token, long replacedAddress, long reference) {
+        long[] table = root.findTable(token);
+        for (int cell = getHomeCell(table, token); table[cell + 1] != 0; cell = getNextCell(table, cell)) {
+            if ((table[cell + 1] & ADDRESS_MASK) == replacedAddress) {
+                LONGS.setRelease(table, cell + 1, reference);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Indexes {@code reference}, instead of {@code replacedAddress} unless that is {@link #NOT_FOUND}. */
+    void put(long token, long reference, long replacedAddress, long head) {
         TableDirectory directory = ensureSpace(token, head);
         int index = directory.getIndex(token);
         long[] table = directory.getTable(index);
@@ -103,9 +119,8 @@ final class HotIndex {
         if (table[cell + 1] == 0) {
             directory.addOccupiedCount(index, 1);
         }
-        long flags = OCCUPIED_FLAG | (hasValue ? VALUE_FLAG : 0) | (purgeCandidate ? PURGE_CANDIDATE_FLAG : 0);
         table[cell] = token;
-        LONGS.setRelease(table, cell + 1, address | flags);
+        LONGS.setRelease(table, cell + 1, reference);
     }
 
     /** Removes the keys in {@code range}, and returns how many there were. */

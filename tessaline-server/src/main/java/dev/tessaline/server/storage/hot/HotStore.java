@@ -51,9 +51,12 @@ public final class HotStore implements Closeable {
     /** Guards changes of {@link #values} and {@link #headers}. Nobody holds it during I/O. */
     private final ReentrantLock memoryLock = new ReentrantLock();
 
+    private final PurgeSchedule purgeSchedule = new PurgeSchedule(memoryLock);
+
     private volatile long durablePosition;
     private volatile long visiblePosition;
     private volatile long checkpointEnd;
+    private List<TokenRange> preparedRanges = List.of();
 
     /** Takes ownership of {@code log} and {@code pool}. The caller then publishes the frames of the log. */
     public HotStore(RingLog log, PagePool pool, long cachedLogBytes) {
@@ -61,7 +64,7 @@ public final class HotStore implements Closeable {
         this.pool = pool;
         values = new ValueRing(pool);
         headers = new HeaderLog(pool, values::evictOldestPage);
-        indexer = new EntryIndexer(index, headers, values, log.getFrameBuffer(), cachedLogBytes);
+        indexer = new EntryIndexer(index, headers, values, purgeSchedule, log.getFrameBuffer(), cachedLogBytes);
         durablePosition = log.getHead();
         visiblePosition = log.getHead();
     }
@@ -76,6 +79,10 @@ public final class HotStore implements Closeable {
 
     public HeaderLog getHeaders() {
         return headers;
+    }
+
+    public PurgeSchedule getPurgeSchedule() {
+        return purgeSchedule;
     }
 
     public ErasedRanges getErasedRanges() {
@@ -125,18 +132,33 @@ public final class HotStore implements Closeable {
     }
 
     /**
-     * Makes the last frame of the log visible, whose payload is at {@code payloadOffset} of the frame buffer. A frame holds
+     * Copies the frame at {@code position} to memory, whose payload is at {@code payloadOffset} of the frame buffer. A frame holds
      * either range erasures or other entries. For the appending thread.
      */
-    public void publishFrame(FrameHeader frame, long payloadOffset) {
-        durablePosition = log.getTail();
+    public void prepareFrame(long position, long payloadOffset, int payloadBytes) {
+        boolean hasRanges = payloadBytes > 0 && LogEntry.isRangeErasure(log.getFrameBuffer(), payloadOffset);
+        preparedRanges =
+                hasRanges ? LogEntry.decodeRanges(log.getFrameBuffer(), payloadOffset, payloadBytes) : List.of();
         memoryLock.lock();
         try {
-            if (frame.payloadBytes() > 0 && LogEntry.isRangeErasure(log.getFrameBuffer(), payloadOffset)) {
-                eraseRanges(frame, payloadOffset);
-            } else {
-                erasedRecordCount.add(indexer.indexFrame(frame, payloadOffset));
-            }
+            headers.beginFrame();
+            indexer.copyEntries(position + FrameHeader.BYTES, payloadOffset, hasRanges ? 0 : payloadBytes);
+        } finally {
+            memoryLock.unlock();
+        }
+    }
+
+    /** Makes the prepared frame visible, which is now the last durable one. For the appending thread. */
+    public void publishFrame(FrameHeader frame) {
+        durablePosition = log.getTail();
+        if (!preparedRanges.isEmpty()) {
+            // The cold records are hidden first. Otherwise removing a key from the index would expose an older version.
+            erasedRanges.add(frame.position(), preparedRanges);
+            preparedRanges.forEach(range -> erasedRecordCount.add(index.removeRange(range, headers.getHead())));
+        }
+        memoryLock.lock();
+        try {
+            erasedRecordCount.add(indexer.indexEntries(frame.position()));
             headers.finishFrame(frame);
         } finally {
             memoryLock.unlock();
@@ -151,7 +173,8 @@ public final class HotStore implements Closeable {
                 > MAX_REPLAYED_HEADER_FRACTION * pool.getMemory().byteSize()) {
             return false;
         }
-        publishFrame(frame, payloadOffset);
+        prepareFrame(frame.position(), payloadOffset, frame.payloadBytes());
+        publishFrame(frame);
         return true;
     }
 
@@ -282,18 +305,5 @@ public final class HotStore implements Closeable {
         headers.readEntry(address, record);
         rows.add(new Row(address, record));
         return headers.isRetained(address);
-    }
-
-    private void eraseRanges(FrameHeader frame, long payloadOffset) {
-        MemorySegment buffer = log.getFrameBuffer();
-        List<TokenRange> ranges = new ArrayList<>();
-        for (long offset = payloadOffset;
-                offset < payloadOffset + frame.payloadBytes();
-                offset += LogEntry.getSizeBytes(buffer, offset)) {
-            ranges.add(LogEntry.decodeRange(buffer, offset));
-        }
-        // The cold records are hidden first. Otherwise removing a key from the index would expose an older version.
-        erasedRanges.add(frame.position(), ranges);
-        ranges.forEach(range -> erasedRecordCount.add(index.removeRange(range, headers.getHead())));
     }
 }

@@ -1,12 +1,12 @@
 package dev.tessaline.server.storage.log;
 
+import dev.tessaline.server.storage.directory.IoFutures;
 import dev.tessaline.server.storage.memory.NativeMemory;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -85,7 +85,7 @@ final class FileScanner implements AutoCloseable {
 
     private MemorySegment loadChunk(long number) throws IOException {
         while (!chunks.isEmpty() && chunks.getFirst().number() != number) {
-            var _ = awaitContents(chunks.removeFirst());
+            var _ = IoFutures.getResult(chunks.removeFirst().contents());
         }
         for (long next = number + chunks.size();
                 next == number || (next < number + CHUNK_COUNT && next * CHUNK_BYTES < file.getSizeBytes());
@@ -97,17 +97,6 @@ final class FileScanner implements AutoCloseable {
                 return contents;
             })));
         }
-        return awaitContents(chunks.getFirst());
-    }
-
-    private static MemorySegment awaitContents(Chunk chunk) throws IOException {
-        try {
-            return chunk.contents().get();
-        } catch (ExecutionException e) {
-            throw e.getCause() instanceof IOException failure ? failure : new IOException(e);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new IOException("interrupted while reading the log", e);
-        }
+        return IoFutures.getResult(chunks.getFirst().contents());
     }
 }

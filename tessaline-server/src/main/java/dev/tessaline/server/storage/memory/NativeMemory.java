@@ -7,6 +7,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
 
 /** Allocates large zeroed buffers whose pages become resident only when used; an {@link Arena} would touch them all. */
 @SuppressWarnings("restricted") // The C library has no other binding.
@@ -48,6 +49,13 @@ public final class NativeMemory {
                 memory.asSlice(offset),
                 Math.min(HUGE_PAGE_BYTES, memory.byteSize() - offset),
                 MADV_POPULATE_WRITE);
+    }
+
+    /** Returns a view that the caller must not use after {@code memory} is freed. A checked view costs two atomic operations per checksum. */
+    public static ByteBuffer createUnscopedView(MemorySegment memory) {
+        return MemorySegment.ofAddress(memory.address())
+                .reinterpret(memory.byteSize())
+                .asByteBuffer();
     }
 
     private static MethodHandle link(String name, FunctionDescriptor descriptor) {

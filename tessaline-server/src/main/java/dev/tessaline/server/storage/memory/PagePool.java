@@ -39,6 +39,13 @@ public final class PagePool implements Closeable {
         return (long) touchedCount * pageBytes;
     }
 
+    /** Makes the first {@code sizeBytes} resident. For any thread. */
+    public void populatePages(long sizeBytes) {
+        for (long offset = 0; offset < Math.min(sizeBytes, memory.byteSize()); offset += NativeMemory.HUGE_PAGE_BYTES) {
+            NativeMemory.populatePage(memory, offset);
+        }
+    }
+
     @Override
     public void close() {
         arena.close();

@@ -52,7 +52,7 @@ public record StorageSettings(long memoryBytes) {
     }
 
     public long getVersionCacheBytes() {
-        return getCacheBytes() / 8 * 5;
+        return getCacheBytes() / 4;
     }
 
     public long getValueCacheBytes() {
@@ -60,7 +60,7 @@ public record StorageSettings(long memoryBytes) {
     }
 
     public long getBlockCacheBytes() {
-        return getCacheBytes() / 8;
+        return getCacheBytes() / 2;
     }
 
     /** Returns the heap size of queued writes above which further writes are refused. */

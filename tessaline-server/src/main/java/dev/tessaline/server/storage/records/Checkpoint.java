@@ -87,6 +87,7 @@ public final class Checkpoint {
             batchBytes += computeSizeBytes(change);
             if (batchBytes >= BATCH_BYTES) {
                 cold.write(batch, hot.getLog().getHead());
+                cold.getPacer().delayCheckpoint(batchBytes);
                 batch.clear();
                 batchBytes = 0;
             }

@@ -18,6 +18,8 @@ import dev.tessaline.server.storage.memory.PagePool;
 import dev.tessaline.server.storage.memory.StorageSettings;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -145,8 +147,16 @@ public record RecordDatabase(HotStore hot, ColdStore cold, StorageSettings setti
         try (var resources = new ResourceScope()) {
             RingLog log = resources.add(new RingLog(directory.getLogFile(), head, settings.getLogBytes()));
             var hot = new HotStore(log, resources.add(new PagePool(poolBytes)), settings.getLogBytes());
-            if (!log.replayFrames(hot::tryReplayFrame)) {
-                return null;
+            // In a virtual machine, the page faults take as long as the rest of the replay.
+            long residentBytes = Math.min(poolBytes, Files.size(directory.getLogFile()));
+            CompletableFuture<?> population =
+                    CompletableFuture.runAsync(() -> hot.getPool().populatePages(residentBytes));
+            try {
+                if (!log.replayFrames(hot::tryReplayFrame)) {
+                    return null;
+                }
+            } finally {
+                population.join();
             }
             resources.release();
             return hot;

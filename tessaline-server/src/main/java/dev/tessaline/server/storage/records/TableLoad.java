@@ -91,7 +91,11 @@ public final class TableLoad implements Closeable {
             // yet.
             if (!cancelled.getAsBoolean()) {
                 checkLogRetained();
-                records.cold().ingestFiles(files, records.hot().getLog().getHead());
+                try {
+                    records.cold().ingestFiles(files, records.hot().getLog().getHead());
+                } finally {
+                    records.hot().getPurgeSchedule().addLoadedRange(fileRange);
+                }
             }
         }
     }

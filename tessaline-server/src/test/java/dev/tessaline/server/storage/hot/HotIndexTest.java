@@ -88,7 +88,7 @@ class HotIndexTest {
     }
 
     private void putToken(long token, long position, long head) {
-        index.put(token, position, index.findToken(token, head), head, true, false);
+        index.put(token, HotIndex.createReference(position, true, false), index.findToken(token, head), head);
     }
 
     private long[] collectTokens(long head) {
