@@ -92,6 +92,8 @@ add_node_jvm_options() {
     # ZGC's pauses are under a millisecond, where G1's take up to hundreds on a young heap.
     # Periodic collections keep reusing the same pages, since the first use of a page is slow.
     jvm_options+=(-XX:+UseZGC -XX:-ZUncommit -XX:ZCollectionIntervalMinor=5 -Xms192m -XX:+AlwaysPreTouch)
+    # Netty's default allocator keeps freeing and zeroing chunks, which took 2% of the CPU time.
+    jvm_options+=(-Dio.netty.allocator.type=pooled)
     # Huge pages for storage's malloc avoid most TLB misses.
     export GLIBC_TUNABLES=${GLIBC_TUNABLES:-glibc.malloc.hugetlb=1}
   fi

@@ -324,7 +324,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void updateAutoRead() {
-        boolean autoRead = !reader.hasInput() || (isAuthenticated() && reader.canReadAhead());
+        // A closing connection discards its input, since unread bytes would turn the close into a reset.
+        boolean autoRead = closing || !reader.hasInput() || (isAuthenticated() && reader.canReadAhead());
         if (autoRead != channel.config().isAutoRead()) {
             channel.config().setAutoRead(autoRead);
         }

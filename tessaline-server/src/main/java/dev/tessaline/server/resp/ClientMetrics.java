@@ -27,7 +27,7 @@ final class ClientMetrics {
     private final Metrics.Counter refusedConnections;
     private final Metrics.Counter stalledConnections;
 
-    ClientMetrics(Metrics metrics, AtomicInteger connectionCount) {
+    ClientMetrics(Metrics metrics, AtomicInteger connectionCount, List<DataLoop> loops) {
         this.metrics = metrics;
         for (String code : ERROR_CODES) {
             errors.put(code, metrics.registerCounter("client_errors", "Error replies by their code.", "code", code));
@@ -36,6 +36,12 @@ final class ClientMetrics {
         refusedConnections = metrics.registerCounter("client_disconnects", help, "reason", "connection_limit");
         stalledConnections = metrics.registerCounter("client_disconnects", help, "reason", "stalled");
         metrics.registerGauge("client_connections", "Open client connections.", connectionCount::get);
+        metrics.registerGauge(
+                "client_window_bytes",
+                "How much client work the node admits at once.",
+                () -> loops.stream()
+                        .mapToDouble(loop -> (double) loop.window().getSizeBytes())
+                        .sum());
     }
 
     Metrics.Timer registerCommandTimer(Command command) {

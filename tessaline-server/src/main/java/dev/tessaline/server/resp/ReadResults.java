@@ -41,7 +41,7 @@ final class ReadResults {
         RecordBuffer record = operation.getRecord();
         if (retainedCount > 0) {
             operations[operation.keyIndex] = operation;
-            return (long) Math.max(record.getValueLength(), RecordBuffer.MAX_REUSED_VALUE_BYTES) + OVERHEAD_BYTES;
+            return (long) record.getValueBytes().length + OVERHEAD_BYTES;
         }
         valueCount += record.hasValue() ? 1 : 0;
         long sizeBytes = 0;

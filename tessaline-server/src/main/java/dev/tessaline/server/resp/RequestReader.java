@@ -22,7 +22,7 @@ final class RequestReader implements PendingCommand {
 
     RequestReader(ClientConnection connection, BufferBudget budget, BufferBudget.Account account) {
         this.connection = connection;
-        this.inputs = new InputQueue(budget);
+        this.inputs = new InputQueue(budget, connection.getLoop(), connection::scheduleProgress);
         this.parser = new RequestParser(account);
     }
 

@@ -59,7 +59,7 @@ final class ServerState {
                 .toList();
         this.requestTimeout = settings.requestTimeout();
         this.refusalReportEndNanos = clock.getTimeNanos();
-        this.metrics = new ClientMetrics(metrics, connectionCount);
+        this.metrics = new ClientMetrics(metrics, connectionCount, dataLoops);
     }
 
     /** The parts of a node that exist only once it belongs to a cluster. {@code services} is indexed by data loop. */

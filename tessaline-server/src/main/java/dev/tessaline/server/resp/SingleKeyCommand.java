@@ -257,7 +257,7 @@ final class SingleKeyCommand extends KeyRequest implements UnansweredCommand, Pe
             knownValueBytes = resultBytes;
             return;
         }
-        setReadBytes(Math.max(resultBytes, RecordBuffer.MAX_REUSED_VALUE_BYTES));
+        setReadBytes(Math.max(resultBytes, getRecord().getValueBytes().length));
         complete = true;
     }
 

@@ -1,27 +1,41 @@
 package dev.tessaline.server.resp.limits;
 
+import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.server.resp.protocol.BufferBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
 /**
  * The bytes that a client has sent and that are not parsed yet, with their arrival times. Confined to the connection's loop.
  *
- * <p>A connection reads ahead of its parser, because the arrival time of bytes in the socket buffer is unknown.
+ * <p>Input that the parser is not ready for stays in the socket buffer, which costs no copy. Only while the parser stands still does the
+ * connection read ahead, because commands that wait behind a timeout need their arrival times.
  */
 public final class InputQueue {
     private static final int MAX_READ_AHEAD_BYTES = 1 << 20;
+    private static final int MIN_PIPELINE_BYTES = 2 << 10;
+    private static final Duration STANDSTILL_CHECK_INTERVAL = Duration.ofMillis(150);
     private static final int INPUT_OVERHEAD_BYTES = 128;
 
     private final BufferBudget budget;
     private final BufferBudget.Account account;
     private final Queue<Input> inputs = new ArrayDeque<>(2);
 
+    private final EventLoop loop;
+    private final Runnable onStandstill;
+    private boolean checkScheduled;
+    private boolean parsedSinceCheck;
+    private boolean standingStill;
+
     private record Input(ByteBuf bytes, long arrivalNanos, int reservedBytes) {}
 
-    public InputQueue(BufferBudget budget) {
+    /** {@code onStandstill} runs when {@link #canReadAhead} may have become true. */
+    public InputQueue(BufferBudget budget, EventLoop loop, Runnable onStandstill) {
+        this.loop = loop;
+        this.onStandstill = onStandstill;
         this.budget = budget;
         this.account = budget.openAccount();
     }
@@ -44,7 +58,15 @@ public final class InputQueue {
     }
 
     public boolean canReadAhead() {
-        return account.getUsedBytes() < MAX_READ_AHEAD_BYTES && !budget.isOverQuarterFull();
+        if (standingStill) {
+            return account.getUsedBytes() < MAX_READ_AHEAD_BYTES && !budget.isOverQuarterFull();
+        }
+        // The client of a single short command sends nothing more, so it is not worth suspending the socket.
+        if (inputs.size() == 1 && getFirstBytes().writerIndex() < MIN_PIPELINE_BYTES) {
+            return true;
+        }
+        scheduleStandstillCheck();
+        return false;
     }
 
     public ByteBuf getFirstBytes() {
@@ -55,7 +77,10 @@ public final class InputQueue {
         return inputs.element().arrivalNanos;
     }
 
+    /** Call it after each step of the parser. */
     public void removeFirstIfConsumed() {
+        parsedSinceCheck = true;
+        standingStill = false;
         if (!getFirstBytes().isReadable()) {
             removeFirst();
         }
@@ -64,6 +89,18 @@ public final class InputQueue {
     public void clear() {
         while (!inputs.isEmpty()) {
             removeFirst();
+        }
+    }
+
+    private void scheduleStandstillCheck() {
+        if (!checkScheduled) {
+            checkScheduled = true;
+            parsedSinceCheck = false;
+            loop.schedule(STANDSTILL_CHECK_INTERVAL, () -> {
+                checkScheduled = false;
+                standingStill = !parsedSinceCheck;
+                onStandstill.run();
+            });
         }
     }
 

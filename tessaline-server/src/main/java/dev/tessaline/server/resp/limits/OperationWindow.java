@@ -29,6 +29,11 @@ public final class OperationWindow {
         this.controller = new WindowController(maxWindowBytes, requestTimeout, nowNanos);
     }
 
+    /** Any thread may call this method. */
+    public long getSizeBytes() {
+        return controller.getWindowBytes();
+    }
+
     /** Returns how many waiters have been admitted. */
     public long getQueueAdvanceCount() {
         return queueAdvanceCount;

@@ -29,7 +29,9 @@ final class WindowController {
     private final long maxQueueingNanos;
     private final Latencies reads = new Latencies();
     private final Latencies writes = new Latencies();
-    private long windowBytes;
+    /** Metrics read it on another thread. */
+    private volatile long windowBytes;
+
     private long peakUsedBytes;
     private long intervalStartNanos;
     private long intervalNanos = MIN_INTERVAL_NANOS;
