@@ -61,6 +61,7 @@ final class TopologyScenarios {
                 Partition partition = network.createPartition(rack, others, loss);
                 if (loss == Loss.DATAGRAMS) {
                     audit.expectServed("only datagrams are lost", rack, () -> sleepSeconds(15));
+                    expectBlockedUdpReported(audit, rack.getFirst());
                 } else {
                     audit.expectRefused("cut off", rack);
                 }
@@ -118,5 +119,16 @@ final class TopologyScenarios {
             }
         }
         return digests.size() == 1;
+    }
+
+    private static void expectBlockedUdpReported(AuditedCluster audit, NodeProcess node)
+            throws IOException, InterruptedException {
+        for (String path : List.of("/ready", "/status")) {
+            String body = NodeHttp.fetchBody(node.getAddress(), path).orElse("");
+            if (!body.contains("UDP") || body.contains("KEYS_UNAVAILABLE")) {
+                audit.recording.addViolation(
+                        "%s of %s does not report a serving node without UDP".formatted(path, node));
+            }
+        }
     }
 }

@@ -38,7 +38,12 @@ public final class ClusterSecret {
     }
 
     boolean isAuthentic(ByteBuffer content, byte[] tag) {
-        return getMacs().stream().anyMatch(mac -> MessageDigest.isEqual(computeTag(mac, content, tag.length), tag));
+        for (Mac mac : getMacs()) {
+            if (MessageDigest.isEqual(computeTag(mac, content, tag.length), tag)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private List<Mac> getMacs() {

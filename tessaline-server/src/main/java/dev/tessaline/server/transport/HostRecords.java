@@ -3,6 +3,7 @@ package dev.tessaline.server.transport;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -26,9 +27,9 @@ final class HostRecords {
 
     private final String host;
     private final NameService nameService;
-    private final Consumer<List<InetAddress>> changeListener;
+    private final List<Consumer<List<InetAddress>>> listeners = new ArrayList<>();
     private final CompletableFuture<Boolean> firstLookup = new CompletableFuture<>();
-    private Set<InetAddress> records = Set.of();
+    private volatile List<InetAddress> records = List.of();
     private boolean lookupRunning;
     private boolean failing;
     private long refreshNanos = MIN_REFRESH_NANOS;
@@ -40,10 +41,20 @@ final class HostRecords {
         InetAddress[] lookUpHost(String host) throws UnknownHostException;
     }
 
-    HostRecords(String host, NameService nameService, Consumer<List<InetAddress>> changeListener) {
+    HostRecords(String host, NameService nameService) {
         this.host = host;
         this.nameService = nameService;
-        this.changeListener = changeListener;
+    }
+
+    /** Passes the present records to {@code listener}, and then each change. */
+    synchronized void addListener(Consumer<List<InetAddress>> listener) {
+        listeners.add(listener);
+        listener.accept(records);
+    }
+
+    /** Starts the first lookup if necessary. The result completes once that has succeeded or failed. */
+    CompletableFuture<?> getFirstLookup() {
+        return firstLookup.isDone() ? firstLookup : refreshIfDue();
     }
 
     /** Starts a lookup if one is due. The result completes once the first lookup has succeeded or failed. */
@@ -60,15 +71,13 @@ final class HostRecords {
         refreshNanos = MIN_REFRESH_NANOS;
     }
 
-    /** Only one lookup runs at a time, and no other code uses {@link #records} or {@link #failing}. */
+    /** Only one lookup runs at a time, and no other code changes {@link #records} or {@link #failing}. */
     private void runLookup() {
         try {
             List<InetAddress> newRecords = List.of(nameService.lookUpHost(host));
             failing = false;
-            if (!records.equals(Set.copyOf(newRecords))) {
-                records = Set.copyOf(newRecords);
-                resetRefreshInterval();
-                changeListener.accept(newRecords);
+            if (!Set.copyOf(records).equals(Set.copyOf(newRecords))) {
+                setRecords(newRecords);
             }
         } catch (UnknownHostException failure) {
             if (!failing) {
@@ -81,6 +90,12 @@ final class HostRecords {
         }
         finishLookup(!records.isEmpty());
         firstLookup.complete(true);
+    }
+
+    private synchronized void setRecords(List<InetAddress> newRecords) {
+        records = newRecords;
+        resetRefreshInterval();
+        listeners.forEach(listener -> listener.accept(newRecords));
     }
 
     private synchronized void finishLookup(boolean hasRecords) {

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 final class HostResolver {
     private final HostRecords.NameService nameService;
     private final Consumer<NodeAddress> moveListener;
+    private final Map<String, HostRecords> recordsByHost = new ConcurrentHashMap<>();
     private final Map<NodeAddress, NamedPeer> namedPeers = new ConcurrentHashMap<>();
 
     /** Tells {@code moveListener}, on any thread, of each peer whose connections lead to an outdated address. */
@@ -39,7 +40,7 @@ final class HostResolver {
         if (peer == null) {
             addPort.accept(List.of(NetUtil.createInetAddressFromIpAddressString(destination.host())));
         } else {
-            var _ = peer.getHostRecords().refreshIfDue().thenRunAsync(() -> addPort.accept(peer.getCandidates()), loop);
+            var _ = peer.refreshUnlessConfirmed().thenRunAsync(() -> addPort.accept(peer.getCandidates()), loop);
         }
     }
 
@@ -68,20 +69,22 @@ final class HostResolver {
     /**
      * Learns where {@code member} is from the {@code source} of an authenticated datagram of its present process. Only a
      * process's first datagram counts, so a replay cannot divert traffic. An address that is not among the records of the
-     * member's name counts only once {@code connector} has connected to it and run the callback.
+     * member's name counts only once {@code connector} has connected to it and run the callback. It may be called on any thread.
      */
     void recordSource(Member member, InetAddress source, BiConsumer<InetSocketAddress, Runnable> connector) {
         NamedPeer peer = findNamedPeer(member.address()).orElse(null);
-        if (peer == null || !peer.updateProcess(member.processId())) {
+        if (peer == null || !peer.recordDatagram(member.processId(), source)) {
             return;
         }
         Runnable adoptSource = () -> peer.setSource(member.processId(), source);
-        if (peer.getRecords().contains(source)) {
-            adoptSource.run();
-        } else {
-            peer.getHostRecords().resetRefreshInterval();
-            connector.accept(new InetSocketAddress(source, member.address().getPeerPort()), adoptSource);
-        }
+        var _ = peer.getHostRecords().getFirstLookup().thenRun(() -> {
+            if (peer.getRecords().contains(source)) {
+                adoptSource.run();
+            } else {
+                peer.getHostRecords().resetRefreshInterval();
+                connector.accept(new InetSocketAddress(source, member.address().getPeerPort()), adoptSource);
+            }
+        });
     }
 
     /** Records that a connection to {@code destination} at {@code address} ended before its handshake did. */
@@ -96,9 +99,16 @@ final class HostResolver {
 
     /** Returns empty if the host of {@code address} is an IP address. */
     private Optional<NamedPeer> findNamedPeer(NodeAddress address) {
-        return NetUtil.createInetAddressFromIpAddressString(address.host()) != null
-                ? Optional.empty()
-                : Optional.of(namedPeers.computeIfAbsent(
-                        address, _ -> new NamedPeer(address.host(), nameService, () -> moveListener.accept(address))));
+        NamedPeer known = namedPeers.get(address);
+        return known != null || NetUtil.createInetAddressFromIpAddressString(address.host()) != null
+                ? Optional.ofNullable(known)
+                : Optional.of(namedPeers.computeIfAbsent(address, this::createNamedPeer));
+    }
+
+    private NamedPeer createNamedPeer(NodeAddress address) {
+        HostRecords records = recordsByHost.computeIfAbsent(address.host(), host -> new HostRecords(host, nameService));
+        NamedPeer peer = new NamedPeer(records, () -> moveListener.accept(address));
+        records.addListener(peer::setRecords);
+        return peer;
     }
 }

@@ -3,6 +3,8 @@ package dev.tessaline.server.transport;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,14 +20,22 @@ final class NamedPeer {
     private @Nullable InetAddress source;
     private @Nullable Long processId;
 
+    /** Whether a datagram has come from one of the records since the last message to the peer. */
+    private final AtomicBoolean recordsConfirmed = new AtomicBoolean();
+
     /** Runs {@code moveListener} when the address that connections have used turns out to be outdated. */
-    NamedPeer(String host, HostRecords.NameService nameService, Runnable moveListener) {
-        this.hostRecords = new HostRecords(host, nameService, this::setRecords);
+    NamedPeer(HostRecords hostRecords, Runnable moveListener) {
+        this.hostRecords = hostRecords;
         this.moveListener = moveListener;
     }
 
     HostRecords getHostRecords() {
         return hostRecords;
+    }
+
+    /** The result completes once the first lookup has ended. */
+    CompletableFuture<?> refreshUnlessConfirmed() {
+        return recordsConfirmed.getAndSet(false) ? hostRecords.getFirstLookup() : hostRecords.refreshIfDue();
     }
 
     /** Returns the candidates, the most probable first. Once DNS and the peer agree on one, it returns only that one. */
@@ -39,8 +49,9 @@ final class NamedPeer {
         return records;
     }
 
-    /** Records the peer's present process, and returns whether it is a new one. */
-    synchronized boolean updateProcess(long newProcessId) {
+    /** Records a datagram of the peer's present process, and returns whether it is a new one. */
+    synchronized boolean recordDatagram(long newProcessId, InetAddress sender) {
+        recordsConfirmed.set(records.contains(sender));
         boolean changed = !Objects.equals(processId, newProcessId);
         processId = newProcessId;
         return changed;
@@ -71,7 +82,7 @@ final class NamedPeer {
         }
     }
 
-    private synchronized void setRecords(List<InetAddress> newRecords) {
+    synchronized void setRecords(List<InetAddress> newRecords) {
         records = newRecords;
         updateCandidates(candidates);
     }

@@ -2,8 +2,10 @@ package dev.tessaline.server.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessaline.core.ring.NodeAddress;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -18,13 +20,15 @@ class NamedPeerTest {
 
     private final AtomicInteger moveCount = new AtomicInteger();
     private final Semaphore failedLookups = new Semaphore(0);
-    private final NamedPeer peer = new NamedPeer("node.test", this::lookUpHost, moveCount::incrementAndGet);
+    private final NamedPeer peer =
+            new NamedPeer(new HostRecords("node.test", this::lookUpHost), moveCount::incrementAndGet);
     private volatile boolean lookupsFail;
 
     @BeforeEach
     void awaitFirstLookup() {
         peer.getHostRecords().refreshIfDue().join();
-        peer.updateProcess(PROCESS_ID);
+        peer.getHostRecords().addListener(peer::setRecords);
+        peer.recordDatagram(PROCESS_ID, SOURCE);
     }
 
     @Test
@@ -57,6 +61,16 @@ class NamedPeerTest {
         peer.recordAnswer(SOURCE, PROCESS_ID + 1);
         assertThat(peer.getCandidates()).containsExactly(FIRST_RECORD, SECOND_RECORD);
         assertThat(moveCount).hasValue(2);
+    }
+
+    @Test
+    void peersOnOneHostShareItsRecords() {
+        HostResolver resolver = new HostResolver(this::lookUpHost, _ -> {});
+        resolver.refreshRecords(List.of(new NodeAddress("node.test", 7379))).join();
+        lookupsFail = true;
+
+        assertThat(resolver.expandSeeds(List.of(new NodeAddress("node.test", 7380))))
+                .containsExactly(new NodeAddress("127.0.0.1", 7380), new NodeAddress("127.0.0.2", 7380));
     }
 
     private InetAddress[] lookUpHost(String host) throws UnknownHostException {

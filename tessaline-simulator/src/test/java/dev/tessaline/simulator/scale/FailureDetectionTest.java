@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Failure detection in small clusters, including the ways in which it has gone wrong in other systems. */
 class FailureDetectionTest {
+    private static final int HEARTBEAT_TYPE = 32;
     private static final Duration DETECTION_LIMIT = Duration.ofSeconds(10);
 
     private final MembershipCluster cluster = new MembershipCluster(1, 24);
@@ -50,6 +51,17 @@ class FailureDetectionTest {
         small.getSimulation().runFor(Duration.ofSeconds(2));
 
         assertThat(nodes.get(2).getService().isUp(nodes.get(0).getId())).isFalse();
+    }
+
+    @Test
+    void restartedNodeStaysUpWhileOnlyItsHeartbeatsArrive() {
+        network.drop(packet -> packet.involvesHost(subject.getHost()) && packet.type() != HEARTBEAT_TYPE);
+        subject.restart();
+        simulation.runFor(DETECTION_LIMIT);
+
+        assertThat(others).allMatch(node -> node.getService().isUp(subject.getId()));
+        subject.crash();
+        assertThat(cluster.waitUntilDown(others, subjects)).isLessThan(DETECTION_LIMIT);
     }
 
     @Test

@@ -37,6 +37,21 @@ class RestartAdmissionTest {
         assertThat(contactedHosts).hasSizeGreaterThan(40);
     }
 
+    @Test
+    void startingNodeAsksFewMembersAboutItsPredecessors() {
+        Set<SimulatedHost> askedHosts = new HashSet<>();
+        cluster.getNetwork().addSendListener(packet -> {
+            if (packet.source().equals(node.getHost()) && !node.isMember()) {
+                askedHosts.add(packet.destination());
+            }
+        });
+
+        node.restart();
+        cluster.runUntil("the node is a member", node::isMember);
+
+        assertThat(askedHosts).hasSizeBetween(6, 40);
+    }
+
     private static SimulatedCluster createClusterWithManyPeers() {
         SimulatedCluster cluster = new SimulatedCluster(1, FullNodeScenarios.createSettings(24));
         cluster.initialize(120, TokenScheme.INDEPENDENT);
