@@ -16,6 +16,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -40,6 +41,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private static final long MAX_BUFFERED_BYTES = 64 << 20;
 
     private static final long MAX_UNAUTHENTICATED_BYTES = 16 << 10;
+    private static final Duration DRAIN_READ_DURATION = Duration.ofMillis(20);
     /** A step of a command on keys takes about as long as four clock reads. */
     private static final int SHORT_STEPS_PER_CLOCK_READ = 32;
 
@@ -143,8 +145,18 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         closeAfterInput();
     }
 
-    /** Answers the commands that have arrived, and then closes. */
-    void closeAfterInput() {
+    /** Answers the commands that have arrived, also those that are still in the socket buffer, and then closes. */
+    void drain() {
+        if (channel.config().isAutoRead() && requests.isEmpty()) {
+            closeAfterInput();
+            return;
+        }
+        reader.enableReadAhead();
+        updateAutoRead();
+        getLoop().schedule(DRAIN_READ_DURATION, this::closeAfterInput);
+    }
+
+    private void closeAfterInput() {
         closing = true;
         scheduleProgress();
     }

@@ -46,6 +46,10 @@ final class RequestReader implements PendingCommand {
         return parser.hasPartialRequest() && !hasInput();
     }
 
+    void enableReadAhead() {
+        inputs.enableReadAhead();
+    }
+
     boolean canReadAhead() {
         return !parser.isAwaitingMemory() && inputs.canReadAhead();
     }

@@ -153,7 +153,7 @@ public final class RespServer implements AutoCloseable {
         for (Channel channel : clientChannels) {
             ClientConnection connection = channel.pipeline().get(ClientConnection.class);
             if (connection != null) {
-                connection.getLoop().execute(connection::closeAfterInput);
+                connection.getLoop().execute(connection::drain);
             }
         }
         clientChannels.newCloseFuture().awaitUninterruptibly(timeout.toMillis());

@@ -29,6 +29,7 @@ public final class InputQueue {
     private boolean checkScheduled;
     private boolean parsedSinceCheck;
     private boolean standingStill;
+    private boolean readAheadEnabled;
 
     private record Input(ByteBuf bytes, long arrivalNanos, int reservedBytes) {}
 
@@ -57,8 +58,13 @@ public final class InputQueue {
         return inputs.isEmpty();
     }
 
+    /** Allows reading ahead from now on, whether or not the parser stands still. */
+    public void enableReadAhead() {
+        readAheadEnabled = true;
+    }
+
     public boolean canReadAhead() {
-        if (standingStill) {
+        if (standingStill || readAheadEnabled) {
             return account.getUsedBytes() < MAX_READ_AHEAD_BYTES && !budget.isOverQuarterFull();
         }
         // The client of a single short command sends nothing more, so it is not worth suspending the socket.
