@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One event loop's session with the node's records. It is confined to that loop, and callbacks run there; those of
- * {@link #read} and {@link #readHeader} may run before the method returns.
+ * {@link #read(Key, Callback)} and {@link #readHeader} may run before the method returns.
  *
  * <p>A mutation becomes visible to all sessions once it is durable, and before its completion runs. The mutations of
  * one session take effect in call order. A failed mutation may or may not take effect. A read sees every mutation
@@ -41,7 +41,8 @@ public interface RecordStore {
     void read(RecordBuffer record, int maxValueBytes, long deadlineNanos, Completion completion);
 
     /**
-     * Merges each of {@code records} with one request to the commit queue, not atomically. Storage owns {@code records} until
+     * Applies {@link VersionedValue#mergeInto} to each of {@code records}, with one request to the commit queue but not
+     * atomically. Success means that each, or a later one, is durable. Storage owns {@code records} until
      * {@code completion} runs, in a later task and after those of the session's earlier mutations, also if it fails or is
      * empty. The write fails if it has not started by {@code deadlineNanos}.
      */
@@ -60,11 +61,6 @@ public interface RecordStore {
     default void readHeader(Key key, Callback<@Nullable RecordHeader> callback) {
         RecordBuffer record = RecordBuffer.of(key, null);
         readNowOrLater(record, 0, () -> callback.onSuccess(record.toHeader(key)), callback::onFailure);
-    }
-
-    /** Applies {@link VersionedValue#mergeInto}. Success means that {@code value} or a later value is durable. */
-    default void write(Key key, VersionedValue value, Completion completion) {
-        writeAll(List.of(new KeyedValue(key, value)), completion);
     }
 
     /**

@@ -87,7 +87,7 @@ class StorageEngineTest {
             for (int index : indexes) {
                 Completion completion = _ -> completed.add(index);
                 switch (index % 3) {
-                    case 0 -> store.session.write(KEY, TestStore.createValue(index, 10), completion);
+                    case 0 -> store.submitWrite(KEY, TestStore.createValue(index, 10), completion);
                     case 1 -> store.metadata.write(new MetadataBatch(), completion);
                     default -> store.session.deleteRanges(RangeSet.ALL, completion);
                 }
@@ -110,7 +110,7 @@ class StorageEngineTest {
             blocked.join();
             var accepted =
                     TestStore.start(done -> store.session.writeAll(TestStore.createRecords(0, 13, 1 << 20), done));
-            var refused = TestStore.start(done -> store.session.write(KEY, TestStore.createValue(1, 1), done));
+            var refused = TestStore.start(done -> store.submitWrite(KEY, TestStore.createValue(1, 1), done));
             released.complete(null);
             accepted.join();
             assertThatThrownBy(refused::join).hasMessageContaining("write queue is full");

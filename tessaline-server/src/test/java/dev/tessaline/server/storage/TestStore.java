@@ -17,6 +17,7 @@ import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.core.store.MetadataStore;
+import dev.tessaline.core.store.PackedRecords;
 import dev.tessaline.core.store.Page;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.RecordHeader;
@@ -129,11 +130,19 @@ final class TestStore implements Closeable {
     }
 
     RecordHeader readHeader(Key key) {
-        return query(callback -> session.readHeader(key, callback));
+        RecordBuffer record = RecordBuffer.of(key, null);
+        if (!session.tryRead(record, 0)) {
+            mutate(done -> session.read(record, 0, RecordStore.NO_DEADLINE, done));
+        }
+        return record.toHeader();
     }
 
     void write(Key key, VersionedValue value) {
-        mutate(completion -> session.write(key, value, completion));
+        mutate(completion -> submitWrite(key, value, completion));
+    }
+
+    void submitWrite(Key key, VersionedValue value, Completion completion) {
+        session.write(PackedRecords.of(List.of(new KeyedValue(key, value))), RecordStore.NO_DEADLINE, completion);
     }
 
     void writeAll(List<KeyedValue> records) {

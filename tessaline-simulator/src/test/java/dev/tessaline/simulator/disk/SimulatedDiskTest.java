@@ -7,6 +7,7 @@ import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.ChangeCursor;
 import dev.tessaline.core.store.ChangePage;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.RecordStore;
 import dev.tessaline.core.store.StorageException;
@@ -30,7 +31,7 @@ class SimulatedDiskTest {
         for (int round = 0; round < roundCount; round++) {
             RecordStore store = openStore();
             assertThat(writeKey(store, "synced" + round)).isNull();
-            store.write(Key.of("unsynced" + round), createValue(), _ -> {});
+            store.writeAll(List.of(new KeyedValue(Key.of("unsynced" + round), createValue())), _ -> {});
             assertThat(disk.getImage().getValue(Key.of("unsynced" + round))).isNull();
             host.crash();
             assertThat(disk.getImage().getValue(Key.of("synced" + round))).isNotNull();
@@ -82,7 +83,7 @@ class SimulatedDiskTest {
 
     private Exception writeKey(RecordStore store, String key) {
         List<Exception> outcomes = new ArrayList<>();
-        store.write(Key.of(key), createValue(), outcomes::add);
+        store.writeAll(List.of(new KeyedValue(Key.of(key), createValue())), outcomes::add);
         simulation.runUntil("write", Duration.ofSeconds(1), () -> !outcomes.isEmpty());
         return outcomes.getFirst();
     }

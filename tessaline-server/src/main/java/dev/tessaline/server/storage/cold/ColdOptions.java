@@ -112,8 +112,7 @@ final class ColdOptions implements Closeable {
                 .setWriteBufferSize(settings.getMemtableBytes())
                 .setMemtableWholeKeyFiltering(true)
                 .setMemtablePrefixBloomSizeRatio(MEMTABLE_FILTER_FRACTION)
-                .setCompressionType(CompressionType.LZ4_COMPRESSION)
-                .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
+                .setCompressionType(CompressionType.ZSTD_COMPRESSION)
                 .setBlobCompressionType(CompressionType.ZSTD_COMPRESSION)
                 .setCompressionOptions(compressionOptions)
                 .setTargetFileSizeBase(2 * settings.getMemtableBytes())
@@ -146,9 +145,7 @@ final class ColdOptions implements Closeable {
         try (DBOptions databaseOptions = createDatabaseOptions();
                 ColumnFamilyOptions familyOptions = createFamilyOptions(family)) {
             if (!compressed) {
-                familyOptions
-                        .setCompressionType(CompressionType.NO_COMPRESSION)
-                        .setBottommostCompressionType(CompressionType.NO_COMPRESSION);
+                familyOptions.setCompressionType(CompressionType.NO_COMPRESSION);
             }
             return new Options(databaseOptions, familyOptions);
         }
