@@ -68,7 +68,7 @@ public final class ChangeFeed {
         this.pageHeaderCount =
                 Math.min(MAX_PAGE_HEADER_COUNT, settings.streaming().pageHeaderCount());
         this.recentWrites = new RecentWrites(settings.polling().recentChangeBytes());
-        this.localWrites = new FingerprintCache(2 * Long.BYTES * recentWrites.getCapacity());
+        this.localWrites = new FingerprintCache(recentWrites.getCapacity());
         store.setChangeListener(recentWrites);
         this.startCursor = store.getChangeCursor();
         this.previousMark = startCursor;

@@ -50,7 +50,7 @@ public final class LocalCopy {
     private final PublishedRanges publishedRanges;
     private final Metrics.Counter receivedBytes;
     private final Metrics.Counter receivedRecords;
-    private final int requestCacheBytes;
+    private final int requestCacheCapacity;
     private final Set<Writer> writers = new LinkedHashSet<>();
     private final List<RangeSet> pendingErasures = new ArrayList<>();
     private RangeSet rangesWithLoadedCursors;
@@ -78,7 +78,7 @@ public final class LocalCopy {
             MetadataStore metadata,
             PublishedRanges publishedRanges) {
         this.store = store;
-        this.requestCacheBytes = Math.max(256 << 10, 2 * settings.streaming().chunkBytes());
+        this.requestCacheCapacity = Math.max(16_384, settings.streaming().chunkBytes() / 8);
         this.publishedRanges = publishedRanges;
         this.bounds = new PurgeBoundsTable(metadata);
         this.cursors = new CursorTable(metadata);
@@ -194,7 +194,7 @@ public final class LocalCopy {
     /** Notes that {@code change} is being fetched, and returns false if that was noted recently. */
     public boolean markRequested(RecordHeader change) {
         if (requestedWrites == null) {
-            requestedWrites = new FingerprintCache(requestCacheBytes);
+            requestedWrites = new FingerprintCache(requestCacheCapacity);
         }
         long fingerprint = change.computeFingerprint();
         if (requestedWrites.contains(fingerprint)) {

@@ -7,89 +7,112 @@ import java.util.stream.LongStream;
 /**
  * A set of the fingerprints of recent writes, which forgets the oldest. Nearly every change that a peer reports was written
  * here at the same time, so a hit among the local writes saves a storage lookup. A miss only costs that lookup.
+ *
+ * <p>One large hash table would miss the processor's cache and TLB at each access. So consecutive additions share a small table, a
+ * <i>generation</i>, and a lookup starts at the generation of the last hit, since peers list writes in nearly the same order.
  */
 public final class FingerprintCache {
-    /** The slots of one set are adjacent in memory, and ordered from newest to oldest. */
-    private static final int SLOTS_PER_SET = 8;
+    private static final long EMPTY = 0;
+    private static final int SLOTS_PER_CACHE_LINE = 8;
+    private static final int MIN_SLOTS_PER_GENERATION = 32_768;
 
-    /** Collectors align large arrays, so after the 16-byte header this many slots put each set in one cache line. */
-    private static final int PADDING_SLOT_COUNT = 6;
+    /** Every lookup searches this many generations. In a run of misses, only some search all of them. */
+    private static final int NEARBY_GENERATION_COUNT = 4;
 
-    private static final int PREFETCH_COUNT = 128;
+    private static final int MAX_MISSES_PER_FULL_SEARCH = 64;
 
-    private final long[] slots;
+    private final long[][] generations;
+    private int currentIndex;
+    private int currentSize;
+    private int lastHitIndex;
+    private int consecutiveMissCount;
 
     @SuppressWarnings("UnusedVariable") // Storing what a prefetch has read keeps the compiler from removing the reads.
     private long prefetchSink;
 
-    public FingerprintCache(int sizeBytes) {
-        slots = new long[PADDING_SLOT_COUNT + Integer.highestOneBit(Math.max(SLOTS_PER_SET, sizeBytes / Long.BYTES))];
+    /** Creates a cache of about {@code capacity} fingerprints, which take 16 bytes each. */
+    public FingerprintCache(int capacity) {
+        int slotCount = 2 * Integer.highestOneBit(Math.max(NEARBY_GENERATION_COUNT, capacity));
+        int generationCount = Math.clamp(slotCount / MIN_SLOTS_PER_GENERATION, NEARBY_GENERATION_COUNT, Long.SIZE);
+        generations = new long[generationCount][slotCount / generationCount];
     }
 
     public void add(long fingerprint) {
-        int index = getSetIndex(fingerprint);
-        for (int way = SLOTS_PER_SET - 1; way > 0; way--) {
-            slots[index + way] = slots[index + way - 1];
+        if (2 * currentSize == generations[currentIndex].length) {
+            currentIndex = (currentIndex + 1) % generations.length;
+            currentSize = 0;
+            Arrays.fill(generations[currentIndex], EMPTY);
         }
-        slots[index] = fingerprint;
-    }
-
-    public boolean contains(long fingerprint) {
-        int index = getSetIndex(fingerprint);
-        long zeroFlags = 0;
-        // Without a branch per slot there is none to mispredict, so the cache misses of successive lookups overlap.
-        for (int way = 0; way < SLOTS_PER_SET; way++) {
-            long difference = slots[index + way] ^ fingerprint;
-            zeroFlags |= (difference - 1) & ~difference;
-        }
-        return zeroFlags < 0;
+        long[] slots = generations[currentIndex];
+        slots[findSlot(slots, fingerprint)] = fingerprint;
+        currentSize++;
     }
 
     /** Adds the results of {@code source} for the indexes below {@code count}. */
     public void addAll(int count, IntToLongFunction source) {
-        long[] group = new long[PREFETCH_COUNT];
-        for (int startIndex = 0; startIndex < count; startIndex += PREFETCH_COUNT) {
-            int groupSize = Math.min(PREFETCH_COUNT, count - startIndex);
-            for (int index = 0; index < groupSize; index++) {
-                group[index] = source.applyAsLong(startIndex + index);
-            }
-            prefetchSets(group, 0);
-            for (int index = 0; index < groupSize; index++) {
-                add(group[index]);
-            }
+        prefetchGeneration(currentIndex, count);
+        for (int index = 0; index < count; index++) {
+            add(source.applyAsLong(index));
         }
     }
 
-    /** Returns those of {@code fingerprints} that the cache does not contain, in their order. */
+    /** Returns true only if {@code fingerprint} was added since the last {@link #clear}. */
+    public boolean contains(long fingerprint) {
+        int searchedCount = Integer.bitCount(consecutiveMissCount) <= 1 ? generations.length : NEARBY_GENERATION_COUNT;
+        for (int step = 0; step < searchedCount; step++) {
+            int index = (lastHitIndex + (step % 2 == 0 ? -step / 2 : step / 2 + 1)) & (generations.length - 1);
+            if (generations[index][findSlot(generations[index], fingerprint)] != EMPTY) {
+                lastHitIndex = index;
+                consecutiveMissCount = 0;
+                return true;
+            }
+        }
+        consecutiveMissCount = consecutiveMissCount < 2 * MAX_MISSES_PER_FULL_SEARCH
+                ? consecutiveMissCount + 1
+                : MAX_MISSES_PER_FULL_SEARCH + 1;
+        return false;
+    }
+
+    /** Returns those of {@code fingerprints} that the cache does not find, in their order. */
     public long[] findMissing(long[] fingerprints) {
         LongStream.Builder missing = LongStream.builder();
-        for (int index = 0; index < fingerprints.length; index++) {
-            if (index % PREFETCH_COUNT == 0) {
-                prefetchSets(fingerprints, index);
-            }
-            if (!contains(fingerprints[index])) {
-                missing.add(fingerprints[index]);
+        long prefetchedGenerations = 0;
+        consecutiveMissCount = 0;
+        for (long fingerprint : fingerprints) {
+            if (!contains(fingerprint)) {
+                missing.add(fingerprint);
+            } else if ((prefetchedGenerations & (1L << lastHitIndex)) == 0) {
+                prefetchedGenerations |= 1L << lastHitIndex;
+                prefetchGeneration(lastHitIndex, fingerprints.length);
             }
         }
         return missing.build().toArray();
     }
 
     public void clear() {
-        Arrays.fill(slots, 0);
-    }
-
-    /** Loads the next sets into the processor's cache. In so short a loop, many misses overlap. */
-    private void prefetchSets(long[] fingerprints, int startIndex) {
-        long sum = 0;
-        int endIndex = Math.min(fingerprints.length, startIndex + PREFETCH_COUNT);
-        for (int index = startIndex; index < endIndex; index++) {
-            int setIndex = getSetIndex(fingerprints[index]);
-            sum += slots[setIndex] + slots[setIndex + SLOTS_PER_SET - 1];
+        for (long[] slots : generations) {
+            Arrays.fill(slots, EMPTY);
         }
-        prefetchSink = sum;
     }
 
-    private int getSetIndex(long fingerprint) {
-        return PADDING_SLOT_COUNT + ((int) fingerprint & (slots.length - PADDING_SLOT_COUNT - SLOTS_PER_SET));
+    /** Returns the slot that holds {@code fingerprint}, or else the empty one where it belongs. At most half of the slots are used. */
+    private static int findSlot(long[] slots, long fingerprint) {
+        int index = (int) fingerprint & (slots.length - 1);
+        while (slots[index] != fingerprint && slots[index] != EMPTY) {
+            index = (index + 1) & (slots.length - 1);
+        }
+        return index;
+    }
+
+    /** Loads a generation sequentially into the processor's cache, if that is faster than {@code accessCount} random misses. */
+    private void prefetchGeneration(int generationIndex, int accessCount) {
+        long[] slots = generations[generationIndex];
+        if (accessCount * 4L >= slots.length / SLOTS_PER_CACHE_LINE) {
+            long sum = 0;
+            for (int index = 0; index < slots.length; index += SLOTS_PER_CACHE_LINE) {
+                sum += slots[index];
+            }
+            prefetchSink = sum;
+        }
     }
 }
