@@ -84,7 +84,7 @@ class StreamingRateTest {
         startStreams(rate, 0);
 
         baseDelayMillis = 20;
-        measure(80);
+        measure(30);
 
         assertThat(measure(20).bytesPerSecond).isGreaterThan(0.15 * capacityBytesPerSecond);
     }

@@ -19,13 +19,14 @@ final class DelayMonitor {
     private final RequestHealth health;
     private final RequestHealth.Stage stage;
     private final SampleHistory samples = new SampleHistory(SAMPLES_PER_BLOCK);
+    private final SampleHistory lastTwoBlocks = new SampleHistory(2);
     private final SampleHistory recentBlocks = new SampleHistory(RECENT_BLOCK_COUNT);
     private final SampleHistory longTermBlocks = new SampleHistory(LONG_TERM_BLOCK_COUNT);
     private RequestHealth.Total lastTotal = RequestHealth.Total.ZERO;
     private long lastSquaredMicros;
     private long delayNanos;
     private long baselineNanos = MAX_BASELINE_NANOS;
-    private long longTermBaselineNanos;
+    private long scaleNanos;
 
     DelayMonitor(RequestHealth health, RequestHealth.Stage stage) {
         this.health = health;
@@ -64,15 +65,18 @@ final class DelayMonitor {
         return delayNanos - baselineNanos;
     }
 
-    /** Returns a baseline that takes minutes to rise during background work, or 0 before the first block. */
-    long getLongTermBaselineNanos() {
-        return longTermBaselineNanos;
+    /** Returns the unit of an excess, or 0 before the first block. It lags behind the baseline, so an overload gets little tolerance. */
+    long getScaleNanos() {
+        return scaleNanos;
     }
 
     private void addBlock(long blockNanos) {
         recentBlocks.add(blockNanos);
         longTermBlocks.add(blockNanos);
-        baselineNanos = recentBlocks.findQuantile(0.5);
-        longTermBaselineNanos = Math.min(baselineNanos, longTermBlocks.findQuantile(0.5));
+        lastTwoBlocks.add(blockNanos);
+        // Two high blocks in a row show a lasting change, which the median would follow only later.
+        baselineNanos = Math.max(recentBlocks.findQuantile(0.5), lastTwoBlocks.findQuantile(0));
+        scaleNanos = (long)
+                Math.sqrt((double) baselineNanos * (double) Math.min(baselineNanos, longTermBlocks.findQuantile(0.5)));
     }
 }

@@ -53,6 +53,10 @@ public final class StreamingRate {
     private static final double RECOVERY_FRACTION = 0.06;
 
     private static final double MEAN_RATE_SAMPLE_COUNT = 200;
+
+    /** Lowers the number of chunks where rounds are short, since each costs both nodes several wake-ups. */
+    private static final long EXTRA_CHUNK_NANOS = Duration.ofMillis(3).toNanos();
+
     private static final int MIN_CHUNK_BYTES = 32 << 10;
 
     private final Environment environment;
@@ -95,12 +99,15 @@ public final class StreamingRate {
 
     /**
      * Returns the size of the next chunk. A chunk occupies a link or a core at full speed whatever the rate, and 1 MiB takes 8 ms at
-     * 1 Gbit/s. So with clients it holds only what the rate allows during one of their rounds.
+     * 1 Gbit/s. So with clients it holds about what the rate allows during one of their rounds.
      */
     public int limitChunkBytes(int maxChunkBytes) {
         return isServingClients()
                 ? (int) Math.min(
-                        maxChunkBytes, Math.max(MIN_CHUNK_BYTES, getBytesPerSecond() * (double) delayScaleNanos / 1e9))
+                        maxChunkBytes,
+                        Math.max(
+                                MIN_CHUNK_BYTES,
+                                getBytesPerSecond() * (double) (delayScaleNanos + EXTRA_CHUNK_NANOS) / 1e9))
                 : maxChunkBytes;
     }
 
@@ -132,9 +139,7 @@ public final class StreamingRate {
         // A node without slots coordinates no rounds, of which its stores are only a part.
         delayScaleNanos = Math.max(
                 MIN_DELAY_SCALE_NANOS,
-                rounds.getLongTermBaselineNanos() > 0
-                        ? rounds.getLongTermBaselineNanos()
-                        : 3 * stores.getLongTermBaselineNanos());
+                rounds.getScaleNanos() > 0 ? rounds.getScaleNanos() : 3 * stores.getScaleNanos());
         nanosWithoutClients = hasEvents ? 0 : nanosWithoutClients + elapsedNanos;
         inQuietPeriod = isServingClients() && cycleMicros < QUIET_PERIOD_MICROS;
         if (!inQuietPeriod) {

@@ -137,11 +137,25 @@ public final class ChangePull {
                             nextStart = reply.complete() || hasReached(end, target) ? null : end;
                             mergePage(new PendingPage(start, end), reply.changes());
                         }
-                        reading = false;
-                        if (session.isOpen()) {
-                            advance();
-                        }
+                        finishRead(
+                                reply.complete()
+                                        ? 0
+                                        : ChangeList.estimateBytes(
+                                                reply.changes().getHeaders()));
                     });
+        }
+
+        /** A backlog of headers is paced like records, even if this node has all of their writes. */
+        private void finishRead(long headerBytes) {
+            if (headerBytes > 0 && context.rate().isServingClients()) {
+                session.runThrottled(permit -> {
+                    permit.release(headerBytes);
+                    finishRead(0);
+                });
+            } else if (session.isOpen()) {
+                reading = false;
+                advance();
+            }
         }
 
         private void mergePage(PendingPage page, ChangeList changes) {
