@@ -217,6 +217,7 @@ final class StatusCollector {
             members.add(new Availability.UnsettledMember(
                     member,
                     reply != null && reply.summary().diskWritable(),
+                    detail != null && detail.moves().stream().anyMatch(move -> move.kind() == MoveKind.HANDOFF_IN),
                     blockingIds.contains(member.id()),
                     detail == null ? null : detail.votingRanges()));
         }

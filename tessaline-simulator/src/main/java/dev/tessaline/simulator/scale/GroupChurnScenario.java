@@ -4,6 +4,7 @@ import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.TokenChoices;
 import dev.tessaline.core.ring.TokenSetAllocator;
+import dev.tessaline.core.ring.VacancyPlanner;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
@@ -95,6 +96,9 @@ final class GroupChurnScenario {
     }
 
     private void removeRandomNode() {
-        members.remove(random.nextInt(members.size()));
+        int rack = members.remove(random.nextInt(members.size())).rack();
+        VacancyPlanner.planMoves(members, rack)
+                .forEach((id, sets) ->
+                        members.replaceAll(member -> member.id().equals(id) ? member.withTokens(sets) : member));
     }
 }

@@ -29,6 +29,7 @@ class AvailabilityTest {
         B1_DISK_FULL,
         B1_NOT_VOTING,
         A3_RECEIVING,
+        A3_RECEIVING_FROM_DEAD_A1,
         A3_REFUSING_HANDOFFS,
         A3_AND_B3_RECEIVING
     }
@@ -50,6 +51,7 @@ class AvailabilityTest {
         "A3_RECEIVING, a1 a3, false",
         "A3_RECEIVING, b1 a3, false",
         "A3_REFUSING_HANDOFFS, b1, false",
+        "A3_RECEIVING_FROM_DEAD_A1, a3, false",
         "A3_AND_B3_RECEIVING, a3 b3, false"
     })
     void stopIsSafeExactlyIfEveryWriteThenSucceeds(Condition condition, String names, boolean expectedSafe) {
@@ -128,6 +130,11 @@ class AvailabilityTest {
                 cluster.getNetwork().drop(packet -> packet.lane() == Lane.BULK);
                 cluster.join("a3");
                 cluster.runFor(Duration.ofSeconds(30));
+            }
+            case A3_RECEIVING_FROM_DEAD_A1 -> {
+                startStalledJoins("a3");
+                cluster.getNode("a1").crash();
+                cluster.runFor(DOWN_VERDICT_DURATION);
             }
             case A3_AND_B3_RECEIVING -> startStalledJoins("a3", "b3");
         }

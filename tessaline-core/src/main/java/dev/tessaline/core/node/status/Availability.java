@@ -38,12 +38,14 @@ public final class Availability {
     /**
      * A member that may not vote on exactly its target ranges.
      *
+     * @param awaitsHandoffs whether the member reports incoming handoffs, whose owner may be silent
      * @param blocksHandoffs whether an owner reports that its handoffs to the member fail
      * @param votingRanges null if the member did not answer
      */
     public record UnsettledMember(
             Member member,
             boolean diskWritable,
+            boolean awaitsHandoffs,
             boolean blocksHandoffs,
             @Nullable RangeSet votingRanges) {
         boolean isWorking() {
@@ -135,7 +137,8 @@ public final class Availability {
         RangeSet ownedRanges = unite(listUnsettled(rack).map(UnsettledMember::getVotingRanges));
         listUnsettled(rack).forEach(node -> {
             RangeSet missingRanges = tokenMap.getTargetRanges(node.member.id()).subtract(node.getVotingRanges());
-            incomingRangesById.put(node.member.id(), missingRanges.intersect(ownedRanges));
+            incomingRangesById.put(
+                    node.member.id(), node.awaitsHandoffs ? missingRanges : missingRanges.intersect(ownedRanges));
         });
     }
 

@@ -4,6 +4,7 @@ import dev.tessaline.core.health.OperatorText;
 import dev.tessaline.core.health.Problem;
 import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.ownership.status.MoveStatus;
+import dev.tessaline.core.ownership.status.WaitCause;
 import dev.tessaline.core.ring.NodeId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -33,10 +34,13 @@ final class BlockedMoveFinder {
                             .computeIfAbsent(wait, _ -> new ArrayList<>())
                             .add(node.member().name()));
         }
-        return namesByWait.entrySet().stream().map(entry -> createProblem(entry.getKey(), entry.getValue()));
+        List<String> awaitedNames = status.findAwaitedNames(status.unavailableRanges());
+        return namesByWait.entrySet().stream()
+                .map(entry -> createProblem(entry.getKey(), entry.getValue(), awaitedNames));
     }
 
-    private static Problem createProblem(Wait wait, List<String> names) {
+    /** The usual advice may be to remove the peer, which would discard a copy that unavailable keys wait for. */
+    private static Problem createProblem(Wait wait, List<String> names, List<String> awaitedNames) {
         return new Problem(
                 ProblemKind.MOVE_BLOCKED,
                 names.getFirst(),
@@ -45,6 +49,10 @@ final class BlockedMoveFinder {
                                 OperatorText.formatNames(names),
                                 wait.peerName == null ? "" : " by " + wait.peerName,
                                 wait.cause),
-                wait.advice);
+                wait.peerName != null
+                                && awaitedNames.contains(wait.peerName)
+                                && WaitCause.OWNER.formatDescription("").startsWith(wait.cause)
+                        ? "restart it, and keep its disk"
+                        : wait.advice);
     }
 }
