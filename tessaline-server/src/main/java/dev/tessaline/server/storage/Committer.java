@@ -157,9 +157,14 @@ final class Committer implements AutoCloseable {
             return;
         }
         int keyCount = countKeys(group);
-        complete(group, tryCommit(group));
+        long previousPosition = records.getPosition();
+        var failure = tryCommit(group);
+        complete(group, failure);
         long elapsedNanos = System.nanoTime() - startNanos;
-        commitTimer.recordNanos(elapsedNanos);
+        // A group of records that are already stored needs no sync, and would hide a slow disk in the median.
+        if (failure != null || records.getPosition() != previousPosition) {
+            commitTimer.recordNanos(elapsedNanos);
+        }
         if (keyCount >= MIN_PACED_KEY_COUNT && !queue.hasBacklog()) {
             LockSupport.parkNanos(this, PACED_INTERVAL_NANOS - elapsedNanos);
         }
