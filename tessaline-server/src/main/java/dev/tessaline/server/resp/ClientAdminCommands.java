@@ -12,7 +12,9 @@ import java.util.function.Predicate;
 /** {@code CLIENT LIST}, {@code INFO} and {@code KILL}. Each connection is visited on its own loop. Thread-safe. */
 final class ClientAdminCommands {
     /** A description has up to 512 bytes, and exists as a line, within the text and within the reply. */
-    private static final long BYTES_PER_CONNECTION = 3 * 512;
+    private static final long BYTES_PER_DESCRIPTION = 3 * 512;
+
+    private static final long BYTES_PER_ID = 32;
 
     private final ServerState server;
 
@@ -29,7 +31,12 @@ final class ClientAdminCommands {
 
     private void runList(Request request) {
         Predicate<ClientSession> filter = ClientFilters.parseListFilter(request);
-        visitConnections(request, filter, this::describeConnection, lines -> Reply.ofVerbatim(String.join("", lines)));
+        visitConnections(
+                request,
+                BYTES_PER_DESCRIPTION,
+                filter,
+                this::describeConnection,
+                lines -> Reply.ofVerbatim(String.join("", lines)));
     }
 
     private void runInfo(Request request) {
@@ -48,12 +55,14 @@ final class ClientAdminCommands {
         if (request.getArgumentCount() == 3) {
             visitConnections(
                     request,
+                    BYTES_PER_ID,
                     ClientFilters.parseRemoteAddress(request, 2),
                     closer,
                     ids -> ids.isEmpty() ? Reply.ofError("ERR No such client") : Reply.OK);
         } else {
             visitConnections(
                     request,
+                    BYTES_PER_ID,
                     ClientFilters.parseKillFilter(request, server.getClock().getTimeNanos()),
                     closer,
                     ids -> Reply.ofInteger(ids.size()));
@@ -62,12 +71,13 @@ final class ClientAdminCommands {
 
     private <T> void visitConnections(
             Request request,
+            long bytesPerConnection,
             Predicate<ClientSession> filter,
             Function<ClientConnection, T> visitor,
             Function<List<T>, Reply> formatter) {
         request.runWhenAdmitted(
                 () -> request.tryReserve(
-                        BYTES_PER_CONNECTION * server.getConnectionCount().get()),
+                        bytesPerConnection * server.getConnectionCount().get()),
                 () -> request.completeAfterAll(
                         visitLoops(filter, visitor),
                         results -> formatter.apply(

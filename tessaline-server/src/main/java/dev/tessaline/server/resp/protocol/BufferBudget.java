@@ -136,7 +136,8 @@ public final class BufferBudget {
             usedBytes += byteCount;
             long deficitBytes = usedBytes - unitBytes - drawnBytes;
             if (deficitBytes > 0 && !closed) {
-                addDrawnBytes(Math.max(deficitBytes, unitBytes));
+                // A surplus would let hasRoomForCommand() succeed without a check.
+                addDrawnBytes(deficitBytes);
             }
         }
 

@@ -32,6 +32,18 @@ class BufferBudgetTest {
     }
 
     @Test
+    void fullBudgetStopsAPipelineOfSmallCommands() {
+        budget.openAccount().reserve(MAX_BYTES);
+        Account account = budget.openAccount();
+
+        for (int count = 0; count < 1000 && account.hasRoomForCommand(); count++) {
+            account.reserve(600);
+        }
+
+        assertThat(account.getUsedBytes()).isBetween(600L, MAX_BYTES / 10_000 + 600);
+    }
+
+    @Test
     void onlyMuchSmallerCommandsOvertakeAWaiter() {
         Account holder = budget.openAccount();
         assertThat(holder.tryReserve(40 << 20, Priority.OLDEST)).isTrue();
