@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.server.client.ClientException.Kind;
-import dev.tessaline.server.resp.Passwords;
+import dev.tessaline.server.resp.session.Passwords;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;

@@ -1,6 +1,6 @@
 package dev.tessaline.server.config;
 
-import dev.tessaline.server.resp.Passwords;
+import dev.tessaline.server.resp.session.Passwords;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

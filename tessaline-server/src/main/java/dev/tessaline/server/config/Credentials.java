@@ -2,7 +2,7 @@ package dev.tessaline.server.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tessaline.server.resp.Passwords;
+import dev.tessaline.server.resp.session.Passwords;
 import dev.tessaline.server.transport.ClusterSecret;
 import java.util.Collections;
 import java.util.HexFormat;

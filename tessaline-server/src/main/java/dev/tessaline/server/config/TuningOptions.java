@@ -7,7 +7,7 @@ import dev.tessaline.core.ownership.OwnershipSettings;
 import dev.tessaline.core.repair.settings.RepairSettings;
 import dev.tessaline.core.replication.ReplicationSettings;
 import dev.tessaline.core.runtime.EventLog;
-import dev.tessaline.server.resp.RespSettings;
+import dev.tessaline.server.resp.session.RespSettings;
 import dev.tessaline.server.transport.DescriptorLimits;
 import java.time.Duration;
 import java.util.function.Supplier;

@@ -1,7 +1,13 @@
 package dev.tessaline.server.resp;
 
-import dev.tessaline.server.resp.Command.Category;
+import dev.tessaline.server.resp.connection.ClientConnection;
+import dev.tessaline.server.resp.connection.Command;
+import dev.tessaline.server.resp.connection.Command.Category;
+import dev.tessaline.server.resp.connection.DataLoop;
+import dev.tessaline.server.resp.connection.Request;
+import dev.tessaline.server.resp.connection.ServerState;
 import dev.tessaline.server.resp.protocol.Reply;
+import dev.tessaline.server.resp.session.ClientSession;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -46,9 +52,9 @@ final class ClientAdminCommands {
     private void runKill(Request request) {
         Function<ClientConnection, Long> closer = connection -> {
             if (connection.equals(request.getConnection())) {
-                connection.closeAfterReplies();
+                connection.getSocket().closeAfterReplies();
             } else {
-                connection.closeImmediately();
+                connection.getSocket().closeImmediately();
             }
             return connection.getSession().id;
         };
@@ -78,7 +84,8 @@ final class ClientAdminCommands {
         request.runWhenAdmitted(
                 () -> request.tryReserve(
                         bytesPerConnection * server.getConnectionCount().get()),
-                () -> request.completeAfterAll(
+                () -> CommandTable.completeAfterAll(
+                        request,
                         visitLoops(filter, visitor),
                         results -> formatter.apply(
                                 results.stream().flatMap(List::stream).toList())));

@@ -1,6 +1,9 @@
 package dev.tessaline.server.resp;
 
+import dev.tessaline.server.resp.connection.Request;
 import dev.tessaline.server.resp.protocol.CommandException;
+import dev.tessaline.server.resp.session.Authenticator;
+import dev.tessaline.server.resp.session.ClientSession;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -2,6 +2,9 @@ package dev.tessaline.server.resp;
 
 import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.runtime.EventLoop;
+import dev.tessaline.server.resp.connection.Command;
+import dev.tessaline.server.resp.connection.Request;
+import dev.tessaline.server.resp.connection.ServerState;
 import dev.tessaline.server.resp.protocol.Reply;
 import dev.tessaline.server.resp.slots.ClusterTopology;
 import dev.tessaline.server.resp.slots.SlotHints;

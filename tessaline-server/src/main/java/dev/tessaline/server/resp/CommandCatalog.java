@@ -1,5 +1,7 @@
 package dev.tessaline.server.resp;
 
+import dev.tessaline.server.resp.connection.Command;
+import dev.tessaline.server.resp.connection.Request;
 import dev.tessaline.server.resp.protocol.Reply;
 import dev.tessaline.server.resp.protocol.ReplyEncoder;
 import java.util.LinkedHashMap;

@@ -1,12 +1,18 @@
 package dev.tessaline.server.resp;
 
 import dev.tessaline.core.runtime.Metrics;
-import dev.tessaline.server.resp.Command.Category;
+import dev.tessaline.server.resp.connection.Command;
+import dev.tessaline.server.resp.connection.Command.Category;
+import dev.tessaline.server.resp.connection.Request;
+import dev.tessaline.server.resp.connection.ServerState;
 import dev.tessaline.server.resp.protocol.Arguments;
 import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.Reply;
+import dev.tessaline.server.resp.session.ClientSession;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,12 +33,9 @@ final class CommandTable {
     /** A hash table with linear probing, in which a name is found without creating a string. */
     private final @Nullable Registration[] registrations = new Registration[TABLE_SIZE];
 
-    private final SlowLogCommands slowLog;
-
     private record Registration(Command command, Metrics.@Nullable Timer timer) {}
 
     CommandTable(ServerState server, AdminHandler adminHandler, NodeStatistics statistics) {
-        slowLog = new SlowLogCommands(server);
         Stream.of(new ReadCommands(server).getCommands(), WriteCommands.getCommands(), ScanCommand.getCommands())
                 .flatMap(List::stream)
                 .forEach(command -> register(command, server.getMetrics().registerCommandTimer(command)));
@@ -40,7 +43,7 @@ final class CommandTable {
                         new ServerCommands(server, adminHandler, statistics).getCommands(),
                         new ConnectionCommands(server.getAuthenticator())
                                 .getCommands(new ClientAdminCommands(server).getSubcommands()),
-                        slowLog.getCommands(),
+                        new SlowLogCommands(server.getSlowLog().getLog()).getCommands(),
                         new TopKeysCommand(server).getCommands(),
                         new ClusterCommands(server).getCommands(),
                         UnsupportedCommands.getCommands())
@@ -87,14 +90,24 @@ final class CommandTable {
         }
     }
 
-    /** Logs {@code cause} and returns the reply for it. */
-    static Reply reportInternalError(Request request, Throwable cause) {
-        LOG.error("Command '{}' failed", request.getKeyword(0), cause);
-        return Reply.ofError("ERR internal error; see the log of the node");
+    /** Holds back later commands until all {@code parts} have completed, and then formats their results on the request's loop. */
+    static <T> void completeAfterAll(
+            Request request, List<CompletableFuture<T>> parts, Function<List<T>, Reply> formatter) {
+        request.getConnection().suspendDispatchUntilComplete(request);
+        var _ = CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
+                .thenApplyAsync(
+                        _ -> formatter.apply(
+                                parts.stream().map(CompletableFuture::join).toList()),
+                        request.getConnection().getLoop())
+                .exceptionally(failure -> reportInternalError(request, failure))
+                .thenAcceptAsync(
+                        request::completeIfFits, request.getConnection().getLoop());
     }
 
-    SlowLogCommands getSlowLog() {
-        return slowLog;
+    /** Logs {@code cause} and returns the reply for it. */
+    private static Reply reportInternalError(Request request, Throwable cause) {
+        LOG.error("Command '{}' failed", request.getKeyword(0), cause);
+        return Reply.ofError("ERR internal error; see the log of the node");
     }
 
     private static void checkRequest(Command command, Request request) {
@@ -118,7 +131,7 @@ final class CommandTable {
     private static CommandException refuseUnknownCommand(Request request) {
         // A web page can make a browser send HTTP to this port. Its body must never run as inline commands.
         if (request.getKeyword(0).equals("post") || request.getKeyword(0).equals("host:")) {
-            request.getConnection().closeAfterReplies();
+            request.getConnection().getSocket().closeAfterReplies();
             return new CommandException("ERR this port speaks the Redis protocol; HTTP is served on this port + 2000");
         }
         StringBuilder quoted = new StringBuilder();

@@ -6,6 +6,10 @@ import dev.tessaline.core.replication.ImportedRecord;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.server.resp.connection.CommandAdmission;
+import dev.tessaline.server.resp.connection.Redirector;
+import dev.tessaline.server.resp.connection.Request;
+import dev.tessaline.server.resp.connection.ServiceCall;
 import dev.tessaline.server.resp.protocol.Reply;
 import java.util.OptionalLong;
 import java.util.function.Function;
@@ -61,27 +65,27 @@ final class ConditionalWrite<T> extends ServiceCall<T> {
     }
 
     @Override
-    int estimateTransferBytes() {
+    protected int estimateTransferBytes() {
         return key.getBytes().length + request.getRawArguments().getLength(VALUE_INDEX);
     }
 
     @Override
-    int estimateResultBytes() {
+    protected int estimateResultBytes() {
         return 0;
     }
 
     @Override
-    boolean isAfterEarlierOperations() {
+    protected boolean isAfterEarlierOperations() {
         return false;
     }
 
     @Override
-    void startCall(KeyValueService service) {
+    protected void startCall(KeyValueService service) {
         operation.start(service, key, this);
     }
 
     @Override
-    Reply formatResult(T result) {
+    protected Reply formatResult(T result) {
         return formatter.apply(result);
     }
 }

@@ -1,9 +1,14 @@
 package dev.tessaline.server.resp;
 
-import dev.tessaline.server.resp.ClientSession.Access;
-import dev.tessaline.server.resp.Command.Category;
+import dev.tessaline.server.resp.connection.Command;
+import dev.tessaline.server.resp.connection.Command.Category;
+import dev.tessaline.server.resp.connection.Request;
+import dev.tessaline.server.resp.connection.ServerState;
 import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.Reply;
+import dev.tessaline.server.resp.session.Authenticator;
+import dev.tessaline.server.resp.session.ClientSession;
+import dev.tessaline.server.resp.session.ClientSession.Access;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -124,7 +129,7 @@ final class ConnectionCommands {
 
     private static void runQuit(Request request) {
         request.complete(Reply.OK);
-        request.getConnection().closeAfterReplies();
+        request.getConnection().getSocket().closeAfterReplies();
     }
 
     private static void runPing(Request request) {

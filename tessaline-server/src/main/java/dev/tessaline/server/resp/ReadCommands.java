@@ -5,10 +5,12 @@ import dev.tessaline.core.replication.Versions;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.time.TimeBounds;
-import dev.tessaline.server.resp.Command.Category;
-import dev.tessaline.server.resp.Command.KeyLayout;
+import dev.tessaline.server.resp.connection.Command;
+import dev.tessaline.server.resp.connection.Command.Category;
+import dev.tessaline.server.resp.connection.Command.KeyLayout;
+import dev.tessaline.server.resp.connection.ServerState;
+import dev.tessaline.server.resp.connection.SingleKeyCommand;
 import dev.tessaline.server.resp.protocol.Reply;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -41,21 +43,13 @@ final class ReadCommands {
                 name, 2, Category.READ, KeyLayout.FIRST, request -> SingleKeyCommand.read(request, formatter));
     }
 
-    static Reply formatValue(RecordBuffer record) {
-        if (!record.hasValue()) {
-            return Reply.NULL;
-        }
-        byte[] bytes = record.getValueBytes();
-        return Reply.ofBytes(record.isValueShared() ? bytes : Arrays.copyOf(bytes, record.getValueLength()));
-    }
-
     private static Reply formatRecord(RecordBuffer record) {
         if (!record.hasValue()) {
             return Reply.NULL;
         }
         long expiresAtMillis = record.getExpiresAtMillis();
         return Reply.ofArray(
-                formatValue(record),
+                Reply.ofValue(record),
                 Reply.ofInteger(expiresAtMillis == VersionedValue.NO_EXPIRY ? NOT_SET : expiresAtMillis),
                 Reply.ofInteger(Versions.getEventTimeMillis(record.getVersion()).orElse(NOT_SET)));
     }

@@ -10,9 +10,13 @@ import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.time.ClusterClock;
+import dev.tessaline.server.resp.connection.ClientConnection;
+import dev.tessaline.server.resp.connection.ClientSocket;
+import dev.tessaline.server.resp.connection.ServerState;
 import dev.tessaline.server.resp.limits.AcceptLimiter;
 import dev.tessaline.server.resp.limits.HandshakeExecutor;
 import dev.tessaline.server.resp.protocol.Reply;
+import dev.tessaline.server.resp.session.RespSettings;
 import dev.tessaline.server.resp.slots.SlotHints;
 import dev.tessaline.server.transport.EventLoops;
 import dev.tessaline.server.transport.NettyEventLoop;
@@ -151,9 +155,9 @@ public final class RespServer implements AutoCloseable {
     public void drain(Duration timeout) {
         listeners.close().awaitUninterruptibly();
         for (Channel channel : clientChannels) {
-            ClientConnection connection = channel.pipeline().get(ClientConnection.class);
-            if (connection != null) {
-                connection.getLoop().execute(connection::drain);
+            ClientSocket socket = channel.pipeline().get(ClientSocket.class);
+            if (socket != null) {
+                channel.eventLoop().execute(socket::drain);
             }
         }
         clientChannels.newCloseFuture().awaitUninterruptibly(timeout.toMillis());
@@ -181,17 +185,19 @@ public final class RespServer implements AutoCloseable {
         channel.config()
                 .setRecvByteBufAllocator(
                         new AdaptiveRecvByteBufAllocator(MIN_CHUNK_BYTES, MIN_CHUNK_BYTES, chunkBytes));
-        ClientConnection connection = new ClientConnection(state, commands, channel, loopIndex, chunkBytes);
-        channel.pipeline().addLast(connection);
+        ClientConnection connection = new ClientConnection(state, commands::execute, channel, loopIndex, chunkBytes);
+        channel.pipeline().addLast(connection.getSocket());
         state.getDataLoop(loopIndex).connections().add(connection);
         Cancellable stallCheck = connection
                 .getLoop()
                 .scheduleRepeatedly(
                         STALL_CHECK_INTERVAL,
-                        () -> connection.checkStall(
-                                state.getBudget().isOverHalfFull()
-                                        ? MAX_STALLED_CHECKS_UNDER_PRESSURE
-                                        : MAX_STALLED_CHECKS));
+                        () -> connection
+                                .getSocket()
+                                .checkStall(
+                                        state.getBudget().isOverHalfFull()
+                                                ? MAX_STALLED_CHECKS_UNDER_PRESSURE
+                                                : MAX_STALLED_CHECKS));
         var _ = channel.closeFuture().addListener(_ -> {
             stallCheck.cancel();
             state.getDataLoop(loopIndex).connections().remove(connection);

@@ -5,6 +5,9 @@ import dev.tessaline.core.replication.ScanPage;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.server.resp.connection.Command;
+import dev.tessaline.server.resp.connection.Request;
+import dev.tessaline.server.resp.connection.ServiceCall;
 import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.Reply;
 import java.util.List;
@@ -55,24 +58,24 @@ final class ScanCommand extends ServiceCall<ScanPage> {
     }
 
     @Override
-    boolean isAfterEarlierOperations() {
+    protected boolean isAfterEarlierOperations() {
         return true;
     }
 
     /** Every page counts as large, because it takes a seek on two replicas, and commands on keys should not wait behind it. */
     @Override
-    int estimateTransferBytes() {
+    protected int estimateTransferBytes() {
         return Math.max(MIN_PAGE_COST_BYTES, recordCount * BYTES_PER_RECORD);
     }
 
     /** The coordinator holds the replies of two replicas. */
     @Override
-    int estimateResultBytes() {
+    protected int estimateResultBytes() {
         return 2 * recordCount * BYTES_PER_RECORD;
     }
 
     @Override
-    void startCall(KeyValueService service) {
+    protected void startCall(KeyValueService service) {
         service.scan(range, recordCount, this);
     }
 
@@ -106,7 +109,7 @@ final class ScanCommand extends ServiceCall<ScanPage> {
     }
 
     @Override
-    Reply formatResult(ScanPage page) {
+    protected Reply formatResult(ScanPage page) {
         long nextCursor = page.isLast(range) ? 0 : (page.lastToken() + 1) ^ Long.MIN_VALUE;
         List<Reply> keys = page.keys().stream()
                 .map(Key::getBytes)

@@ -1,34 +1,22 @@
 package dev.tessaline.server.resp;
 
-import dev.tessaline.core.store.Key;
-import dev.tessaline.core.time.TimeBounds;
-import dev.tessaline.server.resp.Command.Category;
+import dev.tessaline.server.resp.connection.Command;
+import dev.tessaline.server.resp.connection.Command.Category;
+import dev.tessaline.server.resp.connection.Request;
 import dev.tessaline.server.resp.diagnostics.SlowLog;
 import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.Reply;
-import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
-import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 
-/** Fills the node's {@link SlowLog} and serves it as {@code SLOWLOG GET}, {@code LEN} and {@code RESET}. Thread-safe. */
+/** Serves the node's {@link SlowLog} as {@code SLOWLOG GET}, {@code LEN} and {@code RESET}. Thread-safe. */
 final class SlowLogCommands {
-    private static final long THRESHOLD_NANOS = SlowLog.THRESHOLD.toNanos();
-    private static final long NANOS_PER_ENTRY = TimeUnit.MILLISECONDS.toNanos(1);
-    private static final long MAX_CREDIT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int DEFAULT_ENTRY_COUNT = 10;
     private static final String COUNT_ERROR = "ERR count should be greater than or equal to -1";
 
-    private final ServerState server;
-    private final SlowLog log = new SlowLog();
-    private volatile long creditStartNanos;
+    private final SlowLog log;
 
-    SlowLogCommands(ServerState server) {
-        this.server = server;
-        this.creditStartNanos = server.getClock().getTimeNanos();
+    SlowLogCommands(SlowLog log) {
+        this.log = log;
     }
 
     List<Command> getCommands() {
@@ -38,42 +26,6 @@ final class SlowLogCommands {
                         new Command("get", -2, Category.ADMIN, this::runGet),
                         new Command("len", 2, Category.ADMIN, this::runLen),
                         new Command("reset", 2, Category.ADMIN, this::runReset))));
-    }
-
-    /**
-     * Returns whether to record a command. The rate is limited, because on an overloaded node every command is slow. A race between loops
-     * merely admits an additional entry.
-     */
-    boolean tryAcquireEntry(long durationNanos, long nowNanos) {
-        if (durationNanos < THRESHOLD_NANOS) {
-            return false;
-        }
-        long creditNanos = Math.min(nowNanos - creditStartNanos, MAX_CREDIT_NANOS);
-        if (creditNanos < 0) {
-            return false;
-        }
-        creditStartNanos = nowNanos - creditNanos + NANOS_PER_ENTRY;
-        return true;
-    }
-
-    /** Records a command of which only the key is left. The log redacts the other arguments anyway. */
-    void recordKeyCommand(ClientSession session, Command command, Key key, int argumentCount, long durationNanos) {
-        List<byte[]> arguments = new ArrayList<>(Collections.nCopies(argumentCount, key.getBytes()));
-        arguments.set(0, command.name().toUpperCase(Locale.ROOT).getBytes(StandardCharsets.US_ASCII));
-        recordCommand(session, command, arguments, durationNanos);
-    }
-
-    void recordCommand(ClientSession session, Command command, List<byte[]> arguments, long durationNanos) {
-        TimeBounds now = server.getClusterTime();
-        long nowMicros =
-                now.isExact() ? now.earliestMicros() : server.getClock().getWallTimeMicros();
-        log.addCommand(
-                new SlowLog.Timing(
-                        TimeUnit.MICROSECONDS.toSeconds(nowMicros), TimeUnit.NANOSECONDS.toMicros(durationNanos)),
-                arguments,
-                command.keys()::isKeyIndex,
-                session.remoteAddress,
-                Objects.requireNonNullElse(session.name, ""));
     }
 
     private void runGet(Request request) {

@@ -1,5 +1,8 @@
 package dev.tessaline.server.resp;
 
+import dev.tessaline.server.resp.connection.Command;
+import dev.tessaline.server.resp.connection.Request;
+import dev.tessaline.server.resp.connection.ServerState;
 import dev.tessaline.server.resp.diagnostics.KeyRates;
 import dev.tessaline.server.resp.protocol.CommandException;
 import java.time.Duration;
@@ -34,7 +37,8 @@ public final class TopKeysCommand {
             throw new CommandException("ERR the node already runs %d TOPKEYS commands; retry when one has ended"
                     .formatted(MAX_CONCURRENT_MEASUREMENTS));
         }
-        request.completeAfterAll(
+        CommandTable.completeAfterAll(
+                request,
                 server.getDataLoops().stream()
                         .map(loop -> loop.hotKeys().measureRates(Duration.ofMillis(durationMillis)))
                         .toList(),

@@ -1,9 +1,12 @@
 package dev.tessaline.server.resp;
 
-import dev.tessaline.server.resp.Command.Category;
-import dev.tessaline.server.resp.Command.KeyLayout;
+import dev.tessaline.server.resp.connection.Command;
+import dev.tessaline.server.resp.connection.Command.Category;
+import dev.tessaline.server.resp.connection.Command.KeyLayout;
+import dev.tessaline.server.resp.connection.Request;
 import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.Reply;
+import dev.tessaline.server.resp.session.ClientSession;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

@@ -1,8 +1,13 @@
 package dev.tessaline.server.resp;
 
 import dev.tessaline.core.replication.EventTimeWrite;
-import dev.tessaline.server.resp.Command.Category;
-import dev.tessaline.server.resp.Command.KeyLayout;
+import dev.tessaline.server.resp.connection.Command;
+import dev.tessaline.server.resp.connection.Command.Category;
+import dev.tessaline.server.resp.connection.Command.KeyLayout;
+import dev.tessaline.server.resp.connection.ExpiryOption;
+import dev.tessaline.server.resp.connection.Request;
+import dev.tessaline.server.resp.connection.SingleKeyCommand;
+import dev.tessaline.server.resp.connection.WriteOptions;
 import dev.tessaline.server.resp.protocol.CommandException;
 import java.util.List;
 import java.util.function.Consumer;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tessaline.core.ring.TestClusterView;
 import dev.tessaline.server.resp.TestServer.Client;
 import dev.tessaline.server.resp.diagnostics.SlowLog;
+import dev.tessaline.server.resp.session.Passwords;
+import dev.tessaline.server.resp.session.RespSettings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -38,6 +38,9 @@ final class MemoryService implements KeyValueService {
     /** If set, it replaces the blocked results. */
     volatile RequestException.Kind blockedFailure;
 
+    /** If false, every read behaves like one that shares the query of another. */
+    volatile boolean enforcesReadLimit;
+
     private final EventLoop loop;
     private final NavigableMap<Key, VersionedValue> values = new TreeMap<>();
     private final List<Runnable> pendingResults = new ArrayList<>();
@@ -76,7 +79,7 @@ final class MemoryService implements KeyValueService {
                     request.onSuccess(previous != null);
                 },
                 cause -> request.onFailure((RequestException) cause));
-        runRequest(key, request.getDeadlineNanos(), callback, () -> switch (request.getKind()) {
+        runRequest(key, request.getDeadlineNanos(), limitValue(request, callback), () -> switch (request.getKind()) {
             case GET -> values.get(key);
             case SET ->
                 values.put(
@@ -124,6 +127,27 @@ final class MemoryService implements KeyValueService {
                 .toList();
         call.onSuccess(new ScanPage(
                 keys, keys.size() < recordCount ? range.last() : keys.getLast().getToken()));
+    }
+
+    private Callback<VersionedValue> limitValue(KeyRequest request, Callback<VersionedValue> callback) {
+        if (!enforcesReadLimit || request.getKind() != KeyRequest.Kind.GET) {
+            return callback;
+        }
+        return Callback.of(
+                value -> {
+                    if (value == null || value.getValueLength() <= request.getMaxReadBytes()) {
+                        callback.onSuccess(value);
+                        return;
+                    }
+                    request.reserveReadBytes(value.getValueLength(), refusal -> {
+                        if (refusal == null) {
+                            callback.onSuccess(value);
+                        } else {
+                            callback.onFailure(refusal);
+                        }
+                    });
+                },
+                callback::onFailure);
     }
 
     private <T> void runRequest(Key key, long deadlineNanos, Callback<T> call, Supplier<T> operation) {

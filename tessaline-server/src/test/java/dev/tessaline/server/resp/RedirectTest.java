@@ -7,6 +7,7 @@ import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.TestClusterView;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.server.resp.TestServer.Client;
+import dev.tessaline.server.resp.session.RespSettings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.BitSet;

@@ -13,6 +13,8 @@ import dev.tessaline.core.ring.SlotReport;
 import dev.tessaline.core.ring.TestClusterView;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.resp.TestServer.Client;
+import dev.tessaline.server.resp.session.Passwords;
+import dev.tessaline.server.resp.session.RespSettings;
 import java.io.IOException;
 import java.net.BindException;
 import java.time.Duration;

@@ -8,6 +8,8 @@ import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.server.resp.protocol.Reply;
+import dev.tessaline.server.resp.session.Passwords;
+import dev.tessaline.server.resp.session.RespSettings;
 import dev.tessaline.server.transport.EventLoops;
 import dev.tessaline.server.transport.PeerReachability;
 import io.netty.handler.ssl.SslContext;

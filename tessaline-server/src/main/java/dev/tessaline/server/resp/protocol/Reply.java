@@ -3,6 +3,8 @@ package dev.tessaline.server.resp.protocol;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tessaline.core.replication.RequestException;
+import dev.tessaline.core.store.RecordBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -59,6 +61,15 @@ public sealed interface Reply {
 
     static Reply ofBytes(byte[] bytes) {
         return new Bulk(bytes);
+    }
+
+    /** Returns the value of {@code record}, or nil. The caller may reuse {@code record} afterwards. */
+    static Reply ofValue(RecordBuffer record) {
+        if (!record.hasValue()) {
+            return NULL;
+        }
+        byte[] bytes = record.getValueBytes();
+        return ofBytes(record.isValueShared() ? bytes : Arrays.copyOf(bytes, record.getValueLength()));
     }
 
     static Reply ofText(String text) {

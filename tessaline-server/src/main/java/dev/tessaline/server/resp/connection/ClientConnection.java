@@ -1,0 +1,261 @@
+package dev.tessaline.server.resp.connection;
+
+import dev.tessaline.core.runtime.EventLoop;
+import dev.tessaline.server.resp.limits.TurnScheduler;
+import dev.tessaline.server.resp.protocol.BufferBudget;
+import dev.tessaline.server.resp.protocol.CommandException;
+import dev.tessaline.server.resp.protocol.ProtocolException;
+import dev.tessaline.server.resp.protocol.Reply;
+import dev.tessaline.server.resp.protocol.ReplyWriter;
+import dev.tessaline.server.resp.session.ClientSession;
+import io.netty.channel.Channel;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the pipelined commands of one client concurrently and writes their replies in request order. Confined to the data
+ * loop of its channel.
+ *
+ * <p>The work is done in short steps, for as long as the loop's {@link TurnScheduler} allows. The connection stops reading while
+ * a command waits for room, too many are unanswered or too many replies are unread, so a fast client is slowed down instead of
+ * refused.
+ */
+public final class ClientConnection {
+    /** One connection can then carry 100,000 commands per second that take 160 ms each. */
+    static final int MAX_UNANSWERED_COMMANDS = 16 << 10;
+
+    /** Some clients send a whole pipeline before they read. This is how far their replies may lag. */
+    private static final long MAX_BUFFERED_BYTES = 64 << 20;
+
+    private static final long MAX_UNAUTHENTICATED_BYTES = 16 << 10;
+    /** A step of a command on keys takes about as long as four clock reads. */
+    private static final int SHORT_STEPS_PER_CLOCK_READ = 32;
+
+    private final ServerState server;
+    private final Consumer<Request> executor;
+    private final ClientSocket socket;
+    private final DataLoop loop;
+    private final ClientSession session;
+    private final TurnScheduler.Registration task;
+    private final BufferBudget.Account account;
+    private final RequestReader reader;
+    private final ReplyWriter writer;
+    private final CommandAdmission admission;
+    private final Redirector redirector;
+    private final ArrayDeque<UnansweredCommand> requests = new ArrayDeque<>();
+    private @Nullable Request blockingRequest;
+    private long requestCount;
+    /** The requests from this sequence number on include no write and no scan. */
+    private long firstRestartableNumber;
+
+    private long nowNanos;
+    private int stepsUntilClockRead;
+
+    /** {@code chunkBytes} is the most that one read or write of the socket transfers. */
+    public ClientConnection(
+            ServerState server, Consumer<Request> executor, Channel channel, int loopIndex, int chunkBytes) {
+        this.server = server;
+        this.executor = executor;
+        this.loop = server.getDataLoop(loopIndex);
+        this.session = server.createSession(channel);
+        this.task = loop.scheduler().registerTask(this::runSlice);
+        this.account = server.getBudget().openAccount(() -> getLoop().execute(this::scheduleProgress));
+        this.reader = new RequestReader(this, server.getBudget(), account);
+        this.writer = new ReplyWriter(channel, account, loop.encoder(), chunkBytes);
+        this.socket = new ClientSocket(server, this, channel, task, reader, writer);
+        this.admission = new CommandAdmission(server, loop, account, task::runSoon);
+        this.redirector = new Redirector(server, session);
+    }
+
+    public ClientSocket getSocket() {
+        return socket;
+    }
+
+    public ClientSession getSession() {
+        return session;
+    }
+
+    public BufferBudget.Account getAccount() {
+        return account;
+    }
+
+    public EventLoop getLoop() {
+        return loop.eventLoop();
+    }
+
+    public CommandAdmission getAdmission() {
+        return admission;
+    }
+
+    public int getUnansweredCount() {
+        return requests.size();
+    }
+
+    /** Returns whether the channel has every reply before that of {@code request}. Null stands for the next request. */
+    boolean isOldest(@Nullable UnansweredCommand request) {
+        return Objects.equals(request, requests.peek()) && !writer.hasBacklog();
+    }
+
+    /** Refuses the command that is being dispatched if the client should send it to another node. */
+    public void checkRedirect(long firstKeyToken, Redirector.Effect effect) {
+        String redirect =
+                redirector.findRedirect(firstKeyToken, effect, requests.size() - 1, reader.hasInput(), nowNanos);
+        if (redirect != null) {
+            throw new CommandException(redirect);
+        }
+    }
+
+    /** Starts the read {@code first} and all later ones again, unless that would reorder them with another command. */
+    boolean tryRestartReads(UnansweredCommand first) {
+        if (first.getSequenceNumber() < firstRestartableNumber) {
+            return false;
+        }
+        admission.prependReads(requests.stream()
+                .filter(request -> request.getSequenceNumber() >= first.getSequenceNumber())
+                .flatMap(request -> Stream.ofNullable(request.restartRead()))
+                .toList());
+        return true;
+    }
+
+    /** Holds back later commands until {@code request} is answered. */
+    public void suspendDispatchUntilComplete(Request request) {
+        blockingRequest = request;
+    }
+
+    public void closeWithError(Reply error) {
+        addEmptyRequest().complete(error);
+        socket.closeAfterReplies();
+    }
+
+    /** Makes the connection write replies and resume reading, once, after the loop's current batch of work. */
+    void scheduleProgress() {
+        task.runSoon();
+    }
+
+    /** Gives up all commands and their memory, once the channel has closed. */
+    void releaseCommands() {
+        requests.forEach(UnansweredCommand::abandon);
+        requests.clear();
+        blockingRequest = null;
+        admission.discardCommands();
+        writer.discardBacklog();
+        account.close();
+    }
+
+    /** Queues a request without arguments, which carries an error that belongs to no complete command. */
+    Request addEmptyRequest() {
+        return addRequest(loop.requestPool().acquire());
+    }
+
+    /** Replaces the request that is being dispatched by {@code command}, and its reservation by {@code sizeBytes}. */
+    void replaceLastRequest(SingleKeyCommand command, int sizeBytes) {
+        ((Request) requests.removeLast()).returnToPool(sizeBytes);
+        requests.add(command);
+    }
+
+    private Request addRequest(Request request) {
+        request.begin(this, requestCount++, reader.getArrivalNanos());
+        requests.add(request);
+        return request;
+    }
+
+    private boolean runSlice(long startNanos, long endNanos) {
+        if (!socket.isOpen()) {
+            return false;
+        }
+        nowNanos = startNanos;
+        boolean progressed;
+        boolean hadBacklog;
+        try {
+            progressed = runSteps(endNanos);
+        } finally {
+            // Output that stayed in the loop's encoder would reach another client.
+            hadBacklog = writer.hasBacklog();
+            writer.flush();
+        }
+        loop.latencies().flush();
+        account.returnSurplus();
+        socket.finishSlice();
+        // The end of a backlog can unblock dispatch without any event of the channel.
+        return progressed || writer.canWriteMore() || (hadBacklog && !writer.hasBacklog());
+    }
+
+    /** Returns whether the time ended before the work. */
+    private boolean runSteps(long endNanos) {
+        stepsUntilClockRead = SHORT_STEPS_PER_CLOCK_READ;
+        while (writeNextReply() || admission.startNextPart(nowNanos) || dispatchNextRequest()) {
+            if (--stepsUntilClockRead <= 0) {
+                stepsUntilClockRead = SHORT_STEPS_PER_CLOCK_READ;
+                nowNanos = server.getClock().getTimeNanos();
+                if (nowNanos - endNanos >= 0) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Writes the next reply or a part of it. Returns false if none is ready. */
+    private boolean writeNextReply() {
+        UnansweredCommand request = requests.peek();
+        if (request == null || !request.isComplete()) {
+            return false;
+        }
+        if (!writer.hasPartialReply()) {
+            request.writeReply(writer, server.getMetrics());
+        } else if (writer.isBlocked() && !canBufferMore()) {
+            return false;
+        } else {
+            writer.continueReply();
+            stepsUntilClockRead = 0;
+        }
+        if (!writer.hasPartialReply()) {
+            if (request.equals(blockingRequest)) {
+                blockingRequest = null;
+            }
+            requests.remove().recycle(server.getSlowLog(), nowNanos);
+        }
+        return true;
+    }
+
+    /** Parses and runs the next command, or a part of it. Returns false if there is none, or it has to wait. */
+    private boolean dispatchNextRequest() {
+        if (!reader.hasInput() || !canDispatch()) {
+            return false;
+        }
+        try {
+            Request request = reader.readRequest(session.isAuthenticated());
+            if (request != null) {
+                executeRequest(addRequest(request));
+            }
+        } catch (CommandException e) {
+            addEmptyRequest().refuse(e);
+        } catch (ProtocolException e) {
+            closeWithError(e.toReply());
+        }
+        return true;
+    }
+
+    private void executeRequest(Request request) {
+        executor.accept(request);
+        if (!request.isDataCommand()) {
+            stepsUntilClockRead = 0;
+        } else if (!request.getCommand().isKeyRead()) {
+            firstRestartableNumber = requestCount;
+        }
+    }
+
+    private boolean canDispatch() {
+        return !admission.hasPendingCommand()
+                && (isOldest(null)
+                        || (blockingRequest == null && requests.size() < MAX_UNANSWERED_COMMANDS && canBufferMore()));
+    }
+
+    private boolean canBufferMore() {
+        long maxBytes = session.isAuthenticated() ? MAX_BUFFERED_BYTES : MAX_UNAUTHENTICATED_BYTES;
+        return account.getUsedBytes() < maxBytes && account.hasRoomForCommand();
+    }
+}

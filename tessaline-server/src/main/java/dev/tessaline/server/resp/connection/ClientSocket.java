@@ -1,0 +1,151 @@
+package dev.tessaline.server.resp.connection;
+
+import dev.tessaline.server.resp.limits.TurnScheduler;
+import dev.tessaline.server.resp.protocol.ReplyWriter;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.DecoderException;
+import java.io.IOException;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Passes the events of a client's channel to its {@link ClientConnection}, and decides when the channel reads and when it closes. A
+ * client that stalls while it holds memory is disconnected. Confined to the data loop of the channel.
+ */
+public final class ClientSocket extends ChannelInboundHandlerAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(ClientSocket.class);
+    private static final Duration DRAIN_READ_DURATION = Duration.ofMillis(20);
+
+    private final ServerState server;
+    private final ClientConnection connection;
+    private final Channel channel;
+    private final TurnScheduler.Registration task;
+    private final RequestReader reader;
+    private final ReplyWriter writer;
+    private boolean closing;
+    private boolean receivedInput;
+    private int stalledCheckCount;
+
+    ClientSocket(
+            ServerState server,
+            ClientConnection connection,
+            Channel channel,
+            TurnScheduler.Registration task,
+            RequestReader reader,
+            ReplyWriter writer) {
+        this.server = server;
+        this.connection = connection;
+        this.channel = channel;
+        this.task = task;
+        this.reader = reader;
+        this.writer = writer;
+    }
+
+    boolean isOpen() {
+        return channel.isActive();
+    }
+
+    /** Resumes or suspends reading, and closes a closing connection that has answered everything. */
+    void finishSlice() {
+        updateAutoRead();
+        if (closing && !reader.hasInput() && connection.isOldest(null)) {
+            var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+        }
+    }
+
+    /** Discards the input that has not been dispatched, answers the rest and then closes. */
+    public void closeAfterReplies() {
+        reader.discardInput();
+        closeAfterInput();
+    }
+
+    /** Answers the commands that have arrived, also those that are still in the socket buffer, and then closes. */
+    public void drain() {
+        if (channel.config().isAutoRead() && connection.getUnansweredCount() == 0) {
+            closeAfterInput();
+            return;
+        }
+        reader.enableReadAhead();
+        updateAutoRead();
+        connection.getLoop().schedule(DRAIN_READ_DURATION, this::closeAfterInput);
+    }
+
+    private void closeAfterInput() {
+        closing = true;
+        task.runSoon();
+    }
+
+    /** Discards the input first, because the channel stays open until TLS has flushed its closing alert. */
+    public void closeImmediately() {
+        closeAfterReplies();
+        var _ = channel.close();
+    }
+
+    /** Closes the connection if this is the {@code maxCheckCount}th call in a row that finds it stalled. */
+    public void checkStall(int maxCheckCount) {
+        boolean sentOutput = writer.pollProgress();
+        boolean stalled = writer.isBlocked() ? !sentOutput : reader.isAwaitingClient() && !receivedInput;
+        receivedInput = false;
+        stalledCheckCount = stalled ? stalledCheckCount + 1 : 0;
+        if (stalledCheckCount >= maxCheckCount) {
+            server.getMetrics().countStalledConnection();
+            var _ = channel.close();
+        }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf input = (ByteBuf) message;
+        if (closing) {
+            input.release();
+            return;
+        }
+        receivedInput = true;
+        long arrivalNanos = server.getClock().getTimeNanos();
+        reader.addInput(input, arrivalNanos);
+        task.runNow(arrivalNanos);
+        updateAutoRead();
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        task.runSoon();
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            closeAfterInput();
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        closeAfterReplies();
+        connection.releaseCommands();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (!(cause instanceof IOException || cause instanceof DecoderException)) {
+            LOG.warn("Closing the connection of client {}", channel.remoteAddress(), cause);
+        }
+        var _ = context.close();
+    }
+
+    private void updateAutoRead() {
+        // A closing connection discards its input, since unread bytes would turn the close into a reset.
+        boolean autoRead =
+                closing || !reader.hasInput() || (connection.getSession().isAuthenticated() && reader.canReadAhead());
+        if (autoRead != channel.config().isAutoRead()) {
+            channel.config().setAutoRead(autoRead);
+        }
+    }
+}

@@ -1,0 +1,218 @@
+package dev.tessaline.server.resp.connection;
+
+import dev.tessaline.core.replication.KeyValueService;
+import dev.tessaline.core.replication.RequestException;
+import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.server.resp.connection.PendingCommand.Progress;
+import dev.tessaline.server.resp.limits.OperationWindow;
+import dev.tessaline.server.resp.protocol.BufferBudget;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts the commands of one connection in order, each once the {@link BufferBudget} has room for its whole reply, and their operations
+ * as the {@link OperationWindow} allows. The connection parses nothing meanwhile, so an overloaded node slows its clients at their
+ * sockets. Confined to the connection's loop.
+ *
+ * <p>The size of a value is known only once it is read. Reads that waited for more memory while they held some could deadlock, so one that
+ * finds no room releases everything and starts again with what it has learned, together with the later reads of its connection. That
+ * would reorder it with a later write, so in that case it waits within its deadline instead.
+ *
+ * <p>An operation gets its deadline when it starts. Waiting behind operations that are served does not count. Once one of them
+ * times out, the wait until then does count, so a pipeline fails within one timeout of its arrival instead of one per command.
+ */
+public final class CommandAdmission {
+    /** The oldest command of a connection is refused once no waiter has been admitted for this long. */
+    private static final long MAX_STANDSTILL_NANOS = Duration.ofSeconds(5).toNanos();
+
+    private static final Duration OLDEST_POLL_INTERVAL = Duration.ofMillis(50);
+    private static final Duration PIPELINED_POLL_INTERVAL = Duration.ofMillis(250);
+    private static final Duration RUNNING_POLL_INTERVAL = Duration.ofMillis(10);
+
+    private final ServerState server;
+    private final DataLoop loop;
+    private final BufferBudget.Account account;
+    private final OperationWindow.Share share;
+    private final Runnable onProgress;
+    private final long timeoutNanos;
+    private final ArrayDeque<PendingCommand> commands = new ArrayDeque<>(1);
+    private int runningCount;
+    private boolean waiting;
+    private boolean pollScheduled;
+    private long waitStartNanos;
+    private long observedAdvanceCount;
+    private long lastTimeoutNanos;
+    private long lastRefusalNanos;
+
+    /** {@code onProgress} runs when an operation has finished or a wait may have ended. */
+    CommandAdmission(ServerState server, DataLoop loop, BufferBudget.Account account, Runnable onProgress) {
+        this.server = server;
+        this.loop = loop;
+        this.account = account;
+        this.share = loop.window().openShare(onProgress);
+        this.onProgress = onProgress;
+        this.timeoutNanos = server.getRequestTimeout().toNanos();
+        this.lastTimeoutNanos = server.getClock().getTimeNanos();
+        this.lastRefusalNanos = lastTimeoutNanos;
+    }
+
+    public DataLoop getLoop() {
+        return loop;
+    }
+
+    BufferBudget.Account getAccount() {
+        return account;
+    }
+
+    OperationWindow.Share getShare() {
+        return share;
+    }
+
+    /** Returns the coordinator of the loop, or null if the node does not serve yet. */
+    @Nullable
+    KeyValueService findService() {
+        return server.isServing() ? server.getBackend().services().get(loop.index()) : null;
+    }
+
+    /** Returns what an operation that the window has not admitted waits for. */
+    Progress getWindowWait() {
+        return share.isWaiting() ? Progress.AWAITING_ROOM : Progress.AWAITING_OPERATION;
+    }
+
+    int getRunningCount() {
+        return runningCount;
+    }
+
+    boolean hasPendingCommand() {
+        return !commands.isEmpty();
+    }
+
+    public void addCommand(PendingCommand command) {
+        commands.addLast(command);
+    }
+
+    /** Removes {@code command} if it is the one that starts next. */
+    void removeCommand(PendingCommand command) {
+        if (command.equals(commands.peekFirst())) {
+            commands.removeFirst();
+            cancelWait();
+        }
+    }
+
+    /** Makes {@code reads}, which include every pending read, the next commands. */
+    void prependReads(List<PendingCommand> reads) {
+        cancelWait();
+        commands.removeAll(new HashSet<>(reads));
+        reads.reversed().forEach(commands::addFirst);
+        onProgress.run();
+    }
+
+    void discardCommands() {
+        commands.clear();
+        cancelWait();
+    }
+
+    /** Starts or refuses the next command or a part of it. Returns false if there is none, or it has to wait. */
+    boolean startNextPart(long nowNanos) {
+        PendingCommand command = commands.peekFirst();
+        if (command == null) {
+            return false;
+        }
+        Progress progress = command.startNextPart(nowNanos);
+        if (progress == Progress.STARTED) {
+            waiting = false;
+            return true;
+        }
+        return progress != Progress.AWAITING_OPERATION && refuseOrPoll(command, progress, nowNanos);
+    }
+
+    /** Counts an operation that has acquired its part of the window, and returns its deadline. */
+    long beginOperation(long arrivalNanos, long nowNanos) {
+        runningCount++;
+        return nowNanos + timeoutNanos - Math.max(0, lastTimeoutNanos - arrivalNanos);
+    }
+
+    void finishOperation(boolean write, int costBytes, long startNanos, @Nullable RequestException failure) {
+        onProgress.run();
+        if (failure == null) {
+            long endNanos = loop.scheduler().getRecentNanos();
+            share.recordLatency(write, costBytes, startNanos, endNanos - startNanos > 0 ? endNanos : startNanos);
+        } else if (failure.getKind().isTimeout()) {
+            lastTimeoutNanos = loop.scheduler().getRecentNanos();
+        }
+        runningCount--;
+        share.release(costBytes);
+    }
+
+    /**
+     * Repeats {@code attempt} for a running operation that has found a larger value than it has room for. It fails once {@code abort}
+     * returns true, or when only half of the timeout is left for the repeated query.
+     */
+    void awaitRoom(BooleanSupplier attempt, BooleanSupplier abort, long deadlineNanos, Completion completion) {
+        loop.eventLoop().execute(new Runnable() {
+            @Override
+            public void run() {
+                if (attempt.getAsBoolean()) {
+                    completion.onComplete(null);
+                } else if (abort.getAsBoolean()
+                        || deadlineNanos - server.getClock().getTimeNanos() <= timeoutNanos / 2) {
+                    completion.onComplete(new RequestException(RequestException.Kind.OVERLOADED));
+                } else {
+                    loop.eventLoop().schedule(RUNNING_POLL_INTERVAL, this);
+                }
+            }
+        });
+    }
+
+    /** Returns true if {@code command} was refused. One that was already waiting behind a refused one is refused at once. */
+    private boolean refuseOrPoll(PendingCommand command, Progress progress, long nowNanos) {
+        boolean needsCluster = progress == Progress.AWAITING_CLUSTER;
+        if (!needsCluster && !command.isOldest()) {
+            schedulePoll(PIPELINED_POLL_INTERVAL);
+            return false;
+        }
+        long advanceCount = getQueueAdvanceCount();
+        if (!waiting || advanceCount != observedAdvanceCount) {
+            waiting = true;
+            waitStartNanos = nowNanos;
+            observedAdvanceCount = advanceCount;
+        }
+        if (nowNanos - waitStartNanos < (needsCluster ? timeoutNanos : MAX_STANDSTILL_NANOS)
+                && lastRefusalNanos - command.getArrivalNanos() <= 0) {
+            schedulePoll(OLDEST_POLL_INTERVAL);
+            return false;
+        }
+        lastRefusalNanos = nowNanos;
+        removeCommand(command);
+        command.refuse(
+                new RequestException(needsCluster ? RequestException.Kind.NOTREADY : RequestException.Kind.OVERLOADED));
+        return true;
+    }
+
+    private long getQueueAdvanceCount() {
+        if (account.isWaiting()) {
+            return server.getBudget().getQueueAdvanceCount();
+        }
+        return share.isWaiting() ? loop.window().getQueueAdvanceCount() : 0;
+    }
+
+    private void schedulePoll(Duration delay) {
+        if (!pollScheduled) {
+            pollScheduled = true;
+            loop.eventLoop().schedule(delay, () -> {
+                pollScheduled = false;
+                onProgress.run();
+            });
+        }
+    }
+
+    private void cancelWait() {
+        waiting = false;
+        share.cancelWait();
+        account.cancelWait();
+    }
+}

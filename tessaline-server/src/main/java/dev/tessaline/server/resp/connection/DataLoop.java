@@ -1,0 +1,50 @@
+package dev.tessaline.server.resp.connection;
+
+import dev.tessaline.core.runtime.Clock;
+import dev.tessaline.core.runtime.EventLoop;
+import dev.tessaline.server.resp.diagnostics.HotKeyMonitor;
+import dev.tessaline.server.resp.limits.OperationWindow;
+import dev.tessaline.server.resp.limits.TurnScheduler;
+import dev.tessaline.server.resp.protocol.ReplyEncoder;
+import dev.tessaline.server.resp.session.RespSettings;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/** What the connections of one data loop share. Other threads use only {@code eventLoop} and {@code hotKeys}. */
+public record DataLoop(
+        int index,
+        EventLoop eventLoop,
+        TurnScheduler scheduler,
+        OperationWindow window,
+        ObjectPool<Request> requestPool,
+        ObjectPool<SingleKeyCommand> commandPool,
+        ObjectPool<KeyOperation> operationPool,
+        ReplyEncoder encoder,
+        LatencyRecorder latencies,
+        HotKeyMonitor hotKeys,
+        Set<ClientConnection> connections) {
+    private static final int MAX_POOLED_REQUESTS = 256;
+    /** An idle command or operation retains up to a quarter of this. */
+    private static final int BUFFER_BYTES_PER_POOLED_OBJECT = 16 << 10;
+
+    /** A value is sent to up to three peers, and each copy takes memory outside the client buffers. */
+    private static final int WINDOW_DIVISOR = 4;
+
+    static DataLoop create(int index, int loopCount, EventLoop eventLoop, Clock clock, RespSettings settings) {
+        long bufferBytes = settings.maxBufferedBytes() / loopCount;
+        int maxPooledCount =
+                Math.clamp(bufferBytes / BUFFER_BYTES_PER_POOLED_OBJECT, 1, ClientConnection.MAX_UNANSWERED_COMMANDS);
+        return new DataLoop(
+                index,
+                eventLoop,
+                new TurnScheduler(eventLoop, clock),
+                new OperationWindow(bufferBytes / WINDOW_DIVISOR, settings.requestTimeout(), clock.getTimeNanos()),
+                new ObjectPool<>(Request::new, Math.min(maxPooledCount, MAX_POOLED_REQUESTS)),
+                new ObjectPool<>(SingleKeyCommand::new, maxPooledCount),
+                new ObjectPool<>(KeyOperation::new, maxPooledCount),
+                new ReplyEncoder(),
+                new LatencyRecorder(),
+                new HotKeyMonitor(eventLoop, clock),
+                new LinkedHashSet<>());
+    }
+}

@@ -1,0 +1,33 @@
+package dev.tessaline.server.resp.connection;
+
+import dev.tessaline.core.replication.RequestException;
+import dev.tessaline.server.resp.protocol.Reply;
+import java.util.function.BooleanSupplier;
+
+/** A command without operations whose {@code handler} runs once {@code reservation} has got the resources for it. */
+record DeferredCommand(Request request, BooleanSupplier reservation, Runnable handler) implements PendingCommand {
+    @Override
+    public Progress startNextPart(long nowNanos) {
+        if (!reservation.getAsBoolean()) {
+            return Progress.AWAITING_ROOM;
+        }
+        request.getConnection().getAdmission().removeCommand(this);
+        handler.run();
+        return Progress.STARTED;
+    }
+
+    @Override
+    public void refuse(RequestException cause) {
+        request.complete(Reply.ofFailure(cause));
+    }
+
+    @Override
+    public long getArrivalNanos() {
+        return request.getArrivalNanos();
+    }
+
+    @Override
+    public boolean isOldest() {
+        return request.isOldest();
+    }
+}

@@ -1,0 +1,54 @@
+package dev.tessaline.server.resp.connection;
+
+import dev.tessaline.core.replication.EventTimeWrite;
+import dev.tessaline.server.resp.protocol.CommandException;
+import java.util.Locale;
+
+/** The ways in which a write states its expiry. */
+public enum ExpiryOption {
+    EX(1000, true),
+    PX(1, true),
+    EXAT(1000, false),
+    PXAT(1, false);
+
+    /** Redis refuses a time to live whose sum with the present time overflows. */
+    private static final long MAX_TIME_TO_LIVE_MILLIS = Long.MAX_VALUE - EventTimeWrite.MAX_EVENT_TIME_MILLIS;
+
+    private static final ExpiryOption[] OPTIONS = values();
+
+    private final String keyword = name().toLowerCase(Locale.ROOT);
+    private final long unitMillis;
+    private final boolean relative;
+
+    ExpiryOption(long unitMillis, boolean relative) {
+        this.unitMillis = unitMillis;
+        this.relative = relative;
+    }
+
+    static ExpiryOption parseName(Request request, int index) {
+        for (ExpiryOption option : OPTIONS) {
+            if (request.getRawArguments().isKeyword(index, option.keyword)) {
+                return option;
+            }
+        }
+        String name = request.getKeyword(index).toUpperCase(Locale.ROOT);
+        throw switch (name) {
+            case "NX", "XX", "GET", "KEEPTTL" -> CommandException.createConsensusError("the option " + name);
+            default -> CommandException.createSyntaxError();
+        };
+    }
+
+    boolean isRelative() {
+        return relative;
+    }
+
+    /** Parses the argument at {@code index}. */
+    long parseMillis(Request request, int index) {
+        long amount = request.getLong(index);
+
+        if (amount <= 0 || amount > (relative ? MAX_TIME_TO_LIVE_MILLIS : Long.MAX_VALUE) / unitMillis) {
+            throw new CommandException("ERR invalid expire time in '%s' command".formatted(request.getKeyword(0)));
+        }
+        return amount * unitMillis;
+    }
+}

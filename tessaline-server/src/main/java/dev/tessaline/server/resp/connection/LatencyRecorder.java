@@ -1,0 +1,38 @@
+package dev.tessaline.server.resp.connection;
+
+import dev.tessaline.core.runtime.Metrics;
+
+/**
+ * Passes the latencies of commands to their histograms in batches. Commands that arrive together and are answered together have
+ * equal latencies. Confined to one data loop.
+ */
+final class LatencyRecorder {
+    private static final int MAX_TIMER_COUNT = 4;
+
+    private final Metrics.Timer[] timers = new Metrics.Timer[MAX_TIMER_COUNT];
+    private final int[] commandCounts = new int[MAX_TIMER_COUNT];
+    private int timerCount;
+    private long batchNanos;
+
+    void recordLatency(Metrics.Timer timer, long durationNanos) {
+        if (durationNanos != batchNanos || timerCount == MAX_TIMER_COUNT) {
+            flush();
+            batchNanos = durationNanos;
+        }
+        for (int index = 0; index < timerCount; index++) {
+            if (timer.equals(timers[index])) {
+                commandCounts[index]++;
+                return;
+            }
+        }
+        timers[timerCount] = timer;
+        commandCounts[timerCount++] = 1;
+    }
+
+    void flush() {
+        for (int index = 0; index < timerCount; index++) {
+            timers[index].recordNanos(batchNanos, commandCounts[index]);
+        }
+        timerCount = 0;
+    }
+}

@@ -1,0 +1,27 @@
+package dev.tessaline.server.resp.connection;
+
+import dev.tessaline.core.replication.RequestException;
+
+/** A command that needs room before it can start. It stays in its {@link CommandAdmission} until it removes itself. */
+interface PendingCommand {
+    /** The outcome of an attempt to start. */
+    enum Progress {
+        STARTED,
+        /** A running operation of the same connection has to finish first. */
+        AWAITING_OPERATION,
+        AWAITING_ROOM,
+        /** The node does not serve yet. */
+        AWAITING_CLUSTER
+    }
+
+    /** Tries to start the command, or its next operation. */
+    Progress startNextPart(long nowNanos);
+
+    /** Fails a command that has waited too long. */
+    void refuse(RequestException cause);
+
+    long getArrivalNanos();
+
+    /** Returns whether its connection has written all earlier replies. */
+    boolean isOldest();
+}

@@ -1,0 +1,53 @@
+package dev.tessaline.server.resp.connection;
+
+import dev.tessaline.server.resp.connection.Redirector.Effect;
+import java.time.Duration;
+
+/**
+ * Notices whether a connection pipelines its commands, and whether it relies on their order. Confined to the connection's loop.
+ *
+ * <p>A small direct-mapped table holds the recent keys. It finds the commands that one caller sends close together, and misses
+ * most chance collisions between the callers of a shared connection, which expect no order.
+ */
+final class PipelineObserver {
+    private static final int TABLE_SIZE = 64;
+    private static final int PIPELINING_WINDOW_COMMANDS = 16;
+    private static final int DEPENDENCY_WINDOW_COMMANDS = 1024;
+    private static final long DEPENDENCY_WINDOW_NANOS = Duration.ofSeconds(10).toNanos();
+
+    private final int[] keyHashes = new int[TABLE_SIZE];
+    private final long[] commandNumbers = new long[TABLE_SIZE];
+    private final Effect[] effects = new Effect[TABLE_SIZE];
+    private long commandCount;
+    private long pipeliningEndCount;
+    private long dependencyEndCount;
+    private long dependencyEndNanos;
+
+    /** Takes the arguments of {@link Redirector#findRedirect}. */
+    void observeCommand(long token, Effect effect, int earlierCount, boolean hasLaterInput, long nowNanos) {
+        commandCount++;
+        if (earlierCount > 0 || hasLaterInput) {
+            pipeliningEndCount = commandCount + PIPELINING_WINDOW_COMMANDS;
+        }
+        int index = (int) token & (TABLE_SIZE - 1);
+        boolean conflicts = keyHashes[index] == (int) token
+                && commandCount - commandNumbers[index] <= earlierCount
+                && (effect == Effect.WRITE || effect != effects[index]);
+        if (conflicts || (effect == Effect.MULTI_KEY_WRITE && isPipelining())) {
+            dependencyEndCount = commandCount + DEPENDENCY_WINDOW_COMMANDS;
+            dependencyEndNanos = nowNanos + DEPENDENCY_WINDOW_NANOS;
+        }
+        keyHashes[index] = (int) token;
+        commandNumbers[index] = commandCount;
+        effects[index] = effect;
+    }
+
+    boolean isPipelining() {
+        return commandCount < pipeliningEndCount;
+    }
+
+    /** Returns whether a recent command had to run after an earlier one that was still unanswered. */
+    boolean reliesOnOrder(long nowNanos) {
+        return commandCount < dependencyEndCount && nowNanos - dependencyEndNanos < 0;
+    }
+}

@@ -1,0 +1,118 @@
+package dev.tessaline.server.resp.connection;
+
+import dev.tessaline.core.replication.RequestException;
+import dev.tessaline.server.resp.limits.InputQueue;
+import dev.tessaline.server.resp.protocol.BufferBudget;
+import dev.tessaline.server.resp.protocol.CommandException;
+import dev.tessaline.server.resp.protocol.ProtocolException;
+import dev.tessaline.server.resp.protocol.RequestParser;
+import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parses the queued input of one connection into pooled requests. An argument for which the client buffers have no room waits for
+ * admission like a command. Confined to the connection's loop.
+ */
+final class RequestReader implements PendingCommand {
+    private final ClientConnection connection;
+    private final InputQueue inputs;
+    private final RequestParser parser;
+    private @Nullable Request partialRequest;
+    private long arrivalNanos;
+
+    RequestReader(ClientConnection connection, BufferBudget budget, BufferBudget.Account account) {
+        this.connection = connection;
+        this.inputs = new InputQueue(budget, connection.getLoop(), connection::scheduleProgress);
+        this.parser = new RequestParser(account);
+    }
+
+    /** Takes ownership of {@code bytes}. */
+    void addInput(ByteBuf bytes, long nowNanos) {
+        inputs.add(bytes, nowNanos);
+    }
+
+    void discardInput() {
+        inputs.clear();
+        parser.discardPartialRequest();
+        partialRequest = null;
+    }
+
+    boolean hasInput() {
+        return !inputs.isEmpty();
+    }
+
+    /** Returns whether a request is incomplete because the client has not sent the rest. */
+    boolean isAwaitingClient() {
+        return parser.hasPartialRequest() && !hasInput();
+    }
+
+    void enableReadAhead() {
+        inputs.enableReadAhead();
+    }
+
+    boolean canReadAhead() {
+        return !parser.isAwaitingMemory() && inputs.canReadAhead();
+    }
+
+    /**
+     * Parses up to one buffer of input. Returns the next request, or null if it is incomplete.
+     *
+     * @throws CommandException if the request does not fit; parsing may continue
+     */
+    @Nullable
+    Request readRequest(boolean authenticated) throws ProtocolException {
+        Request request = partialRequest;
+        if (request == null) {
+            request = connection.getAdmission().getLoop().requestPool().acquire();
+        } else {
+            partialRequest = null;
+        }
+        arrivalNanos = inputs.getFirstArrivalNanos();
+        try {
+            if (parser.readRequest(inputs.getFirstBytes(), request.getRawArguments(), authenticated)) {
+                return request;
+            }
+        } finally {
+            inputs.removeFirstIfConsumed();
+        }
+        partialRequest = request;
+        if (parser.isAwaitingMemory()) {
+            connection.getAdmission().addCommand(this);
+        }
+        return null;
+    }
+
+    @Override
+    public Progress startNextPart(long nowNanos) {
+        try {
+            if (parser.isAwaitingMemory() && !parser.tryResume(isOldest())) {
+                return Progress.AWAITING_ROOM;
+            }
+        } catch (CommandException e) {
+            refuseRequest(e);
+        }
+        connection.getAdmission().removeCommand(this);
+        return Progress.STARTED;
+    }
+
+    @Override
+    public void refuse(RequestException cause) {
+        refuseRequest(parser.refuseForLackOfMemory());
+    }
+
+    /** Returns when the input that was parsed last arrived. */
+    @Override
+    public long getArrivalNanos() {
+        return arrivalNanos;
+    }
+
+    @Override
+    public boolean isOldest() {
+        return connection.isOldest(null);
+    }
+
+    private void refuseRequest(CommandException cause) {
+        partialRequest = null;
+        connection.addEmptyRequest().refuse(cause);
+    }
+}

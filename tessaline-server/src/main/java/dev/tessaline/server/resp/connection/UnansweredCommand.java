@@ -1,0 +1,24 @@
+package dev.tessaline.server.resp.connection;
+
+import dev.tessaline.server.resp.protocol.ReplyWriter;
+import org.jspecify.annotations.Nullable;
+
+/** A command from its arrival until its connection has written its reply. */
+sealed interface UnansweredCommand permits Request, SingleKeyCommand {
+    /** Returns how many commands of the connection precede this one. */
+    long getSequenceNumber();
+
+    boolean isComplete();
+
+    void writeReply(ReplyWriter writer, ClientMetrics metrics);
+
+    /** Records the latency, releases the memory and returns to the pool, once the reply is written. */
+    void recycle(SlowLogRecorder slowLog, long nowNanos);
+
+    /** Discards the outcome of a read of keys, and returns the read for another admission. Returns null for any other command. */
+    @Nullable
+    PendingCommand restartRead();
+
+    /** Drops the keys and values of a command whose connection has closed, since pooled objects may still refer to it. */
+    void abandon();
+}

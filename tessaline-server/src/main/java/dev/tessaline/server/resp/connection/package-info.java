@@ -1,0 +1,11 @@
+/**
+ * The path of a command from a client's socket to the coordinator and back, all on one data loop.
+ *
+ * <p>A {@link dev.tessaline.server.resp.connection.ClientConnection} parses each command into a pooled {@code Request}, passes it to its
+ * handler and writes the replies in order. A command on keys becomes a {@code SingleKeyCommand} or a {@code MultiKeyCommand}, which
+ * {@code CommandAdmission} starts once it has room. {@code Redirector} decides when a cluster client is told that its slot map is outdated.
+ */
+@NullMarked
+package dev.tessaline.server.resp.connection;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,25 @@
+package dev.tessaline.server.resp.session;
+
+import dev.tessaline.core.replication.ReplicationSettings;
+import java.time.Duration;
+import java.util.function.Supplier;
+
+/**
+ * The credentials and limits of the client port.
+ *
+ * @param passwords supplies the present passwords, which may change while the node runs
+ * @param maxBufferedBytes the heap that all connections together may use for requests and unsent replies
+ * @param requestTimeout the longest time from the start of an operation to its result
+ */
+public record RespSettings(
+        Supplier<Passwords> passwords, int maxConnections, long maxBufferedBytes, Duration requestTimeout) {
+    public static final RespSettings DEFAULT =
+            new RespSettings(() -> Passwords.NONE, 10_000, 192L << 20, ReplicationSettings.DEFAULT.requestTimeout());
+
+    public RespSettings {
+        if (maxConnections < 1 || maxBufferedBytes < 1) {
+            throw new IllegalArgumentException("maxConnections and maxBufferedBytes must be positive, got %d and %d"
+                    .formatted(maxConnections, maxBufferedBytes));
+        }
+    }
+}

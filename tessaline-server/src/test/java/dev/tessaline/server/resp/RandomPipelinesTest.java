@@ -1,0 +1,126 @@
+package dev.tessaline.server.resp;
+
+import static dev.tessaline.server.resp.TestServer.encodeCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.core.ring.TestClusterView;
+import dev.tessaline.server.resp.TestServer.Client;
+import dev.tessaline.server.resp.session.Passwords;
+import dev.tessaline.server.resp.session.RespSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Clients compete for client buffers that hold a few of their largest values, and compare each reply with a map of their own keys. */
+class RandomPipelinesTest {
+    private static final int BUFFER_BYTES = 1 << 20;
+    private static final int CLIENT_COUNT = 8;
+    private static final int PIPELINE_COUNT = 30;
+    private static final int PIPELINE_DEPTH = 20;
+    private static final int KEY_COUNT = 6;
+    private static final List<Integer> VALUE_SIZES = List.of(0, 10, 500, 4096, 4097, 20_000, 100_000);
+
+    private record Exchange(List<String> command, String expectedReply) {}
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repliesFollowTheCommandOrderAndAllMemoryIsReleased(boolean enforcesReadLimit) throws Exception {
+        var settings = new RespSettings(() -> Passwords.NONE, 1000, BUFFER_BYTES, Duration.ofMillis(100));
+        try (ExecutorService executor = Executors.newCachedThreadPool();
+                TestServer server = new TestServer(settings)) {
+            server.service.enforcesReadLimit = enforcesReadLimit;
+            server.startServing(new TestClusterView(3));
+            List<Future<?>> results = new ArrayList<>();
+            for (int seed = 0; seed < CLIENT_COUNT; seed++) {
+                ModelClient client = new ModelClient(server.connect(), seed);
+                results.add(executor.submit(() -> {
+                    client.runPipelines(executor);
+                    return null;
+                }));
+            }
+            for (Future<?> result : results) {
+                result.get();
+            }
+        }
+    }
+
+    private static final class ModelClient {
+        private final Client client;
+        private final int seed;
+        private final SplittableRandom random;
+        private final Map<String, String> values = new HashMap<>();
+
+        ModelClient(Client client, int seed) {
+            this.client = client;
+            this.seed = seed;
+            this.random = new SplittableRandom(seed);
+        }
+
+        void runPipelines(ExecutorService executor) throws Exception {
+            for (int index = 0; index < PIPELINE_COUNT; index++) {
+                boolean hasWrites = index % 2 == 0;
+                List<Exchange> exchanges = Stream.generate(
+                                () -> hasWrites && random.nextBoolean() ? createWrite() : createRead())
+                        .limit(PIPELINE_DEPTH)
+                        .toList();
+                Future<?> sending = executor.submit(() -> {
+                    for (Exchange exchange : exchanges) {
+                        client.send(encodeCommand(exchange.command.toArray(String[]::new)));
+                    }
+                    return null;
+                });
+                for (Exchange exchange : exchanges) {
+                    checkReply(exchange, client.readReply(), hasWrites);
+                }
+                sending.get();
+            }
+            // What remains is this command, whose reused arguments take up to 8 KiB.
+            String usedBytes = client.runInline("CLIENT INFO").replaceAll("(?s).*tot-mem=(\\S+).*", "$1");
+            assertThat(Long.parseLong(usedBytes)).isBetween(1L, 9000L);
+        }
+
+        private static void checkReply(Exchange exchange, String reply, boolean hasWrites) {
+            String name = exchange.command.getFirst();
+            if (!(hasWrites && name.endsWith("GET") && reply.startsWith("-OVERLOADED"))) {
+                assertThat(reply.equals(exchange.expectedReply))
+                        .as("%s returned %.80s, expected %.80s", name, reply, exchange.expectedReply)
+                        .isTrue();
+            }
+        }
+
+        private Exchange createRead() {
+            List<String> keys =
+                    Stream.generate(this::chooseKey).limit(random.nextInt(1, 5)).toList();
+            List<String> expected =
+                    keys.stream().map(key -> values.getOrDefault(key, "$-1")).toList();
+            return random.nextBoolean()
+                    ? new Exchange(List.of("GET", keys.getFirst()), expected.getFirst())
+                    : new Exchange(
+                            Stream.concat(Stream.of("MGET"), keys.stream()).toList(), "*" + expected);
+        }
+
+        private Exchange createWrite() {
+            String key = chooseKey();
+            if (random.nextInt(8) == 0) {
+                return new Exchange(List.of("DEL", key), values.remove(key) == null ? ":0" : ":1");
+            }
+            String value = Character.toString(random.nextInt('a', 'z'))
+                    .repeat(VALUE_SIZES.get(random.nextInt(VALUE_SIZES.size())));
+            values.put(key, value);
+            return new Exchange(List.of("SET", key, value), "+OK");
+        }
+
+        private String chooseKey() {
+            return seed + ":" + random.nextInt(KEY_COUNT);
+        }
+    }
+}
