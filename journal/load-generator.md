@@ -24,3 +24,34 @@ Against six local Redis servers, with six threads on 8 vCPUs, it held 800,061 re
 keys, at 5.7 µs of CPU per request (4.6 cores). The median was 1.8 ms and p99 16 ms. The machine was shared,
 and how much of that tail is the generator's own was not measured. The first 5 s at that rate had a p99 of
 0.9 s, so every measurement needs a warm-up.
+
+## 0.5.0: a generator that can saturate the batched request path
+
+The target for three nodes became 1,000,000 requests/s, and only four cores were left for the generator. At 4-6 µs per request
+it would have been the bottleneck.
+
+| Change | Why |
+|---|---|
+| A read that returns its key's certain value takes no lock | Every read took its stripe's monitor twice and allocated an `ActiveKey`. Under Zipf 0.99 those cache lines moved between cores all the time. |
+| Blocks of 128 keys share a lock | Writes visit the keys in turn, so the lock stays in one core's cache. |
+| A lone write gets no `RegisterWindow` | It allocated a list and a map, and sorted two zones. |
+| Values are written and compared in place, and replies parsed without objects | Each read copied its value and built the expected one. |
+
+Giving each thread its own keys and checker would have been simpler. It was rejected unmeasured, because a hot key would then
+arrive on one connection, which is another workload and a weaker test.
+
+Four threads on four Xeon vCPUs, 2 M keys, against a throwaway in-memory server in C on twelve others; one run of 4 s each, steal under
+0.5%. The changes were measured together, and before the one for lone writes.
+
+| Generator | At 1.0 M/s | At 1.6 M/s | At 2.0 M/s |
+|---|---|---|---|
+| 0.4.0, without MGETs | Peaks at 1,290,000/s and 3.1 µs | | |
+| New, a fifth of the read keys in MGETs | 2.02 µs, p99 2.4 ms | 1.61 µs, 3.4 ms | 1.45 µs, 9 ms |
+| That with compact headers, Netty's Unsafe and a pre-touched heap | 1.93 µs, 1.4 ms | 1.57 µs, 2.7 ms | 1.41 µs, 23 ms |
+| That with Shenandoah and huge pages | 1.85 µs, 1.9 ms | 1.43 µs, 2.1 ms | 1.30 µs, 18 ms |
+
+The JVM options were left as they were, since their gain is 3-10%. The parallel collector was tried against Valkey: it saved a seventh at
+600,000/s, but paused for 20-50 ms once 200,000 requests were queued.
+
+The checker stays exact. `RandomHistoryTest` compares its verdicts with a brute-force search, and that caught a real mistake at seed 1,293:
+the shortcut for lone writes forgot that an optimistic read had seen the write. After the fix, 1,500,000 seeds agree.

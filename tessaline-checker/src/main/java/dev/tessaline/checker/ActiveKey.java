@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A key that has pending operations or more than one possible value. Guarded by the lock of its key.
  *
  * <p>While the key has one possible value and is only read, there is no {@link RegisterWindow} and a read costs one
- * comparison.
+ * comparison. Nor does a write need one if it is acknowledged while nothing else is pending.
  */
 final class ActiveKey {
     private static final int MIN_SWEEP_ZONE_COUNT = 4;
@@ -22,6 +22,9 @@ final class ActiveKey {
     private boolean mutationsOverlap;
     private boolean hasUncertainMutation;
     private @Nullable RegisterWindow window;
+    /** The one pending write, while there is no window. */
+    private @Nullable Zone loneWrite;
+
     private @Nullable Operation oldestPending;
     private @Nullable Operation newestPending;
     private int sweepZoneCount = MIN_SWEEP_ZONE_COUNT;
@@ -47,7 +50,7 @@ final class ActiveKey {
 
     /** Records that the write of {@code valueId}, which was not refused, has taken effect by {@code tick}. */
     void recordEffect(int valueId, long tick) {
-        Zone zone = window == null ? null : window.findValue(valueId);
+        Zone zone = window == null && loneWrite == null ? null : openWindow().findValue(valueId);
         if (zone != null) {
             zone.addOperation(zone.firstStart, tick);
         }
@@ -68,7 +71,11 @@ final class ActiveKey {
         if (operation.getType() == OperationType.WRITE) {
             Zone zone = new Zone(Zone.Kind.VALUE, operation.getValueId(), operation.startTick, Zone.UNBOUNDED);
             operation.zone = zone;
-            openWindow().add(zone);
+            if (window == null && loneWrite == null) {
+                loneWrite = zone;
+            } else {
+                openWindow().add(zone);
+            }
         }
     }
 
@@ -81,6 +88,11 @@ final class ActiveKey {
             if (outcome == Outcome.OK && !mutationsOverlap && !hasUncertainMutation) {
                 certainValueId = operation.getValueId();
             }
+        }
+        if (loneWrite != null && oldestPending == null && outcome == Outcome.OK) {
+            settledValueId = loneWrite.valueId;
+            loneWrite = null;
+            return null;
         }
         Anomaly anomaly = switch (operation.getType()) {
             case READ, FINAL_READ -> outcome == Outcome.OK ? recordRead(operation, valueId, endTick) : null;
@@ -135,6 +147,7 @@ final class ActiveKey {
     }
 
     private @Nullable Anomaly recordWrite(Zone zone, Outcome outcome, long endTick) {
+        RegisterWindow openWindow = openWindow();
         if (outcome == Outcome.OK) {
             zone.addOperation(zone.firstStart, endTick);
         } else if (outcome == Outcome.REFUSED) {
@@ -143,7 +156,7 @@ final class ActiveKey {
                         Kind.REFUSED_WRITE_APPLIED,
                         "value %d was read, and then its write was refused".formatted(zone.valueId));
             }
-            openWindow().resolve(zone);
+            openWindow.resolve(zone);
         }
         return null;
     }
@@ -178,6 +191,10 @@ final class ActiveKey {
             window = settledValueId == KeyStates.UNKNOWN
                     ? RegisterWindow.startingUnknown()
                     : RegisterWindow.startingWith(settledValueId);
+            if (loneWrite != null) {
+                window.add(loneWrite);
+                loneWrite = null;
+            }
         }
         return window;
     }

@@ -2,11 +2,15 @@ package dev.tessaline.bench.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
 import dev.tessaline.bench.cluster.Commands;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Tag;
@@ -74,6 +78,34 @@ class FaultToleranceIT {
                 .containsPattern("closed loop of 16 .* server \\d.* failed 0")
                 .contains(" 0 violations");
         assertThat(report).content().contains("\"violation_count\": 0", "\"p99_millis\"", "\"timeline\"");
+
+        JsonObject json = JsonParser.parseString(Files.readString(report)).getAsJsonObject();
+        String phase =
+                "steady=" + (json.get("start_unix_seconds").getAsBigDecimal().longValue() - 1);
+        assertThat(Commands.run(
+                        Commands.getLauncher(),
+                        "bench",
+                        "merge",
+                        report.toString(),
+                        report.toString(),
+                        "--phase",
+                        phase))
+                .contains(String.format(
+                        Locale.ROOT,
+                        "Checked %,d requests",
+                        2 * json.get("request_count").getAsLong()));
+    }
+
+    @Test
+    @Tag("external")
+    void comparisonChecksTheAnswersOfValkey() throws Exception {
+        Path program = Path.of(System.getProperty("user.home"), ".cache/valkey/bin/valkey-server");
+
+        assertThat(runBench(
+                        "compare --systems valkey --valkey-shards 1 --rounds 1 --cores-per-node 0 --keys 3000 --warm-up 1"
+                                + " --duration 1 --step 1 --peak-duration 1 --concurrency 16 --p99-limit 10000 --valkey-server "
+                                + program))
+                .contains("read-back", "\n0 violations in all");
     }
 
     private String runBench(String arguments) throws Exception {
