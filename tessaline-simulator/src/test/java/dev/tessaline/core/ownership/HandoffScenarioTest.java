@@ -204,6 +204,16 @@ class HandoffScenarioTest {
     }
 
     @Test
+void receiverThatRebootsWhileTheOwnerIsDownTakesTheRangeOver() {
+crashOwnerDuringTransfer();
+receiver.restartWithDisk(SimulatedDisk::discardProof);
+scenario.awaitVoting(receiver);
+
+scenario.writeKey(scenario.ownerB);
+owner.start();
+}
+
+@Test
     void leaverStaysWhileItIsPending() {
         scenario.awaitStage(receiver, Stage.RECEIVED);
         owner.crash();
