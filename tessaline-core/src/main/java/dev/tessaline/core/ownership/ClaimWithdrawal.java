@@ -60,7 +60,7 @@ final class ClaimWithdrawal implements RangeProcedure {
         List<Claim> ownClaims = range.getRecord().ownClaims();
         // Earlier releases count the reply of a replica that knows itself fenced.
         if (ownClaims.isEmpty()
-                || range.getWork().recoveryRunning
+                || range.getWork().takeover instanceof TakeoverState.Recovering
                 || !context.localProcess().isActive(FeatureLevel.LEVEL_3)) {
             return null;
         }

@@ -49,7 +49,7 @@ final class HandoffReceiver implements RangeProcedure {
     private boolean isOffered(LocalRange range) {
         return range.getStage() == Stage.NONE
                 && range.isLocalProcessPending()
-                && range.getWork().claim == null
+                && !range.getWork().hasClaim()
                 && context.store().isStoring()
                 && context.clusterView().isUp(range.getEntry().owner())
                 && acceptedEpochs.getIntervals(range.getTokens()).stream()

@@ -21,7 +21,7 @@ final class RangeCleanup implements RangeProcedure {
 
     @Override
     public void reconcileRange(LocalRange range) {
-        if (range.getStage() != Stage.NONE || range.getWork().claim != null) {
+        if (range.getStage() != Stage.NONE || range.getWork().hasClaim()) {
             return;
         }
         if (!range.getRecord().ownClaims().isEmpty() && !range.isLocalTarget()) {

@@ -1,6 +1,5 @@
 package dev.tessaline.core.ownership;
 
-import dev.tessaline.core.ownership.descriptor.Claim;
 import dev.tessaline.core.ownership.status.MoveKind;
 import dev.tessaline.core.ownership.status.WaitCause;
 import dev.tessaline.core.ring.NodeId;
@@ -32,15 +31,7 @@ final class RangeWork {
     final List<Probe> probes = new ArrayList<>();
     final List<SnapshotPull> pulls = new ArrayList<>();
 
-    /** The claim of the running takeover or recovery. */
-    @Nullable
-    Claim claim;
-
-    /** The witnesses with which {@link #claim} is fully recorded, in the order in which their snapshots are merged. */
-    List<Witness> takeoverSources = List.of();
-
-    /** Whether the store holds no records that are older than {@link #claim} and outside a role. */
-    boolean oldCopyDiscarded;
+    TakeoverState takeover = TakeoverState.Unclaimed.IDLE;
 
     /** Whether the snapshots of the running restart were requested after its entry was fully recorded. */
     boolean restartFullyRecorded;
@@ -54,11 +45,7 @@ final class RangeWork {
     /** Whether the store is ready for a handoff under the present entry, once the range is no longer discarding. */
     boolean copyPrepared;
 
-    /** Whether a takeover by this process has written the present entry, so that no catch-up precedes the vote. */
-    boolean rebuilt;
-
     boolean recoveryRequested;
-    boolean recoveryRunning;
 
     /** The handoffs of the range that were aborted since it was last idle, and the uptimes at the first and the latest. */
     int abortedHandoffCount;
@@ -77,16 +64,12 @@ final class RangeWork {
     RangeWork(RangeWork other) {
         other.probes.forEach(probe -> probes.add(new Probe(probe)));
         pulls.addAll(other.pulls);
-        claim = other.claim;
-        takeoverSources = other.takeoverSources;
-        oldCopyDiscarded = other.oldCopyDiscarded;
+        takeover = other.takeover;
         restartFullyRecorded = other.restartFullyRecorded;
         restartAdmitted = other.restartAdmitted;
         awaitsHandoffCapacity = other.awaitsHandoffCapacity;
         copyPrepared = other.copyPrepared;
-        rebuilt = other.rebuilt;
         recoveryRequested = other.recoveryRequested;
-        recoveryRunning = other.recoveryRunning;
         abortedHandoffCount = other.abortedHandoffCount;
         firstAbortNanos = other.firstAbortNanos;
         lastAbortNanos = other.lastAbortNanos;
@@ -176,18 +159,21 @@ final class RangeWork {
     /** Drops everything that was asked, transferred or timed under the previous entry of the local rack. */
     void resetForNewEntry() {
         copyPrepared = false;
-        rebuilt = false;
+        if (takeover == TakeoverState.Unclaimed.FINISHING) {
+            takeover = TakeoverState.Unclaimed.IDLE;
+        }
         resetPulls(MoveKind.RESTART);
         resetPulls(MoveKind.HANDOFF_IN);
         deadlinesNanos.keySet().removeIf(timeout -> timeout != Timeout.RECOVERY_DELAY);
     }
 
-    /** Ends the running takeover or recovery, if any, and begins one for {@code newClaim} unless that is null. */
-    void setClaim(@Nullable Claim newClaim) {
-        claim = newClaim;
-        takeoverSources = List.of();
-        oldCopyDiscarded = false;
-        recoveryRunning = false;
+    boolean hasClaim() {
+        return takeover instanceof TakeoverState.Claimed;
+    }
+
+    /** Ends the running takeover or recovery, if any, and continues in {@code state}. */
+    void resetTakeover(TakeoverState state) {
+        takeover = state;
         resetPulls(MoveKind.TAKEOVER);
         resetPulls(MoveKind.RECOVERY);
     }

@@ -11,7 +11,6 @@ import dev.tessaline.core.ring.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * A takeover without two witnesses, for a range that lost two racks. Only an operator starts it, because writes that
@@ -49,8 +48,8 @@ final class Recovery implements RangeProcedure {
     @Override
     public void reconcileRange(LocalRange range) {
         RangeWork work = range.getWork();
-        if (work.recoveryRunning) {
-            mergeCopies(range, Objects.requireNonNull(work.claim));
+        if (work.takeover instanceof TakeoverState.Recovering(Claim claim)) {
+            mergeCopies(range, claim);
         } else if (work.recoveryRequested) {
             work.recoveryRequested = range.isLocalTarget() && !hasVotingOwner(range);
             if (work.recoveryRequested) {
@@ -76,8 +75,7 @@ final class Recovery implements RangeProcedure {
             context.events()
                     .recordEvent(
                             OwnershipEvent.RECOVERY_STARTED, range.getEntry().owner());
-            takeover.makeClaim(range, TERM_INCREMENT);
-            work.recoveryRunning = true;
+            work.takeover = new TakeoverState.Recovering(takeover.makeClaim(range, TERM_INCREMENT));
         }
         work.waitFor(MoveKind.RECOVERY, WaitCause.COPY_SEARCH, NodeId.NONE);
     }

@@ -1,5 +1,10 @@
 package dev.tessaline.core.ownership;
 
+import dev.tessaline.core.ownership.TakeoverState.Claimed;
+import dev.tessaline.core.ownership.TakeoverState.Merging;
+import dev.tessaline.core.ownership.TakeoverState.Recording;
+import dev.tessaline.core.ownership.TakeoverState.Recovering;
+import dev.tessaline.core.ownership.TakeoverState.Unclaimed;
 import dev.tessaline.core.ownership.descriptor.Claim;
 import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.core.ownership.descriptor.Epoch;
@@ -35,7 +40,7 @@ final class Takeover implements RangeProcedure {
     }
 
     /** Makes a claim whose term counter exceeds all known ones of the local rack by {@code counterIncrement}. */
-    void makeClaim(LocalRange range, long counterIncrement) {
+    Claim makeClaim(LocalRange range, long counterIncrement) {
         Term highestTerm = range.getDescriptor().claims().stream()
                 .filter(claim -> claim.rack() == context.rack())
                 .map(Claim::term)
@@ -45,37 +50,33 @@ final class Takeover implements RangeProcedure {
                 context.rack(),
                 context.process().node());
         range.setRecord(range.getRecord().withOwnClaim(claim));
-        range.getWork().setClaim(claim);
+        range.getWork().resetTakeover(new Recording(claim, false));
+        return claim;
     }
 
     /** Step 3: replaces {@code claim} with an entry of its term. The node votes once that is recorded. */
     void becomeOwner(LocalRange range, Claim claim) {
         context.events()
                 .recordEvent(OwnershipEvent.TAKEOVER_FINISHED, range.getEntry().owner());
-        range.getWork().setClaim(null);
         range.setRecord(range.getRecord().withHoldsData(true));
         range.setEntry(new Entry(new Epoch(claim.term(), 0), claim.node(), null, context.process()), Stage.UNRECORDED);
         range.needsRestartEntry = false;
         range.setRecord(range.getRecord().asProved());
-        range.getWork().rebuilt = true;
+        range.getWork().resetTakeover(Unclaimed.FINISHING);
     }
 
     @Override
     public void reconcileRange(LocalRange range) {
         RangeWork work = range.getWork();
-        Claim claim = work.claim;
-        if (work.rebuilt && !range.isVoting() && range.getStage() == Stage.RECORDED) {
+        if (work.takeover instanceof Claimed claimed) {
+            if (!claimed.claim().term().isAbove(range.getEntry().getHighestTerm())) {
+                work.resetTakeover(Unclaimed.IDLE);
+                range.dirty = true;
+            } else if (!(claimed instanceof Recovering)) {
+                continueTakeover(range, claimed.claim());
+            }
+        } else if (work.takeover == Unclaimed.FINISHING && !range.isVoting() && range.getStage() == Stage.RECORDED) {
             range.startVoting();
-            return;
-        }
-        if (claim == null) {
-            return;
-        }
-        if (!claim.term().isAbove(range.getEntry().getHighestTerm())) {
-            work.setClaim(null);
-            range.dirty = true;
-        } else if (!work.recoveryRunning) {
-            continueTakeover(range, claim);
         }
     }
 
@@ -83,19 +84,19 @@ final class Takeover implements RangeProcedure {
         RangeWork work = range.getWork();
         if (puller.hasLostSource(range, MoveKind.TAKEOVER)) {
             work.resetPulls(MoveKind.TAKEOVER);
-            work.takeoverSources = List.of();
+            work.takeover = new Recording(claim, true);
         }
         // The Record is repeated during the transfers too, since its replies reveal a witness that was replaced.
         RecordProgress progress = locator.sendRecord(range, new RangeRequest.RecordClaim(claim));
-        if (work.takeoverSources.isEmpty()) {
-            selectSources(range, progress);
+        if (work.takeover instanceof Recording recording) {
+            selectSources(range, recording, progress);
         }
-        if (!work.takeoverSources.isEmpty()) {
-            mergeNextSnapshot(range, claim);
+        if (work.takeover instanceof Merging(Claim _, List<Witness> sources)) {
+            mergeNextSnapshot(range, claim, sources);
         }
     }
 
-    private void selectSources(LocalRange range, RecordProgress progress) {
+    private void selectSources(LocalRange range, Recording recording, RecordProgress progress) {
         RangeWork work = range.getWork();
         Optional<Witness> notVoting = progress.witnesses().stream()
                 .filter(witness -> !witness.voting())
@@ -105,23 +106,22 @@ final class Takeover implements RangeProcedure {
         } else if (notVoting.isPresent()) {
             work.waitFor(
                     MoveKind.TAKEOVER, WaitCause.VOTING_WITNESS, notVoting.get().getNode());
-        } else if (range.getRole() == Role.NONE && range.getRecord().holdsData() && !work.oldCopyDiscarded) {
+        } else if (range.getRole() == Role.NONE && range.getRecord().holdsData() && !recording.oldCopyDiscarded()) {
             // An old copy may hold values whose tombstones were purged. It was kept until now in case of a recovery.
             discarder.discardCopy(range);
         } else {
-            work.oldCopyDiscarded = true;
             // The first source sends nearly all bytes, so the ranges alternate between the two racks.
             boolean reversed = (range.getTokens().last() & 1) == 0;
-            work.takeoverSources = reversed ? progress.witnesses().reversed() : progress.witnesses();
+            work.takeover = new Merging(
+                    recording.claim(), reversed ? progress.witnesses().reversed() : progress.witnesses());
         }
     }
 
     /** Merges the snapshots one after the other, so that the second transfers only what the first lacked. */
-    private void mergeNextSnapshot(LocalRange range, Claim claim) {
+    private void mergeNextSnapshot(LocalRange range, Claim claim, List<Witness> sources) {
         if (!puller.awaitPulls(range, MoveKind.TAKEOVER)) {
             return;
         }
-        List<Witness> sources = range.getWork().takeoverSources;
         int mergedCount = range.getWork().getPulls(MoveKind.TAKEOVER).size();
         if (mergedCount == sources.size()) {
             becomeOwner(range, claim);

@@ -39,7 +39,7 @@ final class TakeoverTrigger implements RangeProcedure {
 
     @Override
     public void reconcileRange(LocalRange range) {
-        if (!range.isLocalTarget() || range.getWork().claim != null) {
+        if (!range.isLocalTarget() || range.getWork().hasClaim()) {
             return;
         }
         if (range.isFenced()

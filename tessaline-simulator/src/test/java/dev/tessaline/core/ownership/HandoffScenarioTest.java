@@ -204,16 +204,16 @@ class HandoffScenarioTest {
     }
 
     @Test
-void receiverThatRebootsWhileTheOwnerIsDownTakesTheRangeOver() {
-crashOwnerDuringTransfer();
-receiver.restartWithDisk(SimulatedDisk::discardProof);
-scenario.awaitVoting(receiver);
+    void receiverThatRebootsWhileTheOwnerIsDownTakesTheRangeOver() {
+        crashOwnerDuringTransfer();
+        receiver.restartWithDisk(SimulatedDisk::discardProof);
+        scenario.awaitVoting(receiver);
 
-scenario.writeKey(scenario.ownerB);
-owner.start();
-}
+        scenario.writeKey(scenario.ownerB);
+        owner.start();
+    }
 
-@Test
+    @Test
     void leaverStaysWhileItIsPending() {
         scenario.awaitStage(receiver, Stage.RECEIVED);
         owner.crash();

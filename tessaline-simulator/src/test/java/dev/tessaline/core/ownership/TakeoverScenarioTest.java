@@ -166,6 +166,7 @@ class TakeoverScenarioTest {
         scenario.network.drop(matchTransferRequests(successor));
         scenario.cluster.runFor(LONG_WAIT.multipliedBy(2));
 
+        assertThat(scenario.countEvents(OwnershipEvent.TAKEOVER_STARTED)).isZero();
         successor.losePower();
         successor.start();
         scenario.ownerB.restartWithDisk(SimulatedDisk::wipe);
