@@ -30,7 +30,7 @@ final class QueryServer {
     }
 
     void serveBatch(RequestBatch batch, long deadlineNanos, ReplyReceiver receiver) {
-        int count = batch.getCount();
+        int count = batch.getRequestCount();
         for (int index = 0; index < count; index++) {
             tokens[index] = batch.getRequest(index).getToken();
         }

@@ -91,7 +91,7 @@ final class StoreServer {
 
         void start(RequestBatch batch, long nowNanos, ReplyReceiver newReceiver) {
             receiver = newReceiver;
-            count = batch.getCount();
+            count = batch.getRequestCount();
             endPosition = batch.getEndPosition();
             startNanos = nowNanos;
             deadlineNanos = nowNanos + batch.getTimeoutNanos();

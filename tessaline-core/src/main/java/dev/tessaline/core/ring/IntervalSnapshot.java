@@ -17,8 +17,16 @@ public final class IntervalSnapshot<V> {
 
     /** Returns the index of the last element of {@code sortedTokens} that is at most {@code token}, or -1. */
     static int findFloorIndex(long[] sortedTokens, long token) {
-        int index = Arrays.binarySearch(sortedTokens, token);
-        return index >= 0 ? index : -index - 2;
+        // Tokens are hashes, so a branch on a comparison would be mispredicted half of the time.
+        int index = -1;
+        for (int count = sortedTokens.length + 1; count > 1; count -= count >> 1) {
+            long candidate = sortedTokens[index + (count >> 1)];
+            long difference = token - candidate;
+            // All bits are set if token < candidate, also if the difference overflows.
+            int lessMask = (int) ((difference ^ ((token ^ candidate) & (difference ^ token))) >> (Long.SIZE - 1));
+            index += (count >> 1) & ~lessMask;
+        }
+        return index;
     }
 
     public V get(long token) {

@@ -80,7 +80,7 @@ final class ConnectionPool {
         if (connection == null) {
             connection = openConnection(new Route(lane, destination));
         }
-        pacer.countMessage();
+        pacer.countRequests(message.getRequestCount());
         sharedConnectionsByProcess
                 .getOrDefault(connection.getPeerProcessId(), connection)
                 .send(message);

@@ -13,23 +13,23 @@ import java.util.concurrent.locks.LockSupport;
 final class TurnPacer {
     private static final long MIN_TURN_NANOS = 250_000;
     private static final long SAMPLE_NANOS = Duration.ofMillis(5).toNanos();
-    private static final int MIN_MESSAGES_PER_SAMPLE = 75;
+    private static final int MIN_REQUESTS_PER_SAMPLE = 75;
 
     private long sampleStartNanos = System.nanoTime();
     private long turnStartNanos = sampleStartNanos;
-    private int messageCount;
+    private int requestCount;
     private boolean busy;
 
-    void countMessage() {
-        messageCount++;
+    void countRequests(int count) {
+        requestCount += count;
     }
 
     /** Sleeps for the rest of the minimum turn if the loop is busy. */
     void finishTurn() {
         long nowNanos = System.nanoTime();
         if (nowNanos - sampleStartNanos >= SAMPLE_NANOS) {
-            busy = messageCount * SAMPLE_NANOS / (nowNanos - sampleStartNanos) >= MIN_MESSAGES_PER_SAMPLE;
-            messageCount = 0;
+            busy = requestCount * SAMPLE_NANOS / (nowNanos - sampleStartNanos) >= MIN_REQUESTS_PER_SAMPLE;
+            requestCount = 0;
             sampleStartNanos = nowNanos;
         }
         long remainingNanos = busy ? Math.max(0, turnStartNanos + MIN_TURN_NANOS - nowNanos) : 0;

@@ -52,7 +52,8 @@ public final class RequestBatch implements Message {
         return kind;
     }
 
-    public int getCount() {
+@Override
+    public int getRequestCount() {
         return count;
     }
 

@@ -93,7 +93,7 @@ public final class Outbox {
         } else {
             transport.send(Lane.DATA, peer.getMember().address(), batch);
             sentBatches.increment();
-            sentRequests.add(batch.getCount());
+            sentRequests.add(batch.getRequestCount());
         }
         batch.clear();
     }

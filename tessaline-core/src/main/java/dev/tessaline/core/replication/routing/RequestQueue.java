@@ -143,7 +143,7 @@ public final class RequestQueue {
             int sizeBytes = 0;
             while (headPosition < tailPosition
                     && sizeBytes < MAX_BATCH_BYTES
-                    && batch.getCount() < RequestBatch.MAX_REQUEST_COUNT) {
+                    && batch.getRequestCount() < RequestBatch.MAX_REQUEST_COUNT) {
                 ReplicaRequest request = removeHead();
                 batch.addRequest(request);
                 sizeBytes += kind == RequestKind.QUERY && peer.isLocal() ? 0 : request.estimateTransferBytes();
