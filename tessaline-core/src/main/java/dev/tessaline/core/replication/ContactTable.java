@@ -1,5 +1,6 @@
 package dev.tessaline.core.replication;
 
+import java.util.Arrays;
 import dev.tessaline.core.replication.routing.Peer;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
@@ -25,7 +26,9 @@ final class ContactTable {
         }
     }
 
-    private final List<Contact> contacts = new ArrayList<>(Member.RACK_COUNT);
+    /** An array, because a list would be one more cache miss in every round. */
+private Contact[] contacts = new Contact[Member.RACK_COUNT];
+
     private int contactCount;
 
     int size() {
@@ -37,32 +40,34 @@ final class ContactTable {
     }
 
     Contact getContact(int index) {
-        return contacts.get(index);
+        return contacts[index];
     }
 
     @Nullable
     Contact findContact(NodeId node) {
         for (int index = 0; index < contactCount; index++) {
-            if (contacts.get(index).peer.getNode().equals(node)) {
-                return contacts.get(index);
+            if (contacts[index].peer.getNode().equals(node)) {
+                return contacts[index];
             }
         }
         return null;
     }
 
     Contact addContact(Peer peer) {
-        if (contactCount == contacts.size()) {
-            contacts.add(new Contact(peer));
-        }
-        Contact contact = contacts.get(contactCount++);
+if (contactCount == contacts.length) { contacts = Arrays.copyOf(contacts, 2 * contactCount); }
+if (contacts[contactCount] == null) { contacts[contactCount] = new Contact(peer); }
+Contact contact = contacts[contactCount++];
         contact.peer = peer;
         contact.position = Contact.UNTRACKED;
         return contact;
     }
 
+/** See {@link Round#prefetch}. */
+long prefetch() { long sum = 0; for (int index = 0; index < contactCount; index++) { sum += contacts[index].position; } return sum; }
+
     boolean isAwaitingReply() {
         for (int index = 0; index < contactCount; index++) {
-            if (contacts.get(index).awaitingReply) {
+            if (contacts[index].awaitingReply) {
                 return true;
             }
         }
@@ -70,7 +75,7 @@ final class ContactTable {
     }
 
     boolean isAwaitingReply(int rack) {
-        return contacts.subList(0, contactCount).stream()
+        return Arrays.stream(contacts, 0, contactCount)
                 .anyMatch(contact -> contact.peer.getRack() == rack && contact.awaitingReply);
     }
 }

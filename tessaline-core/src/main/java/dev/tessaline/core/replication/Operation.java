@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class Operation {
     /** What the operations of one coordinator share. */
-    record Context(RoundTable rounds, TimeAdmission timeAdmission, Versions versions, Metrics.Counter ignoredReports) {}
+    record Context(RoundTable rounds, TimeAdmission timeAdmission, Versions versions, Metrics.Counter ignoredReports, QueryResult queryResult) {}
 
     final RoundTable rounds;
     final KeyQueue.Batch batch;
@@ -25,12 +25,14 @@ abstract class Operation {
     /** The time that the last query found on the replicas, of which one is in another rack. */
     long peerTimeMillis;
 
+private final QueryResult queryResult;
     private @Nullable QueryRound queryRound;
     private @Nullable StoreRound storeRound;
 
     Operation(Context context, KeyQueue.Batch batch) {
         this.rounds = context.rounds;
         this.timeAdmission = context.timeAdmission;
+this.queryResult = context.queryResult;
         this.batch = batch;
     }
 
@@ -60,12 +62,20 @@ abstract class Operation {
         return new RecordBuffer();
     }
 
+/** See {@link Round#prefetch}. */
+final long prefetch() { return peerTimeMillis + batch.getFirst().queryDeadlineNanos; }
+
+/** Like {@link #prefetch}, for what follows a query: a store, or the reply with the value. */
+final long prefetchNextStep() { return batch.getKey().prefetchValue() + (storeRound == null || batch.getFirst().isRead() ? 0 : storeRound.prefetchOwnObjects()); }
+
     final void startQuery(boolean includeValue) {
         if (queryRound == null) {
             queryRound = new QueryRound(this);
         }
         queryRound.start(includeValue ? getValueBuffer() : null);
     }
+
+final QueryResult getQueryResult() { return queryResult; }
 
     final StoreRound getStoreRound() {
         if (storeRound == null) {

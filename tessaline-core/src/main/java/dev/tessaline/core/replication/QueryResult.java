@@ -5,7 +5,7 @@ import dev.tessaline.core.replication.quorum.ReplicaReply;
 import dev.tessaline.core.replication.quorum.ReplySet;
 import dev.tessaline.core.store.RecordBuffer;
 
-/** What a query quorum holds for one key. Reusable, and valid until its round starts again. */
+/** What a query quorum holds for one key. One instance serves a coordinator, so it is valid only during the call that gets it. */
 final class QueryResult {
     private RecordBuffer latest = new RecordBuffer();
     private long sourceReplicatedRound;
@@ -34,6 +34,8 @@ final class QueryResult {
             storedByQuorum = equal && !quorum.hasPendingNode();
         }
     }
+
+void replaceLatest(RecordBuffer copy) { latest = copy; }
 
     /** Returns the highest record, without its key. It is absent if no replica of the quorum has one. */
     RecordBuffer getLatest() {

@@ -1,5 +1,6 @@
 package dev.tessaline.core.replication;
 
+import java.util.Arrays;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.replication.protocol.Reply;
 import dev.tessaline.core.replication.protocol.RequestKind;
@@ -19,10 +20,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class QueryRound extends Round {
     private final Operation operation;
-    private final QueryResult result = new QueryResult();
 
-    /** The record of each reply, by its index in the {@link ReplySet}. */
-    private final List<Answer> answers = new ArrayList<>(Member.RACK_COUNT);
+/** The record of each reply, by its index in the {@link ReplySet}: the known value, or else the buffer of that index. */
+private RecordBuffer[] records = new RecordBuffer[2];
+
+private RecordBuffer[] buffers = new RecordBuffer[2];
+
+/** The index of the record that belongs to the reply being handled, or -1. */
+private int borrowedIndex;
 
     /** Receives the first value, or is null if the query needs none. */
     private @Nullable RecordBuffer knownValue;
@@ -31,11 +36,6 @@ final class QueryRound extends Round {
     private @Nullable Peer deferredOwner;
 
     private int largeValueBytes;
-
-    private static final class Answer {
-        private final RecordBuffer record = new RecordBuffer();
-        private boolean isKnownValue;
-    }
 
     QueryRound(Operation operation) {
         super(operation.rounds, new ReplicaRequest(RequestKind.QUERY, operation.batch.getKey()));
@@ -71,12 +71,13 @@ final class QueryRound extends Round {
         }
     }
 
+@Override
+long prefetch() { return super.prefetch() + operation.prefetch() + operation.prefetchNextStep(); }
+
     @Override
     boolean acceptReply(Reply reply, int index) {
-        while (index >= answers.size()) {
-            answers.add(new Answer());
-        }
-        Answer answer = answers.get(index);
+borrowedIndex = -1;
+if (index >= records.length) { records = Arrays.copyOf(records, 2 * index); buffers = Arrays.copyOf(buffers, 2 * index); }
         switch (reply.getStatus()) {
             case FOUND -> {
                 operation.batch.recordValue(reply.getRecord());
@@ -85,17 +86,18 @@ final class QueryRound extends Round {
                         && reply.getRecord().hasValue()) {
                     knownValue.copyRecord(reply.getRecord());
                     request.setKnownVersion(knownValue);
-                    answer.isKnownValue = true;
+                    records[index] = knownValue;
                 } else {
-                    answer.record.copyRecord(reply.getRecord());
-                    answer.isKnownValue = false;
+                    // The reply that decides the round, which is usually the second, needs no copy.
+records[index] = reply.getRecord();
+borrowedIndex = index;
                 }
             }
             case MATCHED -> {
-                if (!request.isVersionKnown()) {
+                if (knownValue == null || !request.isVersionKnown()) {
                     return false;
                 }
-                answer.isKnownValue = true;
+                records[index] = knownValue;
             }
             case TOO_LARGE -> largeValueBytes = Math.max(1, reply.getRecord().getValueLength());
             default -> {
@@ -111,7 +113,9 @@ final class QueryRound extends Round {
         if (quorum != null) {
             finishWithQuorum();
             operation.peerTimeMillis = getPeerTimeMillis();
-            result.combine(quorum, getRecord(quorum.firstIndex()), getRecord(quorum.secondIndex()));
+QueryResult result = operation.getQueryResult();
+result.combine(quorum, records[quorum.firstIndex()], records[quorum.secondIndex()]);
+if (borrowedIndex >= 0 && result.getLatest().equals(records[borrowedIndex])) { result.replaceLatest(copyBorrowedRecord()); }
             operation.handleQueryResult(result);
         } else if (replySet.isAwaitingRestore()) {
             finish();
@@ -119,10 +123,10 @@ final class QueryRound extends Round {
         } else if (largeValueBytes > 0) {
             finish();
             operation.handleLargeValue(largeValueBytes);
-        } else {
-            return false;
-        }
-        return true;
+} else {
+ if (borrowedIndex >= 0) { records[borrowedIndex] = copyBorrowedRecord(); }
+ return false; }
+ return true;
     }
 
     @Override
@@ -137,8 +141,6 @@ final class QueryRound extends Round {
         operation.handleQueryTimeout();
     }
 
-    private RecordBuffer getRecord(int index) {
-        Answer answer = answers.get(index);
-        return answer.isKnownValue ? Objects.requireNonNull(knownValue) : answer.record;
-    }
+private RecordBuffer copyBorrowedRecord() {
+if (buffers[borrowedIndex] == null) { buffers[borrowedIndex] = new RecordBuffer(); } buffers[borrowedIndex].copyRecord(records[borrowedIndex]); return buffers[borrowedIndex]; }
 }

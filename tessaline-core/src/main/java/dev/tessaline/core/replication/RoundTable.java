@@ -1,5 +1,6 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.replication.protocol.RequestBatch;
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.MessageDispatcher;
 import dev.tessaline.core.messaging.Sender;
@@ -45,7 +46,11 @@ final class RoundTable {
     private final ReplySetCache replySets = new ReplySetCache();
     private final SequenceTable<Round> rounds;
     private final Reply decodedReply = new Reply();
+private final long[] decodedRoundIds = new long[RequestBatch.MAX_REQUEST_COUNT];
     private boolean timerScheduled;
+
+@SuppressWarnings("UnusedVariable") // Storing what a prefetch has read keeps the compiler from removing the reads.
+private long prefetchSink;
 
     /** Identifies the group of replies that is being handled, or is null. */
     private @Nullable Object replyGroup;
@@ -71,7 +76,7 @@ final class RoundTable {
         rounds = new SequenceTable<>(environment.random().nextLong());
         dispatcher.register(ReplyBatch.TYPE, (sender, payload) -> {
             try {
-                ReplyBatch.decode(payload, states, decodedReply, createReceiver(sender));
+                ReplyBatch.decode(payload, states, decodedReply, decodedRoundIds, createReceiver(sender));
             } finally {
                 replyGroup = null;
             }
@@ -237,6 +242,9 @@ final class RoundTable {
             this.node = node;
             this.processId = processId;
         }
+
+@Override
+public void expectReplies(long[] roundIds, int count) { long sum = 0; for (int index = 0; index < count; index++) { Round round = rounds.get(roundIds[index]); sum += round == null ? 0 : round.prefetch(); } prefetchSink = sum; }
 
         @Override
         public void addReply(Reply reply) {

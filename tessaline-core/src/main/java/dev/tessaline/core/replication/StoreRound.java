@@ -82,6 +82,9 @@ final class StoreRound extends Round {
         }
     }
 
+@Override
+long prefetch() { return super.prefetch() + operation.prefetch(); }
+
     @Override
     boolean acceptReply(Reply reply, int index) {
         if (reply.getStatus() == ReplyStatus.SUPERSEDED) {

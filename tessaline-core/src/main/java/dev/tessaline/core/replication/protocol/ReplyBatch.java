@@ -12,8 +12,8 @@ import java.util.List;
  * Since feature level 3. Confined to one data loop.
  *
  * <pre>
- * isStore:1 acknowledgedPosition:varint timeMillis:varint count:varint
- * (roundId:8 stateIndex:varint (stateLength:varint state)? body)*
+ * isStore:1 acknowledgedPosition:varint timeMillis:varint count:varint roundId:8*
+ * (stateIndex:varint (stateLength:varint state)? body)*
  * </pre>
  */
 public final class ReplyBatch implements Message {
@@ -22,6 +22,7 @@ public final class ReplyBatch implements Message {
     private static final int MAX_RETAINED_BYTES = 2 << 20;
 
     private final List<StateCache.EncodedState> states = new ArrayList<>();
+private final WireWriter roundIds = new WireWriter();
     private WireWriter replies = new WireWriter();
     private int count;
     private boolean store;
@@ -34,7 +35,7 @@ public final class ReplyBatch implements Message {
         while (stateIndex < states.size() && states.get(stateIndex) != reply.getState()) {
             stateIndex++;
         }
-        replies.writeLong(reply.getRoundId());
+        roundIds.writeLong(reply.getRoundId());
         replies.writeVarInt(stateIndex);
         if (stateIndex == states.size()) {
             states.add(reply.getState());
@@ -56,6 +57,7 @@ public final class ReplyBatch implements Message {
         coordinator.reply(this);
         states.clear();
         count = 0;
+roundIds.truncate(0);
         replies.truncate(0);
         if (replies.getBuffer().length > MAX_RETAINED_BYTES) {
             replies = new WireWriter();
@@ -73,22 +75,25 @@ public final class ReplyBatch implements Message {
         writer.writeVarLong(acknowledgedPosition);
         writer.writeVarLong(timeMillis);
         writer.writeVarInt(count);
+writer.writeRaw(roundIds.getBuffer(), 0, roundIds.size());
         writer.writeRaw(replies.getBuffer(), 0, replies.size());
     }
 
-    /** Decodes each reply of the message in {@code reader} into {@code reply}, and passes it to {@code receiver}. */
-    public static void decode(WireReader reader, StateCache cache, Reply reply, ReplyReceiver receiver) {
+    /** Decodes each reply of the message in {@code reader} into {@code reply}, and passes it to {@code receiver}. {@code roundIds} is scratch space. */
+    public static void decode(WireReader reader, StateCache cache, Reply reply, long[] roundIds, ReplyReceiver receiver) {
         RequestKind kind = reader.readBoolean() ? RequestKind.STORE : RequestKind.QUERY;
         long position = reader.readVarLong();
         reply.setTimeMillis(reader.readVarLong());
         List<StateCache.EncodedState> states = new ArrayList<>();
-        for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
-            long roundId = reader.readLong();
+int count = reader.readVarInt(RequestBatch.MAX_REQUEST_COUNT);
+for (int index = 0; index < count; index++) { roundIds[index] = reader.readLong(); }
+receiver.expectReplies(roundIds, count);
+for (int index = 0; index < count; index++) {
             int stateIndex = reader.readVarInt(states.size());
             if (stateIndex == states.size()) {
                 states.add(cache.decodeState(reader));
             }
-            reply.decodeBody(roundId, states.get(stateIndex), reader);
+            reply.decodeBody(roundIds[index], states.get(stateIndex), reader);
             receiver.addReply(reply);
         }
         receiver.finishReplies(kind, position);
