@@ -79,6 +79,8 @@ add_node_jvm_options() {
     # shellcheck disable=SC2034 # Read by bin/tessaline.
     class_cache_enabled=1
   fi
+  # Smaller compilations reach the same speed, and take less of a new process's CPU time.
+  jvm_options+=(-XX:InlineSmallCode=1000 -XX:FreqInlineSize=150 -XX:LoopUnrollLimit=16)
   # Netty accesses its buffers faster through Unsafe, and without sampling them for leaks.
   jvm_options+=(-XX:+UseCompactObjectHeaders --sun-misc-unsafe-memory-access=allow
     -Dio.netty.leakDetection.level=disabled)

@@ -9,9 +9,4 @@ public interface Message extends Encodable {
      * 16-31, liveness 32, time 33, ownership 48-79, replication 80-111, and repair 112-143.
      */
     int getType();
-
-    /** Returns how many requests this message holds, which tells the transport how busy its loop is. */
-    default int getRequestCount() {
-        return 1;
-    }
 }

@@ -16,4 +16,7 @@ public interface Transport {
 
     /** Sends {@code message}. Data loops use {@link Lane#DATA} and the control loop uses the other lanes. */
     void send(Lane lane, NodeAddress destination, Message message);
+
+    /** Reports that {@code requestCount} requests were sent, and the mean round trip to peers. The loop paces its turns by both. */
+    default void reportLoad(int requestCount, long roundTripNanos) {}
 }

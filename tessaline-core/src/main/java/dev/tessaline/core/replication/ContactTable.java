@@ -1,11 +1,9 @@
 package dev.tessaline.core.replication;
 
-import java.util.Arrays;
 import dev.tessaline.core.replication.routing.Peer;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes that one {@link Round} has asked, in that order. Reusable, and confined to one data loop. */
@@ -27,7 +25,7 @@ final class ContactTable {
     }
 
     /** An array, because a list would be one more cache miss in every round. */
-private Contact[] contacts = new Contact[Member.RACK_COUNT];
+    private Contact[] contacts = new Contact[Member.RACK_COUNT];
 
     private int contactCount;
 
@@ -54,16 +52,26 @@ private Contact[] contacts = new Contact[Member.RACK_COUNT];
     }
 
     Contact addContact(Peer peer) {
-if (contactCount == contacts.length) { contacts = Arrays.copyOf(contacts, 2 * contactCount); }
-if (contacts[contactCount] == null) { contacts[contactCount] = new Contact(peer); }
-Contact contact = contacts[contactCount++];
+        if (contactCount == contacts.length) {
+            contacts = Arrays.copyOf(contacts, 2 * contactCount);
+        }
+        if (contacts[contactCount] == null) {
+            contacts[contactCount] = new Contact(peer);
+        }
+        Contact contact = contacts[contactCount++];
         contact.peer = peer;
         contact.position = Contact.UNTRACKED;
         return contact;
     }
 
-/** See {@link Round#prefetch}. */
-long prefetch() { long sum = 0; for (int index = 0; index < contactCount; index++) { sum += contacts[index].position; } return sum; }
+    /** See {@link Round#prefetch}. */
+    long prefetch() {
+        long sum = 0;
+        for (int index = 0; index < contactCount; index++) {
+            sum += contacts[index].position;
+        }
+        return sum;
+    }
 
     boolean isAwaitingReply() {
         for (int index = 0; index < contactCount; index++) {

@@ -51,7 +51,8 @@ public final class Coordinator implements KeyValueService {
                         .metrics()
                         .registerCounter(
                                 "reports_ignored",
-                                "Acknowledged reports that were older than the record of their key."), new QueryResult());
+                                "Acknowledged reports that were older than the record of their key."),
+                new QueryResult());
         queue = new KeyQueue(operations, environment.random().nextLong());
     }
 

@@ -1,7 +1,6 @@
 package dev.tessaline.core.replication;
 
 import dev.tessaline.core.store.RecordBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -20,13 +19,17 @@ import org.jspecify.annotations.Nullable;
 final class KeyQueue {
     private static final int INDEX_BITS = 13;
     private static final int MAX_SPARE_BATCH_COUNT = 8192;
+    private static final int PREFETCH_BATCH_COUNT = 32;
 
     private final RequestException noQuorum = new RequestException(RequestException.Kind.NOQUORUM);
     private final RequestException uncertain = new RequestException(RequestException.Kind.UNCERTAIN);
     private final Operation.Context context;
     private final long hashMultiplier;
     private final @Nullable Batch[] buckets = new Batch[1 << INDEX_BITS];
-    private final ArrayDeque<Batch> spareBatches = new ArrayDeque<>();
+    private final List<Batch> spareBatches = new ArrayList<>();
+
+    @SuppressWarnings("UnusedVariable") // Storing what a prefetch has read keeps the compiler from removing the reads.
+    private long prefetchSink;
 
     KeyQueue(Operation.Context context, long hashSeed) {
         this.context = context;
@@ -47,11 +50,22 @@ final class KeyQueue {
                 return;
             }
         }
-        Batch batch = spareBatches.isEmpty() ? new Batch(request) : spareBatches.pop();
+        Batch batch = spareBatches.isEmpty() ? new Batch(request) : takeSpareBatch();
         batch.bucket = bucket;
         batch.nextInBucket = buckets[bucket];
         buckets[bucket] = batch;
         batch.start(request);
+    }
+
+    private Batch takeSpareBatch() {
+        if (spareBatches.size() % PREFETCH_BATCH_COUNT == 0) {
+            long sum = 0;
+            for (int index = spareBatches.size() - PREFETCH_BATCH_COUNT; index < spareBatches.size(); index++) {
+                sum += spareBatches.get(index).registerOperation.prefetchStart();
+            }
+            prefetchSink = sum;
+        }
+        return spareBatches.removeLast();
     }
 
     private boolean isExpired(KeyRequest request) {
@@ -70,7 +84,7 @@ final class KeyQueue {
         }
         // A spare batch refers to its last requests, so it would keep their large values from being collected.
         if (spareBatches.size() < MAX_SPARE_BATCH_COUNT && !batch.hadLargeValue) {
-            spareBatches.push(batch);
+            spareBatches.add(batch);
         }
     }
 

@@ -13,7 +13,12 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class Operation {
     /** What the operations of one coordinator share. */
-    record Context(RoundTable rounds, TimeAdmission timeAdmission, Versions versions, Metrics.Counter ignoredReports, QueryResult queryResult) {}
+    record Context(
+            RoundTable rounds,
+            TimeAdmission timeAdmission,
+            Versions versions,
+            Metrics.Counter ignoredReports,
+            QueryResult queryResult) {}
 
     final RoundTable rounds;
     final KeyQueue.Batch batch;
@@ -25,14 +30,14 @@ abstract class Operation {
     /** The time that the last query found on the replicas, of which one is in another rack. */
     long peerTimeMillis;
 
-private final QueryResult queryResult;
+    private final QueryResult queryResult;
     private @Nullable QueryRound queryRound;
     private @Nullable StoreRound storeRound;
 
     Operation(Context context, KeyQueue.Batch batch) {
         this.rounds = context.rounds;
         this.timeAdmission = context.timeAdmission;
-this.queryResult = context.queryResult;
+        this.queryResult = context.queryResult;
         this.batch = batch;
     }
 
@@ -62,11 +67,22 @@ this.queryResult = context.queryResult;
         return new RecordBuffer();
     }
 
-/** See {@link Round#prefetch}. */
-final long prefetch() { return peerTimeMillis + batch.getFirst().queryDeadlineNanos; }
+    /** See {@link Round#prefetch}. */
+    final long prefetch() {
+        return peerTimeMillis + batch.getFirst().queryDeadlineNanos + (batch.getFirst().next == null ? 0 : 1);
+    }
 
-/** Like {@link #prefetch}, for what follows a query: a store, or the reply with the value. */
-final long prefetchNextStep() { return batch.getKey().prefetchValue() + (storeRound == null || batch.getFirst().isRead() ? 0 : storeRound.prefetchOwnObjects()); }
+    /** Like {@link #prefetch}, for the next start of an operation that has ended. */
+    final long prefetchStart() {
+        return peerTimeMillis + (queryRound == null ? 0 : queryRound.prefetchOwnObjects());
+    }
+
+    /** Like {@link #prefetch}, for the store that follows the query of a write. */
+    final long prefetchStore() {
+        return storeRound == null || batch.getFirst().isRead()
+                ? 0
+                : storeRound.prefetchOwnObjects() + batch.getKey().prefetchValue();
+    }
 
     final void startQuery(boolean includeValue) {
         if (queryRound == null) {
@@ -75,7 +91,9 @@ final long prefetchNextStep() { return batch.getKey().prefetchValue() + (storeRo
         queryRound.start(includeValue ? getValueBuffer() : null);
     }
 
-final QueryResult getQueryResult() { return queryResult; }
+    final QueryResult getQueryResult() {
+        return queryResult;
+    }
 
     final StoreRound getStoreRound() {
         if (storeRound == null) {

@@ -35,7 +35,9 @@ final class QueryResult {
         }
     }
 
-void replaceLatest(RecordBuffer copy) { latest = copy; }
+    void replaceLatest(RecordBuffer copy) {
+        latest = copy;
+    }
 
     /** Returns the highest record, without its key. It is absent if no replica of the quorum has one. */
     RecordBuffer getLatest() {

@@ -1,17 +1,13 @@
 package dev.tessaline.core.replication;
 
-import java.util.Arrays;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.replication.protocol.Reply;
 import dev.tessaline.core.replication.protocol.RequestKind;
 import dev.tessaline.core.replication.quorum.ReplySet;
 import dev.tessaline.core.replication.routing.Peer;
 import dev.tessaline.core.replication.routing.Route;
-import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.store.RecordBuffer;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,13 +17,13 @@ import org.jspecify.annotations.Nullable;
 final class QueryRound extends Round {
     private final Operation operation;
 
-/** The record of each reply, by its index in the {@link ReplySet}: the known value, or else the buffer of that index. */
-private RecordBuffer[] records = new RecordBuffer[2];
+    /** The record of each reply, by its index in the {@link ReplySet}: the known value, or else the buffer of that index. */
+    private RecordBuffer[] records = new RecordBuffer[2];
 
-private RecordBuffer[] buffers = new RecordBuffer[2];
+    private RecordBuffer[] buffers = new RecordBuffer[2];
 
-/** The index of the record that belongs to the reply being handled, or -1. */
-private int borrowedIndex;
+    /** The index of the record that belongs to the reply being handled, or -1. */
+    private int borrowedIndex;
 
     /** Receives the first value, or is null if the query needs none. */
     private @Nullable RecordBuffer knownValue;
@@ -71,13 +67,21 @@ private int borrowedIndex;
         }
     }
 
-@Override
-long prefetch() { return super.prefetch() + operation.prefetch() + operation.prefetchNextStep(); }
+    @Override
+    long prefetch() {
+        return super.prefetch()
+                + operation.prefetch()
+                + operation.prefetchStore()
+                + (records[0] == null ? 0 : records[0].getValueLength());
+    }
 
     @Override
     boolean acceptReply(Reply reply, int index) {
-borrowedIndex = -1;
-if (index >= records.length) { records = Arrays.copyOf(records, 2 * index); buffers = Arrays.copyOf(buffers, 2 * index); }
+        borrowedIndex = -1;
+        if (index >= records.length) {
+            records = Arrays.copyOf(records, 2 * index);
+            buffers = Arrays.copyOf(buffers, 2 * index);
+        }
         switch (reply.getStatus()) {
             case FOUND -> {
                 operation.batch.recordValue(reply.getRecord());
@@ -89,8 +93,8 @@ if (index >= records.length) { records = Arrays.copyOf(records, 2 * index); buff
                     records[index] = knownValue;
                 } else {
                     // The reply that decides the round, which is usually the second, needs no copy.
-records[index] = reply.getRecord();
-borrowedIndex = index;
+                    records[index] = reply.getRecord();
+                    borrowedIndex = index;
                 }
             }
             case MATCHED -> {
@@ -113,9 +117,11 @@ borrowedIndex = index;
         if (quorum != null) {
             finishWithQuorum();
             operation.peerTimeMillis = getPeerTimeMillis();
-QueryResult result = operation.getQueryResult();
-result.combine(quorum, records[quorum.firstIndex()], records[quorum.secondIndex()]);
-if (borrowedIndex >= 0 && result.getLatest().equals(records[borrowedIndex])) { result.replaceLatest(copyBorrowedRecord()); }
+            QueryResult result = operation.getQueryResult();
+            result.combine(quorum, records[quorum.firstIndex()], records[quorum.secondIndex()]);
+            if (borrowedIndex >= 0 && result.getLatest().equals(records[borrowedIndex])) {
+                result.replaceLatest(copyBorrowedRecord());
+            }
             operation.handleQueryResult(result);
         } else if (replySet.isAwaitingRestore()) {
             finish();
@@ -123,10 +129,13 @@ if (borrowedIndex >= 0 && result.getLatest().equals(records[borrowedIndex])) { r
         } else if (largeValueBytes > 0) {
             finish();
             operation.handleLargeValue(largeValueBytes);
-} else {
- if (borrowedIndex >= 0) { records[borrowedIndex] = copyBorrowedRecord(); }
- return false; }
- return true;
+        } else {
+            if (borrowedIndex >= 0) {
+                records[borrowedIndex] = copyBorrowedRecord();
+            }
+            return false;
+        }
+        return true;
     }
 
     @Override
@@ -141,6 +150,11 @@ if (borrowedIndex >= 0 && result.getLatest().equals(records[borrowedIndex])) { r
         operation.handleQueryTimeout();
     }
 
-private RecordBuffer copyBorrowedRecord() {
-if (buffers[borrowedIndex] == null) { buffers[borrowedIndex] = new RecordBuffer(); } buffers[borrowedIndex].copyRecord(records[borrowedIndex]); return buffers[borrowedIndex]; }
+    private RecordBuffer copyBorrowedRecord() {
+        if (buffers[borrowedIndex] == null) {
+            buffers[borrowedIndex] = new RecordBuffer();
+        }
+        buffers[borrowedIndex].copyRecord(records[borrowedIndex]);
+        return buffers[borrowedIndex];
+    }
 }

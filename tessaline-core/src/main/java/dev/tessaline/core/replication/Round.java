@@ -79,13 +79,17 @@ abstract class Round {
         return false;
     }
 
-/**
- * Reads each object that a reply will need, and returns a meaningless sum. They have usually left the processor's cache since the
- * round began, and in a short loop over a batch their misses overlap.
- */
-long prefetch() { return prefetchOwnObjects() + request.getRecord().getValueLength(); }
+    /**
+     * Reads each object that a reply will need, and returns a meaningless sum. They have usually left the processor's cache since the
+     * round began, and in a short loop over a batch their misses overlap.
+     */
+    long prefetch() {
+        return prefetchOwnObjects() + request.getRecord().getValueLength();
+    }
 
-final long prefetchOwnObjects() { return startNanos + retryCount + request.getRoundId() + contacts.prefetch(); }
+    final long prefetchOwnObjects() {
+        return startNanos + retryCount + request.getRoundId() + contacts.prefetch();
+    }
 
     /** Returns the latest time that a replica has advertised in a reply. */
     final long getPeerTimeMillis() {

@@ -1,6 +1,5 @@
 package dev.tessaline.core.replication;
 
-import dev.tessaline.core.replication.protocol.RequestBatch;
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.MessageDispatcher;
 import dev.tessaline.core.messaging.Sender;
@@ -11,6 +10,7 @@ import dev.tessaline.core.replication.protocol.Reply;
 import dev.tessaline.core.replication.protocol.ReplyBatch;
 import dev.tessaline.core.replication.protocol.ReplyReceiver;
 import dev.tessaline.core.replication.protocol.ReplyStatus;
+import dev.tessaline.core.replication.protocol.RequestBatch;
 import dev.tessaline.core.replication.protocol.RequestKind;
 import dev.tessaline.core.replication.protocol.StateCache;
 import dev.tessaline.core.replication.quorum.ReplySetCache;
@@ -46,11 +46,11 @@ final class RoundTable {
     private final ReplySetCache replySets = new ReplySetCache();
     private final SequenceTable<Round> rounds;
     private final Reply decodedReply = new Reply();
-private final long[] decodedRoundIds = new long[RequestBatch.MAX_REQUEST_COUNT];
+    private final long[] decodedRoundIds = new long[RequestBatch.MAX_REQUEST_COUNT];
     private boolean timerScheduled;
 
-@SuppressWarnings("UnusedVariable") // Storing what a prefetch has read keeps the compiler from removing the reads.
-private long prefetchSink;
+    @SuppressWarnings("UnusedVariable") // Storing what a prefetch has read keeps the compiler from removing the reads.
+    private long prefetchSink;
 
     /** Identifies the group of replies that is being handled, or is null. */
     private @Nullable Object replyGroup;
@@ -69,10 +69,12 @@ private long prefetchSink;
         this.localReplica = localReplica;
         StateCache states = localReplica.getStateCache();
         statistics = new RoundStatistics(environment.metrics(), context.health());
-        outbox = new Outbox(environment, transport, batch -> localReplica.serveBatch(batch, createLocalReceiver()));
-        router = new Router(outbox, context.localProcess(), context.cluster(), context.ranges(), states);
         hedges = new HedgePolicy(
                 context.settings().minHedgeDelay(), context.settings().requestTimeout());
+        outbox = new Outbox(
+                environment, transport, hedges, batch -> localReplica.serveBatch(batch, createLocalReceiver()));
+        router = new Router(outbox, context.localProcess(), context.cluster(), context.ranges(), states);
+
         rounds = new SequenceTable<>(environment.random().nextLong());
         dispatcher.register(ReplyBatch.TYPE, (sender, payload) -> {
             try {
@@ -243,8 +245,15 @@ private long prefetchSink;
             this.processId = processId;
         }
 
-@Override
-public void expectReplies(long[] roundIds, int count) { long sum = 0; for (int index = 0; index < count; index++) { Round round = rounds.get(roundIds[index]); sum += round == null ? 0 : round.prefetch(); } prefetchSink = sum; }
+        @Override
+        public void expectReplies(long[] roundIds, int count) {
+            long sum = 0;
+            for (int index = 0; index < count; index++) {
+                Round round = rounds.get(roundIds[index]);
+                sum += round == null ? 0 : round.prefetch();
+            }
+            prefetchSink = sum;
+        }
 
         @Override
         public void addReply(Reply reply) {

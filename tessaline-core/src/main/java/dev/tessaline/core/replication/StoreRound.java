@@ -82,8 +82,10 @@ final class StoreRound extends Round {
         }
     }
 
-@Override
-long prefetch() { return super.prefetch() + operation.prefetch(); }
+    @Override
+    long prefetch() {
+        return super.prefetch() + operation.prefetch();
+    }
 
     @Override
     boolean acceptReply(Reply reply, int index) {

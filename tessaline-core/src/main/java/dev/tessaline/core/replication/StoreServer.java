@@ -31,7 +31,7 @@ final class StoreServer {
     private final ReplyBuilder replies;
     private final ArrayDeque<Commit> spareCommits = new ArrayDeque<>();
     private final long[] tokens = new long[RequestBatch.MAX_REQUEST_COUNT];
-private final long[] roundIds = new long[RequestBatch.MAX_REQUEST_COUNT];
+    private final long[] roundIds = new long[RequestBatch.MAX_REQUEST_COUNT];
     private int spareBytes;
 
     /** One store of a batch. */
@@ -159,8 +159,10 @@ private final long[] roundIds = new long[RequestBatch.MAX_REQUEST_COUNT];
                             records.getCount(),
                             records.getCount() * (clock.getTimeNanos() - startNanos));
             prefetchPresentRecords();
-for (int index = 0; index < count; index++) { roundIds[index] = attempts.get(index).roundId; }
-destination.expectReplies(roundIds, count);
+            for (int index = 0; index < count; index++) {
+                roundIds[index] = attempts.get(index).roundId;
+            }
+            destination.expectReplies(roundIds, count);
             for (int index = 0; index < count; index++) {
                 StoreAttempt attempt = attempts.get(index);
                 ReplyStatus status = attempt.status;

@@ -19,7 +19,7 @@ public final class RecordBuffer {
     /** The value length of a key without a record. */
     public static final int ABSENT = -2;
 
-private static final int CACHE_LINE_BYTES = 64;
+    private static final int CACHE_LINE_BYTES = 64;
     private static final int INITIAL_KEY_BYTES = 32;
     private static final int VALUE_ALIGNMENT_BYTES = 512;
     private static final byte[] NO_BYTES = {};
@@ -272,8 +272,14 @@ private static final int CACHE_LINE_BYTES = 64;
         return supersedes(present) || present.getVersion().inheritsReportHistory(getVersion());
     }
 
-/** Reads each cache line of the key and of a small value, and returns a meaningless sum. */
-public int prefetchValue() { int sum = key[0]; for (int offset = Math.min(valueLength, reusedValue.length) - 1; offset > 0; offset -= CACHE_LINE_BYTES) { sum += reusedValue[offset]; } return sum; }
+    /** Reads each cache line of the key and of a small value, and returns a meaningless sum. */
+    public int prefetchValue() {
+        int sum = key[0];
+        for (int offset = Math.min(valueLength, reusedValue.length) - 1; offset > 0; offset -= CACHE_LINE_BYTES) {
+            sum += reusedValue[offset];
+        }
+        return sum;
+    }
 
     private void dropSharedValue() {
         // The test avoids the collector's store barrier.

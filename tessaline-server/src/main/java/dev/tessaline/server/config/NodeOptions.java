@@ -61,7 +61,7 @@ public final class NodeOptions {
             names = "--data-loops",
             paramLabel = "COUNT",
             description =
-                    "Threads that serve requests. Default: three per four cores, at most one per 256m of --memory.")
+                    "Threads that serve requests. Default: two plus a quarter of the cores, at most one per core and per 256m of --memory.")
     private @Nullable Integer dataLoopCount;
 
     @Option(
@@ -212,7 +212,8 @@ public final class NodeOptions {
 
     public int getDataLoopCount() {
         // The other cores are left to storage and the collector, and fewer loops send larger batches.
-        int maximum = Math.min(Math.ceilDiv(3 * Runtime.getRuntime().availableProcessors(), 4), MAX_DATA_LOOP_COUNT);
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        int maximum = Math.min(Math.min(coreCount, 2 + coreCount / 4), MAX_DATA_LOOP_COUNT);
         return dataLoopCount != null ? dataLoopCount : Math.clamp(memoryBytes / MEMORY_BYTES_PER_DATA_LOOP, 1, maximum);
     }
 

@@ -3,6 +3,7 @@ package dev.tessaline.server.transport;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.Message;
 import dev.tessaline.core.messaging.MessageDispatcher;
+import dev.tessaline.core.messaging.Transport;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.wire.WireWriter;
@@ -28,7 +29,7 @@ import java.util.stream.Stream;
  * The peer connections of one event loop, to which it is confined. It opens a connection at the first message for a
  * destination and lane, and flushes each connection once per loop turn.
  */
-final class ConnectionPool {
+final class ConnectionPool implements Transport {
     /** Messages for a destination are dropped for this long after its connection failed. */
     private static final Duration RECONNECT_DELAY = Duration.ofMillis(50);
 
@@ -37,9 +38,10 @@ final class ConnectionPool {
 
     private static final int REUSED_BUFFER_BYTES = 128 << 10;
 
-    /** One buffer in each direction may grow to this size, so that streaming does not allocate one per chunk. */
+    /** A few buffers may grow to this size, so that neither streaming nor a large batch allocates one per frame. */
     private static final int LARGE_BUFFER_BYTES = 2 << 20;
 
+    private static final int LARGE_SPARE_FRAME_COUNT = 2;
     private static final int MAX_SPARE_FRAMES = 32;
 
     private final NetworkContext network;
@@ -71,16 +73,21 @@ final class ConnectionPool {
         return loop;
     }
 
+    @Override
+    public void reportLoad(int requestCount, long roundTripNanos) {
+        pacer.recordLoad(requestCount, roundTripNanos);
+    }
+
     MessageDispatcher getDispatcher() {
         return dispatcher;
     }
 
-    void send(Lane lane, NodeAddress destination, Message message) {
+    @Override
+    public void send(Lane lane, NodeAddress destination, Message message) {
         PeerConnection connection = outboundConnections.get(new Route(lane, destination));
         if (connection == null) {
             connection = openConnection(new Route(lane, destination));
         }
-        pacer.countRequests(message.getRequestCount());
         sharedConnectionsByProcess
                 .getOrDefault(connection.getPeerProcessId(), connection)
                 .send(message);
@@ -208,7 +215,7 @@ final class ConnectionPool {
     }
 
     void releaseFrame(WireWriter frame) {
-        int maxBytes = spareFrames.isEmpty() ? LARGE_BUFFER_BYTES : REUSED_BUFFER_BYTES;
+        int maxBytes = spareFrames.size() < LARGE_SPARE_FRAME_COUNT ? LARGE_BUFFER_BYTES : REUSED_BUFFER_BYTES;
         if (spareFrames.size() < MAX_SPARE_FRAMES && frame.getBuffer().length <= maxBytes) {
             spareFrames.push(frame);
         }

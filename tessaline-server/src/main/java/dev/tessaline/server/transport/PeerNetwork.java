@@ -60,7 +60,7 @@ public final class PeerNetwork implements PeerReachability {
 
     public Endpoint getDataEndpoint(int loopIndex) {
         ConnectionPool pool = dataPools.get(loopIndex);
-        return new Endpoint(pool::send, pool.getDispatcher());
+        return new Endpoint(pool, pool.getDispatcher());
     }
 
     /** Returns a source of {@code seeds} with one address per DNS record. It blocks briefly for their first lookups. */

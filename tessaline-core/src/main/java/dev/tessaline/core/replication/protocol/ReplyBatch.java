@@ -22,7 +22,7 @@ public final class ReplyBatch implements Message {
     private static final int MAX_RETAINED_BYTES = 2 << 20;
 
     private final List<StateCache.EncodedState> states = new ArrayList<>();
-private final WireWriter roundIds = new WireWriter();
+    private final WireWriter roundIds = new WireWriter();
     private WireWriter replies = new WireWriter();
     private int count;
     private boolean store;
@@ -57,7 +57,7 @@ private final WireWriter roundIds = new WireWriter();
         coordinator.reply(this);
         states.clear();
         count = 0;
-roundIds.truncate(0);
+        roundIds.truncate(0);
         replies.truncate(0);
         if (replies.getBuffer().length > MAX_RETAINED_BYTES) {
             replies = new WireWriter();
@@ -75,20 +75,23 @@ roundIds.truncate(0);
         writer.writeVarLong(acknowledgedPosition);
         writer.writeVarLong(timeMillis);
         writer.writeVarInt(count);
-writer.writeRaw(roundIds.getBuffer(), 0, roundIds.size());
+        writer.writeRaw(roundIds.getBuffer(), 0, roundIds.size());
         writer.writeRaw(replies.getBuffer(), 0, replies.size());
     }
 
     /** Decodes each reply of the message in {@code reader} into {@code reply}, and passes it to {@code receiver}. {@code roundIds} is scratch space. */
-    public static void decode(WireReader reader, StateCache cache, Reply reply, long[] roundIds, ReplyReceiver receiver) {
+    public static void decode(
+            WireReader reader, StateCache cache, Reply reply, long[] roundIds, ReplyReceiver receiver) {
         RequestKind kind = reader.readBoolean() ? RequestKind.STORE : RequestKind.QUERY;
         long position = reader.readVarLong();
         reply.setTimeMillis(reader.readVarLong());
         List<StateCache.EncodedState> states = new ArrayList<>();
-int count = reader.readVarInt(RequestBatch.MAX_REQUEST_COUNT);
-for (int index = 0; index < count; index++) { roundIds[index] = reader.readLong(); }
-receiver.expectReplies(roundIds, count);
-for (int index = 0; index < count; index++) {
+        int count = reader.readVarInt(RequestBatch.MAX_REQUEST_COUNT);
+        for (int index = 0; index < count; index++) {
+            roundIds[index] = reader.readLong();
+        }
+        receiver.expectReplies(roundIds, count);
+        for (int index = 0; index < count; index++) {
             int stateIndex = reader.readVarInt(states.size());
             if (stateIndex == states.size()) {
                 states.add(cache.decodeState(reader));

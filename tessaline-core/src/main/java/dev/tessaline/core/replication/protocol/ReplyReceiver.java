@@ -5,8 +5,8 @@ public interface ReplyReceiver {
     /** Acknowledges nothing, because it is below the end position of every batch. */
     long NO_POSITION = 0;
 
-/** Hints that replies for the first {@code count} of {@code roundIds} follow. */
-default void expectReplies(long[] roundIds, int count) {}
+    /** Hints that replies for the first {@code count} of {@code roundIds} follow. */
+    default void expectReplies(long[] roundIds, int count) {}
 
     void addReply(Reply reply);
 

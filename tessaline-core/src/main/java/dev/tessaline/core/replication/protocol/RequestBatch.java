@@ -52,7 +52,6 @@ public final class RequestBatch implements Message {
         return kind;
     }
 
-@Override
     public int getRequestCount() {
         return count;
     }

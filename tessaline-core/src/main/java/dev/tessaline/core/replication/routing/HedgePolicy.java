@@ -27,6 +27,10 @@ public final class HedgePolicy {
         delayNanos = minDelayNanos;
     }
 
+    long getMeanRoundTripNanos() {
+        return meanRoundTripNanos;
+    }
+
     public long getDelayNanos() {
         return delayNanos;
     }

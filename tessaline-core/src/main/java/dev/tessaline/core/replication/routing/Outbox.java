@@ -24,6 +24,7 @@ public final class Outbox {
     private final EventLoop loop;
     private final Clock clock;
     private final Transport transport;
+    private final HedgePolicy hedges;
     private final Consumer<RequestBatch> localReplica;
     private final Runnable turnEnd = this::finishTurn;
     private final Metrics.Counter sentBatches;
@@ -39,10 +40,12 @@ public final class Outbox {
     private boolean timerScheduled;
 
     /** {@code localReplica} serves the batches for this node. */
-    public Outbox(Environment environment, Transport transport, Consumer<RequestBatch> localReplica) {
+    public Outbox(
+            Environment environment, Transport transport, HedgePolicy hedges, Consumer<RequestBatch> localReplica) {
         this.loop = environment.loop();
         this.clock = environment.clock();
         this.transport = transport;
+        this.hedges = hedges;
         this.localReplica = localReplica;
         Metrics metrics = environment.metrics();
         sentBatches = metrics.registerCounter("coordinator_batches", "Batches of queries or stores sent to peers.");
@@ -68,6 +71,7 @@ public final class Outbox {
     /** Sends {@code request} as a message by itself, outside any window. */
     public void sendRequest(Peer remotePeer, ReplicaRequest request) {
         transport.send(Lane.DATA, remotePeer.getMember().address(), request);
+        transport.reportLoad(1, hedges.getMeanRoundTripNanos());
     }
 
     void scheduleFlush(RequestQueue queue) {
@@ -92,6 +96,7 @@ public final class Outbox {
             localReplica.accept(batch);
         } else {
             transport.send(Lane.DATA, peer.getMember().address(), batch);
+            transport.reportLoad(batch.getRequestCount(), hedges.getMeanRoundTripNanos());
             sentBatches.increment();
             sentRequests.add(batch.getRequestCount());
         }

@@ -18,6 +18,9 @@ public final class Peer {
     private static final long MAX_PENALTY_NANOS = Duration.ofMillis(3200).toNanos();
     private static final long LAG_PENALTY_NANOS = Duration.ofMillis(400).toNanos();
 
+    /** A replica that lags ranks behind one that has missed the hedge delay only a few times. */
+    private static final long LAG_WEIGHT_NANOS = Duration.ofSeconds(1).toNanos();
+
     private final boolean local;
     private final RequestQueue queries;
     private final RequestQueue stores;
@@ -68,14 +71,15 @@ public final class Peer {
         member = newMember;
     }
 
-    /** Returns for how much longer queries should avoid this replica: 0 if not at all, and the maximum if it is DOWN. */
+    /** Returns how strongly queries should avoid this replica: 0 if not at all, and the maximum if it is DOWN. */
     long getPenaltyNanos(ClusterView cluster, long nowNanos) {
         if (verdictNanos != nowNanos) {
             verdictNanos = nowNanos;
             up = local || cluster.isUp(node);
         }
         return up
-                ? Math.max(0, timeoutPenaltyEndNanos - nowNanos) + Math.max(0, lagPenaltyEndNanos - nowNanos)
+                ? Math.max(0, timeoutPenaltyEndNanos - nowNanos)
+                        + (lagPenaltyEndNanos - nowNanos > 0 ? LAG_WEIGHT_NANOS : 0)
                 : Long.MAX_VALUE;
     }
 

@@ -124,7 +124,8 @@ class ReplicationCodecTest {
     void aBatchOfRepliesHasEachStateOnce() {
         String noState = HexFormat.of().toHexDigits((byte) ReplicaState.NONE.toBytes().length)
                 + HexFormat.of().formatHex(ReplicaState.NONE.toBytes());
-String hex = "01" + "09" + "00" + "03" + ROUND_ID.repeat(3) + "00" + encodeState() + "0100" + "01" + noState + "0300" + "00" + "0102";
+        String hex = "01" + "09" + "00" + "03" + ROUND_ID.repeat(3) + "00" + encodeState() + "0100" + "01" + noState
+                + "0300" + "00" + "0102";
         List<Object> events = new ArrayList<>();
         ReplyBatch.decode(createReader(hex), states, new Reply(), new long[3], new ReplyReceiver() {
             @Override
