@@ -118,7 +118,7 @@ public interface RecordStore {
     /** Reports every later write of any session to {@code listener}. No write may be in progress during this call. */
     void setChangeListener(ChangeListener listener);
 
-    /** Reads the writes at {@code positions}, which the listener has received. The result is null if the log has dropped one. */
+    /** Reads the writes at the ascending {@code positions}, which the listener has received. The result is null if the log has dropped one. */
     void readChangesAt(long[] positions, Callback<@Nullable List<RecordHeader>> callback);
 
     private void readNowOrLater(

@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
+import dev.tessaline.core.repair.copy.ChangeFeed;
 import dev.tessaline.core.repair.protocol.CopyProtocol;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.simulator.disk.DiskImage;
 import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.repair.RepairOnlyCluster.Replica;
@@ -219,6 +221,24 @@ class CatchUpTest {
         receiver.mergeSnapshot(source);
 
         assertThat(receiver.getRecords()).isEqualTo(source.getRecords());
+    }
+
+    @Test
+    void fingerprintsDoNotOutliveADiscardedCopyButThoseOfLaterWritesStay() {
+        long[] fingerprints = new long[2];
+        for (int index = 0; index < fingerprints.length; index++) {
+            receiver.setState(TokenRange.ALL, ReplicaState.NONE);
+            receiver.service.getRangeTransfer().discardCopy(RangeSet.ALL, _ -> {});
+            cluster.simulation.runFor(Duration.ofSeconds(1));
+            cluster.writeValues(IntStream.of(index), receiver);
+            var entry = receiver.getRecords().firstEntry();
+            fingerprints[index] =
+                    new KeyedValue(entry.getKey(), entry.getValue()).getHeader().computeFingerprint();
+        }
+
+        ChangeFeed feed = receiver.service.getPullContext().copy().getFeed();
+
+        assertThat(feed.getLocalWrites(RangeSet.ALL).findMissing(fingerprints)).containsExactly(fingerprints[0]);
     }
 
     @Test

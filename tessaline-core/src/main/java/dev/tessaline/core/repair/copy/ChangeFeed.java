@@ -32,6 +32,7 @@ public final class ChangeFeed {
     public static final int MAX_PAGE_HEADER_COUNT = 2048;
 
     private static final int FINGERPRINTS_PER_HEADER = 8;
+    private static final int MAX_ERASURE_COUNT = 8;
 
     private final RecordStore store;
     private final Clock clock;
@@ -57,8 +58,11 @@ public final class ChangeFeed {
     /** A cursor at which the store was empty. A peer without a cursor can start there instead of comparing. */
     private @Nullable ChangeCursor emptyStoreCursor;
 
-    /** The erased ranges whose writes {@link #localWrites} may still hold or receive. */
-    private RangeSet erasedRanges = RangeSet.EMPTY;
+    /** The erasures whose writes {@link #localWrites} may still hold or receive, oldest first. */
+    private final List<Erasure> erasures = new ArrayList<>();
+
+    /** The writes to {@code ranges} before {@code endNumber} may be gone. */
+    private record Erasure(RangeSet ranges, long endNumber) {}
 
     ChangeFeed(RecordStore store, ChangeLogGaps gaps, Clock clock, RepairSettings settings) {
         this.gaps = gaps;
@@ -85,11 +89,7 @@ public final class ChangeFeed {
     /** Returns the fingerprints of recent writes. Those in {@code ranges} have not been erased with their range. */
     public FingerprintCache getLocalWrites(RangeSet ranges) {
         long endNumber = recentWrites.findFirstAfter(store.getChangeCursor().position());
-        if (!erasedRanges.intersect(ranges).isEmpty()) {
-            erasedRanges = RangeSet.EMPTY;
-            localWrites.clear();
-            nextCachedNumber = recentWrites.getWriteCount();
-        }
+        dropErasedWrites(ranges);
         long firstNumber = Math.max(nextCachedNumber, endNumber - recentWrites.getCapacity() * 3L / 4);
         if (firstNumber < endNumber) {
             localWrites.addAll(
@@ -109,7 +109,23 @@ public final class ChangeFeed {
 
     /** The cache is cleared only if it is used for {@code ranges} again, so a node that hands ranges off keeps it. */
     void forgetLocalWrites(RangeSet ranges) {
-        erasedRanges = erasedRanges.union(ranges);
+        erasures.add(new Erasure(ranges, recentWrites.getWriteCount()));
+        if (erasures.size() > MAX_ERASURE_COUNT) {
+            RangeSet oldestRanges = erasures.removeFirst().ranges;
+            erasures.set(0, new Erasure(oldestRanges.union(erasures.getFirst().ranges), erasures.getFirst().endNumber));
+        }
+    }
+
+    /** Restarts the cache after the last erasure in {@code ranges}. A new owner thus keeps the writes that it took during its move. */
+    private void dropErasedWrites(RangeSet ranges) {
+        for (int index = erasures.size() - 1; index >= 0; index--) {
+            if (!erasures.get(index).ranges.intersect(ranges).isEmpty()) {
+                localWrites.clear();
+                nextCachedNumber = erasures.get(index).endNumber;
+                erasures.subList(0, index + 1).clear();
+                return;
+            }
+        }
     }
 
     /** Lets polls list the writes up to now, once those are old enough. Runs at most once per polling interval. */

@@ -37,7 +37,7 @@ public final class StreamingRate {
     private static final double INITIAL_BYTES_PER_SECOND = 8e6;
 
     /** Delays count relative to the baseline of a round, but no client notices a fraction of less than this. */
-    private static final long MIN_DELAY_SCALE_NANOS = Duration.ofMillis(2).toNanos();
+    private static final long MIN_DELAY_SCALE_NANOS = Duration.ofMillis(3).toNanos();
 
     /** The tolerated excess, as a fraction of the delay scale, at {@link #REFERENCE_BYTES_PER_SECOND}. */
     private static final double TOLERANCE = 0.08;
@@ -52,10 +52,11 @@ public final class StreamingRate {
     /** A stall with another cause lowers the rate too, so each sample without excess undoes this part of a drop below the recent mean. */
     private static final double RECOVERY_FRACTION = 0.06;
 
-    private static final double MEAN_RATE_SAMPLE_COUNT = 200;
+    private static final double MEAN_SAMPLE_COUNT = 200;
+    private static final double MAX_QUIET_CONGESTION = 0.08;
 
     /** Lowers the number of chunks where rounds are short, since each costs both nodes several wake-ups. */
-    private static final long EXTRA_CHUNK_NANOS = Duration.ofMillis(3).toNanos();
+    private static final long EXTRA_CHUNK_NANOS = Duration.ofMillis(2).toNanos();
 
     private static final int MIN_CHUNK_BYTES = 32 << 10;
 
@@ -66,6 +67,10 @@ public final class StreamingRate {
     private final double maxBytesPerSecond;
     private double bytesPerSecond;
     private double meanBytesPerSecond;
+
+    /** The mean congestion of quiet samples. It is noise that no rate avoids, so it does not count. */
+    private double quietCongestion;
+
     private double usedBytesPerSecond;
     private long bytesSinceSample;
     private long delayScaleNanos = MIN_DELAY_SCALE_NANOS;
@@ -140,11 +145,16 @@ public final class StreamingRate {
         delayScaleNanos = Math.max(
                 MIN_DELAY_SCALE_NANOS,
                 rounds.getScaleNanos() > 0 ? rounds.getScaleNanos() : 3 * stores.getScaleNanos());
+        if (quiet && hasEvents) {
+            quietCongestion = Math.min(
+                    MAX_QUIET_CONGESTION,
+                    quietCongestion + (computeCongestion() - quietCongestion) / MEAN_SAMPLE_COUNT);
+        }
         nanosWithoutClients = hasEvents ? 0 : nanosWithoutClients + elapsedNanos;
         inQuietPeriod = isServingClients() && cycleMicros < QUIET_PERIOD_MICROS;
         if (!inQuietPeriod) {
             bytesPerSecond = isServingClients() ? computeNextRate() : maxBytesPerSecond;
-            meanBytesPerSecond += (bytesPerSecond - meanBytesPerSecond) / MEAN_RATE_SAMPLE_COUNT;
+            meanBytesPerSecond += (bytesPerSecond - meanBytesPerSecond) / MEAN_SAMPLE_COUNT;
         }
 
         boolean idle = !hasEvents && bytesSinceSample == 0 && unused;
@@ -154,14 +164,19 @@ public final class StreamingRate {
         idleTimer = idle ? timer : null;
     }
 
-    private double computeNextRate() {
+    /** Returns 0 if the latest sample is within the tolerance, and up to 1 otherwise. */
+    private double computeCongestion() {
         long excessNanos = Math.max(rounds.getExcessNanos(), stores.getExcessNanos());
         double tolerance = TOLERANCE * Math.sqrt(REFERENCE_BYTES_PER_SECOND / bytesPerSecond);
-        double congestion = Math.clamp((double) excessNanos / (double) delayScaleNanos - tolerance, 0, 1);
+        return Math.clamp((double) excessNanos / (double) delayScaleNanos - tolerance, 0, 1);
+    }
+
+    private double computeNextRate() {
+        double congestion = computeCongestion();
         double recoveryStep =
                 congestion > 0 ? 0 : RECOVERY_FRACTION * Math.log(Math.max(1, meanBytesPerSecond / bytesPerSecond));
-        double nextBytesPerSecond =
-                bytesPerSecond * Math.exp(INCREASE_STEP + recoveryStep - MAX_DECREASE_STEP * congestion);
+        double nextBytesPerSecond = bytesPerSecond
+                * Math.exp(INCREASE_STEP + recoveryStep - MAX_DECREASE_STEP * (congestion - quietCongestion));
         // The delay says nothing about a rate that was not used.
         double verifiedBytesPerSecond = Math.max(INITIAL_BYTES_PER_SECOND, 2 * usedBytesPerSecond);
         return Math.clamp(Math.min(nextBytesPerSecond, verifiedBytesPerSecond), minBytesPerSecond, maxBytesPerSecond);

@@ -47,10 +47,12 @@ final class ChangeMerger {
                 _ -> mergeChanges(changes, changes.size() == fingerprints.length ? onDurable : onUnresolved));
         for (int index = 0; index < fingerprints.length; index += groupSize) {
             long[] group = Arrays.copyOfRange(fingerprints, index, Math.min(fingerprints.length, index + groupSize));
-            session.call(CopyProtocol.RESOLVE, new ResolveRequest(cursor, ChangeList.ofFingerprints(group)), reply -> {
+            var request = new ResolveRequest(cursor, ChangeList.ofFingerprints(group));
+            session.runThrottled(permit -> session.call(CopyProtocol.RESOLVE, request, reply -> {
+                permit.release(ChangeList.estimateBytes(reply.getHeaders()));
                 changes.addAll(reply.getHeaders());
                 onResolved.onComplete(null);
-            });
+            }));
         }
     }
 

@@ -56,11 +56,12 @@ public final class ChangeReader {
                 : null;
     }
 
-    /** Reads the headers of the records at {@code positions}; null if one of them is no longer retained. */
+    /** Reads the headers of the records at the ascending {@code positions}; null if one of them is no longer retained. */
     public @Nullable List<RecordHeader> readChangesAt(long[] positions) {
         long end = headers.getTail();
+        long address = headers.getHead();
         for (long position : positions) {
-            long address = headers.findAddress(position, end);
+            address = headers.findAddress(position, address, end);
             if (address >= end || headers.getLogPosition(address) != position) {
                 return null;
             }

@@ -123,9 +123,14 @@ public final class HeaderLog {
 
     /** Returns the address of the first header at or after {@code logPosition}, or else {@code end}. */
     long findAddress(long logPosition, long end) {
+        return findAddress(logPosition, getHead(), end);
+    }
+
+    /** Like {@link #findAddress(long, long)}, from the header at {@code start} on. The search is linear within a page. */
+    long findAddress(long logPosition, long start, long end) {
         while (true) {
             long head = getHead();
-            long low = head;
+            long low = Math.max(head, start);
             long high = end;
             for (long middle = getNextPageStart(low); middle < high; middle = getNextPageStart(low)) {
                 long probe = getNextPageStart((low + high) / 2) < high ? getNextPageStart((low + high) / 2) : middle;
