@@ -15,6 +15,7 @@ import dev.tessaline.core.store.DiskInspection;
 import dev.tessaline.core.store.MetadataStore;
 import dev.tessaline.core.time.ClusterClock;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * One peer of the ring, without I/O: the server and the simulator both run this class. Construct it before any message
@@ -100,8 +101,8 @@ public final class Node {
     }
 
     /** Starts to report which hash slots this node can serve, and returns all members' reports. Call it once, on the control loop of a member. */
-    public SlotReports startSlotReports() {
-        services.getSlotReporter().start();
+    public SlotReports startSlotReports(Supplier<RequestHealth.Total> commandTotal) {
+        services.getSlotReporter().start(commandTotal);
         return services.getMembership();
     }
 

@@ -9,7 +9,7 @@ import dev.tessaline.core.wire.WireWriter;
  *
  * @param share the share of its usual load that it accepted
  * @param eventCount the number of its rounds and stores
- * @param delayMicros the sum of the mean wait for a data loop, the mean round and the mean local store
+ * @param delayMicros the sum of the mean wait for a data loop, the mean request and the mean local store
  */
 record LoadSample(int share, long eventCount, long delayMicros, boolean hasFinishedRounds, boolean hasFailedRounds)
         implements Encodable {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 
 /**
  * Takes the {@link LoadSample}s of this node. Confined to the control loop.
@@ -27,12 +28,18 @@ public final class LoadSampler {
     private final Map<Stage, Total> previousTotals = new EnumMap<>(Stage.class);
     private final LongAdder probeCount = new LongAdder();
     private final LongAdder latenessNanos = new LongAdder();
+    private Supplier<Total> commandTotal = () -> Total.ZERO;
+    private Total previousCommands = Total.ZERO;
     private volatile boolean hasLoad;
 
     public LoadSampler(Clock clock, RequestHealth health, List<EventLoop> dataLoops) {
         this.clock = clock;
         this.health = health;
         this.probes = dataLoops.stream().map(LoopProbe::new).toList();
+    }
+
+    void setCommandTotal(Supplier<Total> supplier) {
+        commandTotal = supplier;
     }
 
     /** Returns the sample of the time since the previous call. */
@@ -46,7 +53,11 @@ public final class LoadSampler {
         if (hasLoad) {
             probes.forEach(LoopProbe::start);
         }
-        long delayMicros = getMeanMicros(loopWaits) + getMeanMicros(rounds) + getMeanMicros(stores);
+        Total commands = commandTotal.get().subtract(previousCommands);
+        previousCommands = previousCommands.add(commands);
+        // A command includes its wait for admission, but a timeout may be the fault of other nodes.
+        long requestMicros = Math.max(getMeanMicros(rounds), failureCount == 0 ? getMeanMicros(commands) : 0);
+        long delayMicros = getMeanMicros(loopWaits) + requestMicros + getMeanMicros(stores);
         return new LoadSample(share, eventCount, delayMicros, rounds.count() > 0, failureCount > 0);
     }
 

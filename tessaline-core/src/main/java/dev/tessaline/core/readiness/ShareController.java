@@ -9,7 +9,7 @@ import dev.tessaline.core.ring.SlotReport;
  * <p>A node without load may look fit only for that reason. So after each failed increase, it waits longer for the next.
  */
 final class ShareController {
-    private static final int[] SHARES = {0, 1, 4, 8, 16, 32, 48, SlotReport.FULL_SHARE};
+    private static final int[] SHARES = {0, 1, 4, 12, 24, 40, 56, SlotReport.FULL_SHARE};
     private static final int FULL_LEVEL = SHARES.length - 1;
     /** A pause of two seconds spoils at most two samples. */
     private static final int SAMPLES_BEFORE_FIRST_DECREASE = 3;
@@ -71,7 +71,7 @@ final class ShareController {
 
     private void decreaseShare(Fitness fitness) {
         failing |= fitness == Fitness.FAILING || fitness == Fitness.DISCONNECTED;
-        int stepCount = failing ? level : fitness == Fitness.MUCH_SLOWER ? 2 : countCautiousSteps();
+        int stepCount = failing ? level : countDecreaseSteps(fitness);
         if (level == 0 || stepCount == 0) {
             return;
         }
@@ -96,6 +96,14 @@ final class ShareController {
                         default -> 1;
                     });
         }
+    }
+
+    /** A small overload also builds a long queue, so the first decrease gets the time to take effect. */
+    private int countDecreaseSteps(Fitness fitness) {
+        if (fitness != Fitness.MUCH_SLOWER) {
+            return countCautiousSteps();
+        }
+        return 2 * SHARES[level] > SlotReport.FULL_SHARE ? 2 * countCautiousSteps() : 2;
     }
 
     private int countCautiousSteps() {

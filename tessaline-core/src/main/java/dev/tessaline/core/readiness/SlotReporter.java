@@ -6,6 +6,7 @@ import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.Rpc;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
+import dev.tessaline.core.replication.RequestHealth;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.RangeSet;
@@ -17,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Publishes this node's {@link SlotReport}, from which every node derives the slot map. Confined to the control loop.
@@ -67,8 +69,9 @@ public final class SlotReporter {
         rpc.register(ReadinessMessages.GET_LOAD, (_, _, reply) -> reply.accept(sample));
     }
 
-    /** Call it once the process has started as a member. */
-    public void start() {
+    /** Call it once the process has started as a member. {@code commandTotal} covers the commands of clients. */
+    public void start(Supplier<RequestHealth.Total> commandTotal) {
+        sampler.setCommandTotal(commandTotal);
         Member local = getLocalMember();
         // The founders of a cluster are equally cold, so none of them could relieve another.
         acceptsLoad = local.generation() == 1 && local.state() == NodeState.NORMAL;

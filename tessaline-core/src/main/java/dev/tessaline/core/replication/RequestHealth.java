@@ -26,6 +26,10 @@ public final class RequestHealth {
     public record Total(long count, long durationNanos) {
         public static final Total ZERO = new Total(0, 0);
 
+        public Total add(Total other) {
+            return new Total(count + other.count, durationNanos + other.durationNanos);
+        }
+
         public Total subtract(Total earlier) {
             return new Total(count - earlier.count, durationNanos - earlier.durationNanos);
         }

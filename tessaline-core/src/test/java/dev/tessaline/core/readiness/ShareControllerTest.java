@@ -13,7 +13,7 @@ class ShareControllerTest {
     void newProcessGrowsIntoItsShareUnderLoad() {
         controller = new ShareController(false);
 
-        assertThat(addSamples(Fitness.EQUAL, 6)).containsExactly(1, 4, 8, 16, 32, 48);
+        assertThat(addSamples(Fitness.EQUAL, 6)).containsExactly(1, 4, 12, 24, 40, 56);
         assertThat(controller.hasFinishedStart()).isFalse();
         assertThat(addSamples(Fitness.EQUAL, 1)).containsExactly(64);
         assertThat(controller.hasFinishedStart()).isTrue();
@@ -44,8 +44,8 @@ class ShareControllerTest {
     }
 
     @Test
-    void slowNodeGivesUpItsShareWithinSixSeconds() {
-        assertThat(addSamples(Fitness.MUCH_SLOWER, 6)).endsWith(0);
+    void slowNodeGivesUpItsShareWithinSevenSeconds() {
+        assertThat(addSamples(Fitness.MUCH_SLOWER, 7)).endsWith(0);
         assertThat(controller.isFailing()).isFalse();
     }
 
@@ -77,7 +77,7 @@ class ShareControllerTest {
     @Test
     void overloadedPeersEndTheBackoff() {
         addSamples(Fitness.EQUAL, 60);
-        addSamples(Fitness.MUCH_SLOWER, 6);
+        addSamples(Fitness.MUCH_SLOWER, 7);
 
         assertThat(addSamples(Fitness.EQUAL, 2)).containsOnly(0);
         assertThat(addSamples(Fitness.MUCH_FASTER, 2)).containsExactly(1, 4);

@@ -257,7 +257,7 @@ final class NodeRuntime {
             startMonitoring();
             respServer.startServing(
                     node.getClusterView(),
-                    node.startSlotReports(),
+                    node.startSlotReports(respServer::getCommandTotal),
                     network,
                     localProcess.getNodeId(),
                     IntStream.range(0, loops.getDataLoops().size())

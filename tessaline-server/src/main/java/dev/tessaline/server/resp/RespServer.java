@@ -3,6 +3,7 @@ package dev.tessaline.server.resp;
 import dev.tessaline.core.health.Problem;
 import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.replication.KeyValueService;
+import dev.tessaline.core.replication.RequestHealth;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.SlotReports;
@@ -142,6 +143,13 @@ public final class RespServer implements AutoCloseable {
                 "%s refuses new clients at its limit of %d connections"
                         .formatted(localNodeName, settings.maxConnections()),
                 "look for a client that leaks connections, or raise --max-clients and the limit on open files"));
+    }
+
+    /** Returns the number of data commands so far, and their time from arrival to reply. Any thread may call this method. */
+    public RequestHealth.Total getCommandTotal() {
+        return state.getDataLoops().stream()
+                .map(loop -> loop.latencies().getTotal())
+                .reduce(RequestHealth.Total.ZERO, RequestHealth.Total::add);
     }
 
     /** Keeps serving while cluster clients are redirected to other nodes. Call it after the stop is announced; it blocks. */

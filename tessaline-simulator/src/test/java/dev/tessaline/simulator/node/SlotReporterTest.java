@@ -117,7 +117,7 @@ class SlotReporterTest {
 
     private void startReports(String name) {
         cluster.runUntil(name + " is a member", cluster.getNode(name)::isMember);
-        reportsByObserver.put(name, cluster.getNode(name).getNode().startSlotReports());
+        reportsByObserver.put(name, cluster.getNode(name).getNode().startSlotReports(() -> RequestHealth.Total.ZERO));
     }
 
     private void waitUntilAllServe() {

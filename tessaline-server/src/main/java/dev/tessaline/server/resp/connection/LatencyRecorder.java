@@ -1,6 +1,8 @@
 package dev.tessaline.server.resp.connection;
 
+import dev.tessaline.core.replication.RequestHealth;
 import dev.tessaline.core.runtime.Metrics;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Passes the latencies of commands to their histograms in batches. Commands that arrive together and are answered together have
@@ -11,6 +13,8 @@ final class LatencyRecorder {
 
     private final Metrics.Timer[] timers = new Metrics.Timer[MAX_TIMER_COUNT];
     private final int[] commandCounts = new int[MAX_TIMER_COUNT];
+    private final LongAdder totalCount = new LongAdder();
+    private final LongAdder totalNanos = new LongAdder();
     private int timerCount;
     private long batchNanos;
 
@@ -30,9 +34,20 @@ final class LatencyRecorder {
     }
 
     void flush() {
+        long commandCount = 0;
         for (int index = 0; index < timerCount; index++) {
             timers[index].recordNanos(batchNanos, commandCounts[index]);
+            commandCount += commandCounts[index];
         }
         timerCount = 0;
+        if (commandCount > 0) {
+            totalCount.add(commandCount);
+            totalNanos.add(commandCount * batchNanos);
+        }
+    }
+
+    /** Any thread may call this method. */
+    RequestHealth.Total getTotal() {
+        return new RequestHealth.Total(totalCount.sum(), totalNanos.sum());
     }
 }
