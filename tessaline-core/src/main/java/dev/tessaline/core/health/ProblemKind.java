@@ -26,6 +26,7 @@ public enum ProblemKind {
     RESTORE_UNFINISHED(Severity.WARNING),
     /** A kind that a later release reported. */
     OTHER(Severity.WARNING),
+    WARMING_UP(Severity.NOTICE),
     FEATURE_LEVEL_HELD_BACK(Severity.NOTICE);
 
     private final Severity severity;

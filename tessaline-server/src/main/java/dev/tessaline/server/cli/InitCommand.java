@@ -1,6 +1,7 @@
 package dev.tessaline.server.cli;
 
 import dev.tessaline.core.health.OperatorText;
+import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.node.status.InitProgress;
 import dev.tessaline.server.admin.AdminOperation;
 import dev.tessaline.server.admin.StatusDocument;
@@ -45,9 +46,17 @@ final class InitCommand extends ClientCommand {
         waiter.waitUntilDone(() -> describeProgress(admin.advanceInitialization(operation, expectedCount)));
         waiter.waitUntilDone(
                 () -> StatusFormatter.describeUnreadyNodes(admin.fetchStatus(), StatusDocument.NodeRow::isUp));
+        waiter.waitUntilDone(() -> describeWarmUp(admin.fetchStatus()));
         System.out.printf(
                 "The cluster of %d nodes is ready.%n",
                 admin.fetchStatus().nodes().size());
+    }
+
+    private static Optional<String> describeWarmUp(StatusDocument status) {
+        return status.problems().stream()
+                .filter(problem -> problem.kind().equals(ProblemKind.WARMING_UP.name()))
+                .findAny()
+                .map(_ -> "the cluster serves; waiting for its nodes to warm up, which --max-warm-up-ms limits");
     }
 
     private Optional<String> describeProgress(InitProgress progress) {

@@ -44,6 +44,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -119,6 +120,7 @@ final class NodeRuntime {
         BackupEndpoint backupEndpoint = resources.add(new BackupEndpoint(
                 TaskSettings.fitToHeap(options.getName(), heapBytes), node, localProcess, loops.getControlLoop()));
         node.getReadiness().addStartCondition(() -> !warmUp.isRunning(), "warming up");
+        node.getHealth().addCheck(warmUp::findProblem);
         network.setClusterView(node.getClusterView());
         respServer = new RespServer(
                 options.getTuningOptions().createRespSettings(options.getCredentials(), heapBytes, log),
@@ -253,7 +255,11 @@ final class NodeRuntime {
 
         @Override
         public void onStart() {
-            warmUp.startIfBusy(network::hasAcceptedDataConnection);
+            // No peer of a founder is warm enough to relieve it.
+            boolean founder = Objects.requireNonNull(node.getClusterView().getMember(localProcess.getNodeId()))
+                            .generation()
+                    == 1;
+            warmUp.startIfBusy(() -> founder || network.hasAcceptedDataConnection());
             startMonitoring();
             respServer.startServing(
                     node.getClusterView(),

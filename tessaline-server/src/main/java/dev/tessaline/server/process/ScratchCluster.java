@@ -29,7 +29,9 @@ final class ScratchCluster implements Closeable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final int MAX_POLL_COUNT = 200;
     private static final int MIN_UNPRIVILEGED_PORT = 1024;
-    private static final Duration PAUSE_DURATION = Duration.ofMillis(40);
+
+    /** The last one outlasts the backlog of stores that a coordinator keeps for a replica. */
+    private static final List<Duration> PAUSE_DURATIONS = List.of(Duration.ofMillis(40), Duration.ofMillis(300));
 
     private final Path directory;
     private final Consumer<Throwable> failureHandler;
@@ -83,10 +85,11 @@ final class ScratchCluster implements Closeable {
 
     /** Briefly blocks the data loops of the founder with {@code index} modulo their count. */
     void pauseNode(int index) {
+        long pauseNanos = PAUSE_DURATIONS.get(index % PAUSE_DURATIONS.size()).toNanos();
         founders.get(index % founders.size())
                 .getLoops()
                 .getDataLoops()
-                .forEach(loop -> loop.execute(() -> LockSupport.parkNanos(PAUSE_DURATION.toNanos())));
+                .forEach(loop -> loop.execute(() -> LockSupport.parkNanos(pauseNanos)));
     }
 
     @Override

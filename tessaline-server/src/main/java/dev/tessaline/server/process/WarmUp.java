@@ -1,5 +1,7 @@
 package dev.tessaline.server.process;
 
+import dev.tessaline.core.health.Problem;
+import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.runtime.EventLog;
 import dev.tessaline.server.storage.directory.Directories;
 import dev.tessaline.server.storage.directory.ResourceScope;
@@ -10,6 +12,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.locks.LockSupport;
@@ -67,6 +70,12 @@ final class WarmUp implements Closeable {
 
     synchronized boolean isRunning() {
         return completion != null && !completion.isDone();
+    }
+
+    Optional<Problem> findProblem(String nodeName) {
+        return isRunning()
+                ? Optional.of(new Problem(ProblemKind.WARMING_UP, nodeName, nodeName + " is warming up", null))
+                : Optional.empty();
     }
 
     @Override
@@ -142,8 +151,8 @@ final class WarmUp implements Closeable {
         int idleStepCount = 0;
         for (int step = 1; idleStepCount < REQUIRED_IDLE_STEP_COUNT && isBefore(deadlineNanos); step++) {
             long initialCompilationMillis = getCompilationMillis();
-            client.reconnect();
             cluster.pauseNode(step);
+            client.reconnect();
             for (long endNanos = System.nanoTime() + STEP_DURATION.toNanos(); isBefore(endNanos); ) {
                 runPacedPipelines(client);
             }
