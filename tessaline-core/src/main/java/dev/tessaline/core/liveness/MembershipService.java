@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * {@link #start} the view is the stored member table with every member UP. Changes that arrive together are published
  * as one snapshot, and heartbeats never touch the token map.
  */
-public final class MembershipService implements ClusterView, MembershipControl, SlotReports {
+public final class MembershipService implements ClusterView, MembershipControl {
 
     private final MembershipSettings settings;
     private final Environment environment;
@@ -209,12 +209,12 @@ public final class MembershipService implements ClusterView, MembershipControl, 
         return view.isUp(id);
     }
 
-    @Override
+    /** See {@link SlotReports#isReportedDown}. */
     public boolean isReportedDown(NodeId id) {
         return !view.isPresent(id) || view.verdicts().downIds().contains(id);
     }
 
-    @Override
+    /** See {@link SlotReports#findSlotReport}. */
     public @Nullable SlotReport findSlotReport(NodeId id) {
         return table.getEntry(id).report().slotReport();
     }

@@ -103,7 +103,7 @@ public final class Node {
     /** Starts to report which hash slots this node can serve, and returns all members' reports. Call it once, on the control loop of a member. */
     public SlotReports startSlotReports(Supplier<RequestHealth.Total> commandTotal) {
         services.getSlotReporter().start(commandTotal);
-        return services.getMembership();
+        return services.getSlotReporter();
     }
 
     public ClusterView getClusterView() {

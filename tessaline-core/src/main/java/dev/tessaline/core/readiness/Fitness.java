@@ -1,16 +1,23 @@
 package dev.tessaline.core.readiness;
 
 import java.util.List;
+import java.util.LongSummaryStatistics;
 
-/** How a node's requests fare, compared with those of the peers that would take its slots. Load slows all alike. */
+/**
+ * How a node's requests fare, compared with those of the slowest peer that would take its slots. Load slows all alike, and the best
+ * replica of a range never gives up its share.
+ */
 enum Fitness {
     MUCH_FASTER,
     /** The node and its peers have too little load for a gradual start to matter. */
     IDLE,
     EQUAL,
     SLIGHTLY_SLOWER,
+    /** The node is slower, but its only fit peer cannot take more. */
+    INDISPENSABLE,
     SLOWER,
     MUCH_SLOWER,
+    FAR_SLOWER,
     /** Its rounds time out on a congested link. */
     FAILING,
     /** No peer answers. */
@@ -21,7 +28,12 @@ enum Fitness {
     private static final long SHARED_TOLERANCE_MICROS = 1_000_000;
 
     private static final long MAX_IDLE_EVENT_COUNT = 50;
+    private static final long MIN_FAR_SLOWER_MICROS = 100_000;
     private static final long CONGESTED_ROUND_TRIP_MICROS = 20_000;
+    /** A peer with less than this share, and less than the node's own, is no fit receiver. */
+    private static final int MIN_RECEIVER_SHARE = 40;
+    /** A node with one fit peer keeps this share, so that the peer gets less than three quarters of their load. */
+    private static final int INDISPENSABLE_SHARE = 24;
 
     /** {@code roundTripMicros} is the time until the first of {@code peers} answered. */
     static Fitness compare(LoadSample local, long roundTripMicros, List<LoadSample> peers) {
@@ -32,19 +44,28 @@ enum Fitness {
                 local.eventCount(),
                 peers.stream().mapToLong(LoadSample::eventCount).max().orElseThrow());
         long delayMicros = local.delayMicros() + (local.hasFinishedRounds() ? 0 : roundTripMicros);
-        double peerDelayMicros = peers.stream()
-                .filter(peer -> peer.share() > 0 && (peer.hasFinishedRounds() || local.eventCount() > 0))
+        int minShare = Math.clamp(local.share(), 1, MIN_RECEIVER_SHARE);
+        LongSummaryStatistics receiverDelays = peers.stream()
+                .filter(peer -> peer.share() >= minShare && (peer.hasFinishedRounds() || local.eventCount() > 0))
                 .mapToLong(LoadSample::delayMicros)
-                .average()
-                .orElse((double) delayMicros);
+                .summaryStatistics();
+        if (receiverDelays.getCount() == 0) {
+            return eventCount <= MAX_IDLE_EVENT_COUNT ? IDLE : MUCH_FASTER;
+        }
         long toleranceMicros =
                 MIN_TOLERANCE_MICROS + SHARED_TOLERANCE_MICROS / Math.max(MAX_IDLE_EVENT_COUNT / 2, eventCount);
-        double ratio = (delayMicros + toleranceMicros) / (peerDelayMicros + toleranceMicros);
-        if (ratio > 4) {
-            return local.hasFailedRounds() && roundTripMicros >= CONGESTED_ROUND_TRIP_MICROS ? FAILING : MUCH_SLOWER;
+        double ratio = (double) (delayMicros + toleranceMicros) / (receiverDelays.getMax() + toleranceMicros);
+        if (ratio > 4 && local.hasFailedRounds() && roundTripMicros >= CONGESTED_ROUND_TRIP_MICROS) {
+            return FAILING;
+        }
+        if (ratio > 2 && receiverDelays.getCount() == 1) {
+            return local.share() > INDISPENSABLE_SHARE ? SLOWER : INDISPENSABLE;
+        }
+        if (ratio > 10 && delayMicros >= MIN_FAR_SLOWER_MICROS) {
+            return FAR_SLOWER;
         }
         if (ratio > 2) {
-            return SLOWER;
+            return ratio > 4 ? MUCH_SLOWER : SLOWER;
         }
         if (eventCount <= MAX_IDLE_EVENT_COUNT) {
             return IDLE;

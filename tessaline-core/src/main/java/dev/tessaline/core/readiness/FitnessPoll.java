@@ -2,13 +2,16 @@ package dev.tessaline.core.readiness;
 
 import dev.tessaline.core.messaging.Rpc;
 import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.wire.Empty;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Set;
+import java.util.function.BiConsumer;
 
 /** Asks some peers once for their last {@link LoadSample}, and compares this node's with them. Confined to the control loop. */
 final class FitnessPoll {
@@ -16,20 +19,22 @@ final class FitnessPoll {
 
     private final Clock clock;
     private final LoadSample localSample;
-    private final Consumer<Fitness> onResult;
+    private final BiConsumer<Fitness, Set<NodeId>> onResult;
     private final long startNanos;
     private final List<LoadSample> peerSamples = new ArrayList<>();
+    private final Set<NodeId> silentPeers = new HashSet<>();
     private long roundTripMicros;
     private int remainingCount;
 
-    FitnessPoll(Clock clock, LoadSample localSample, Consumer<Fitness> onResult) {
+    /** {@code onResult} also receives the peers that did not answer. */
+    FitnessPoll(Clock clock, LoadSample localSample, BiConsumer<Fitness, Set<NodeId>> onResult) {
         this.clock = clock;
         this.localSample = localSample;
         this.onResult = onResult;
         this.startNanos = clock.getTimeNanos();
     }
 
-    /** Without {@code peers} there is no result. */
+    /** {@code peers} must not be empty. */
     void start(Rpc rpc, Collection<Member> peers) {
         remainingCount = peers.size();
         for (Member peer : peers) {
@@ -39,7 +44,10 @@ final class FitnessPoll {
                     Empty.INSTANCE,
                     TIMEOUT,
                     (_, sample) -> addSample(sample),
-                    this::finishCall);
+                    () -> {
+                        silentPeers.add(peer.id());
+                        finishCall();
+                    });
         }
     }
 
@@ -53,7 +61,7 @@ final class FitnessPoll {
 
     private void finishCall() {
         if (--remainingCount == 0) {
-            onResult.accept(Fitness.compare(localSample, roundTripMicros, peerSamples));
+            onResult.accept(Fitness.compare(localSample, roundTripMicros, peerSamples), silentPeers);
         }
     }
 }

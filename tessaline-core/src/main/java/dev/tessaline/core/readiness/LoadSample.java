@@ -24,6 +24,10 @@ record LoadSample(int share, long eventCount, long delayMicros, boolean hasFinis
                 reader.readBoolean());
     }
 
+    LoadSample withShare(int newShare) {
+        return new LoadSample(newShare, eventCount, delayMicros, hasFinishedRounds, hasFailedRounds);
+    }
+
     @Override
     public void encode(WireWriter writer) {
         writer.writeVarInt(share);

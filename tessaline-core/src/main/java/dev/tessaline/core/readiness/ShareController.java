@@ -54,6 +54,11 @@ final class ShareController {
         return hadFullShare || sampleCount >= WARM_UP_SAMPLES;
     }
 
+    /** Returns whether the last samples were unfit, but too few to act on. */
+    boolean isAwaitingConfirmation() {
+        return unfitCount > 0 && unfitCount < getRequiredUnfitCount();
+    }
+
     void addSample(Fitness fitness) {
         sampleCount++;
         if (level == FULL_LEVEL && sampleCount - lastChangeSample > backoffSamples) {
@@ -61,7 +66,7 @@ final class ShareController {
         }
         unfitCount = fitness.isUnfit() ? unfitCount + 1 : 0;
         fitCount = fitness.isUnfit() ? 0 : fitCount + 1;
-        if (unfitCount >= (level == FULL_LEVEL ? SAMPLES_BEFORE_FIRST_DECREASE : SAMPLES_PER_CAUTIOUS_STEP)) {
+        if (unfitCount >= getRequiredUnfitCount()) {
             decreaseShare(fitness);
         } else if (!fitness.isUnfit() && level < FULL_LEVEL) {
             increaseShare(fitness);
@@ -69,9 +74,13 @@ final class ShareController {
         }
     }
 
+    private int getRequiredUnfitCount() {
+        return level == FULL_LEVEL ? SAMPLES_BEFORE_FIRST_DECREASE : SAMPLES_PER_CAUTIOUS_STEP;
+    }
+
     private void decreaseShare(Fitness fitness) {
         failing |= fitness == Fitness.FAILING || fitness == Fitness.DISCONNECTED;
-        int stepCount = failing ? level : countDecreaseSteps(fitness);
+        int stepCount = failing || fitness == Fitness.FAR_SLOWER ? level : countDecreaseSteps(fitness);
         if (level == 0 || stepCount == 0) {
             return;
         }
@@ -92,6 +101,7 @@ final class ShareController {
             changeLevel(
                     switch (fitness) {
                         case IDLE -> backoffSamples == MIN_BACKOFF_SAMPLES ? FULL_LEVEL : 1;
+                        case INDISPENSABLE -> 0;
                         case SLIGHTLY_SLOWER -> countCautiousSteps();
                         default -> 1;
                     });

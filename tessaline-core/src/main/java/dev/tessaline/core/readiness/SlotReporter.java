@@ -8,17 +8,20 @@ import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.replication.RequestHealth;
 import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.SlotReport;
+import dev.tessaline.core.ring.SlotReports;
 import dev.tessaline.core.ring.TokenMap;
 import dev.tessaline.core.runtime.Environment;
 import java.time.Duration;
-import java.util.LinkedHashSet;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Publishes this node's {@link SlotReport}, from which every node derives the slot map. Confined to the control loop.
@@ -27,11 +30,14 @@ import java.util.function.Supplier;
  * with the other replicas of its ranges once per second, and a {@link ShareController} follows the result. An idle node with
  * its full share sends nothing.
  */
-public final class SlotReporter {
+public final class SlotReporter implements SlotReports {
     private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration CONFIRMATION_INTERVAL = Duration.ofMillis(500);
     private static final Duration START_CHECK_INTERVAL = Duration.ofMillis(250);
     /** A node that is cut off finishes no round until the first one times out. */
-    private static final int POLLS_AFTER_LOAD = 4;
+    private static final int POLLS_AFTER_LOAD = 5;
+    /** The backlog after a stall shrinks at least this fast. */
+    private static final double RECOVERY_DELAY_RATIO = 0.8;
 
     private final Environment environment;
     private final Rpc rpc;
@@ -40,6 +46,8 @@ public final class SlotReporter {
     private final PublishedRanges localRanges;
     private final Readiness readiness;
     private final LoadSampler sampler;
+    private final PeerSelector peerSelector;
+    private final Map<NodeId, Integer> missedPollCounts = new HashMap<>();
     private ShareController controller = new ShareController(false);
     private LoadSample sample = LoadSample.NONE;
     private TokenMap tokenMap = TokenMap.EMPTY;
@@ -48,8 +56,9 @@ public final class SlotReporter {
     private boolean rangesChanged;
     private boolean acceptsLoad;
     private boolean disconnected;
-    private long sampleCount;
-    private long lastPolledSample;
+    private boolean recovering;
+    private long sampleTimeNanos;
+    private int remainingPollCount;
 
     public SlotReporter(
             Environment environment,
@@ -66,7 +75,9 @@ public final class SlotReporter {
         this.localRanges = localRanges;
         this.readiness = readiness;
         this.sampler = sampler;
-        rpc.register(ReadinessMessages.GET_LOAD, (_, _, reply) -> reply.accept(sample));
+        this.peerSelector = new PeerSelector(localProcess, membership, localRanges, environment.random());
+        rpc.register(
+                ReadinessMessages.GET_LOAD, (_, _, reply) -> reply.accept(sample.withShare(controller.getShare())));
     }
 
     /** Call it once the process has started as a member. {@code commandTotal} covers the commands of clients. */
@@ -94,68 +105,64 @@ public final class SlotReporter {
         if (!acceptsLoad) {
             publishReport();
         }
+        sampleTimeNanos = environment.clock().getTimeNanos();
         scheduleSample();
     }
 
+    @Override
+    public @Nullable SlotReport findSlotReport(NodeId id) {
+        return membership.findSlotReport(id);
+    }
+
+    @Override
+    public boolean isReportedDown(NodeId id) {
+        return membership.isReportedDown(id);
+    }
+
+    @Override
+    public int getMissedPollCount(NodeId id) {
+        return missedPollCounts.getOrDefault(id, 0);
+    }
+
     private void scheduleSample() {
-        environment.loop().schedule(acceptsLoad ? SAMPLE_INTERVAL : START_CHECK_INTERVAL, () -> {
-            acceptsLoad = acceptsLoad || readiness.hasStarted() || isVotingJoiner();
-            sample = sampler.takeSample(controller.getShare());
-            publishReport();
-            if (acceptsLoad && isSupported()) {
-                pollPeersIfNeeded();
-            }
+        Duration interval = !acceptsLoad
+                ? START_CHECK_INTERVAL
+                : controller.isAwaitingConfirmation() ? CONFIRMATION_INTERVAL : SAMPLE_INTERVAL;
+        long remainingNanos =
+                sampleTimeNanos + interval.toNanos() - environment.clock().getTimeNanos();
+        environment.loop().schedule(Duration.ofNanos(Math.max(0, remainingNanos)), this::takeSample);
+    }
+
+    private void takeSample() {
+        acceptsLoad = acceptsLoad || readiness.hasStarted() || isVotingJoiner();
+        long previousDelayMicros = sample.delayMicros();
+        sampleTimeNanos = environment.clock().getTimeNanos();
+        sample = sampler.takeSample(controller.getShare());
+        recovering = sample.delayMicros() < RECOVERY_DELAY_RATIO * previousDelayMicros;
+        publishReport();
+        boolean active = sample.eventCount() > 0 || sample.share() < SlotReport.FULL_SHARE || !peerSelector.hasUpPeer();
+        remainingPollCount = active ? POLLS_AFTER_LOAD : Math.max(0, remainingPollCount - 1);
+        Set<Member> peers = remainingPollCount > 0 && acceptsLoad && isSupported()
+                ? peerSelector.selectPeers(disconnected)
+                : Set.of();
+        if (peers.isEmpty()) {
+            missedPollCounts.clear();
             scheduleSample();
-        });
+        } else {
+            new FitnessPoll(environment.clock(), sample, this::applyFitness).start(rpc, peers);
+        }
     }
 
     private boolean isVotingJoiner() {
         return getLocalMember().state() == NodeState.JOINING && !missingRanges.equals(targetRanges);
     }
 
-    private void pollPeersIfNeeded() {
-        sampleCount++;
-        if (sample.eventCount() > 0
-                || sample.share() < SlotReport.FULL_SHARE
-                || membership.getMembers().stream()
-                        .noneMatch(member -> isPeer(member) && membership.isUp(member.id()))) {
-            lastPolledSample = sampleCount + POLLS_AFTER_LOAD;
-        }
-        if (sampleCount <= lastPolledSample) {
-            new FitnessPoll(environment.clock(), sample, this::applyFitness).start(rpc, selectPeers());
-        }
-    }
-
-    /** Returns the other replicas of one range. If they are silent, a third peer shows whose fault that is. */
-    private Set<Member> selectPeers() {
-        Set<Member> peers = new LinkedHashSet<>();
-        long token =
-                targetRanges.isEmpty() ? 0 : targetRanges.getRanges().getFirst().last();
-        for (int rack = 0; rack < Member.RACK_COUNT; rack++) {
-            Member replica =
-                    tokenMap.getNodeCount(rack) == 0 ? null : membership.getMember(tokenMap.getTarget(token, rack));
-            if (replica != null && isPeer(replica)) {
-                peers.add(replica);
-            }
-        }
-        if (peers.isEmpty() || disconnected) {
-            List<Member> allPeers =
-                    membership.getMembers().stream().filter(this::isPeer).toList();
-            if (!allPeers.isEmpty()) {
-                peers.add(allPeers.get(environment.random().nextInt(allPeers.size())));
-            }
-        }
-        return peers;
-    }
-
-    private boolean isPeer(Member member) {
-        return !member.id().equals(localProcess.getNodeId()) && !membership.isReportedDown(member.id());
-    }
-
-    private void applyFitness(Fitness fitness) {
+    private void applyFitness(Fitness fitness, Set<NodeId> silentPeers) {
+        missedPollCounts.keySet().retainAll(silentPeers);
+        silentPeers.forEach(id -> missedPollCounts.merge(id, 1, Integer::sum));
         int previousShare = controller.getShare();
         disconnected = fitness == Fitness.DISCONNECTED;
-        controller.addSample(fitness);
+        controller.addSample(fitness == Fitness.FAR_SLOWER && recovering ? Fitness.SLOWER : fitness);
         if (controller.getShare() != previousShare) {
             environment
                     .log()
@@ -163,6 +170,7 @@ public final class SlotReporter {
                             .formatted(controller.getShare(), SlotReport.FULL_SHARE, fitness, sample.delayMicros()));
             publishReport();
         }
+        scheduleSample();
     }
 
     private void publishReport() {

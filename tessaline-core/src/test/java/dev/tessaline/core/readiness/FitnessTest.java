@@ -19,7 +19,7 @@ class FitnessTest {
         "10000, 30000, 2000, MUCH_SLOWER",
         "10000, 2000, 30000, MUCH_FASTER",
         "10, 30000, 2000, IDLE",
-        "10, 900000, 2000, MUCH_SLOWER"
+        "10, 900000, 2000, FAR_SLOWER"
     })
     void comparesDelaysWithAToleranceForFewEvents(
             long eventCount, long localMicros, long peerMicros, Fitness expected) {
@@ -30,11 +30,29 @@ class FitnessTest {
     }
 
     @Test
-    void peerWithoutLoadIsNoReference() {
+    void bestReplicaKeepsItsShareHoweverSlowItIs() {
         LoadSample coldPeer = new LoadSample(0, 10_000, 100, false, false);
 
         assertThat(Fitness.compare(new LoadSample(64, 10_000, 30_000, true, false), 100, List.of(coldPeer)))
-                .isEqualTo(Fitness.EQUAL);
+                .isEqualTo(Fitness.MUCH_FASTER);
+    }
+
+    @Test
+    void shedsNoLoadOntoAPeerThatIsAsSlow() {
+        LoadSample slow = new LoadSample(64, 10_000, 500_000, true, false);
+
+        assertThat(Fitness.compare(slow, 100, List.of(slow, BUSY_PEER))).isEqualTo(Fitness.EQUAL);
+    }
+
+    @Test
+    void secondSlowReplicaKeepsOverAThirdOfItsShare() {
+        ShareController controller = new ShareController(true);
+        for (int second = 0; second < 100; second++) {
+            LoadSample slow = new LoadSample(controller.getShare(), 10_000, 500_000, true, false);
+            controller.addSample(Fitness.compare(slow, 100, List.of(BUSY_PEER.withShare(0), BUSY_PEER)));
+        }
+
+        assertThat(controller.getShare()).isBetween(22, 32);
     }
 
     @Test

@@ -50,6 +50,11 @@ class ShareControllerTest {
     }
 
     @Test
+    void farSlowerNodeGivesUpItsShareInOneStep() {
+        assertThat(addSamples(Fitness.FAR_SLOWER, 3)).containsExactly(64, 64, 0);
+    }
+
+    @Test
     void nodeThatIsSlowOnlyUnderLoadRarelyTriesAgain() {
         int overloadedCount = 0;
         for (int second = 0; second < 3600; second++) {

@@ -14,6 +14,7 @@ public final class TestClusterView implements ClusterView, SlotReports {
     private final Set<NodeId> downNodes = new HashSet<>();
     private final List<Runnable> listeners = new ArrayList<>();
     private final Map<NodeId, SlotReport> slotReports = new HashMap<>();
+    private final Map<NodeId, Integer> missedPollCounts = new HashMap<>();
     private TokenMap tokenMap = TokenMap.EMPTY;
 
     /** Creates a view of {@code nodeCount} NORMAL members. */
@@ -42,6 +43,15 @@ public final class TestClusterView implements ClusterView, SlotReports {
 
     public void markDown(int memberIndex) {
         downNodes.add(members.get(memberIndex).id());
+    }
+
+    public void setMissedPollCount(int memberIndex, int count) {
+        missedPollCounts.put(members.get(memberIndex).id(), count);
+    }
+
+    @Override
+    public int getMissedPollCount(NodeId id) {
+        return missedPollCounts.getOrDefault(id, 0);
     }
 
     public void setSlotReport(int memberIndex, SlotReport report) {

@@ -47,11 +47,7 @@ class RedirectTest {
                 .filter(key -> !formerKeys.contains(key) && !presentKeys.contains(key))
                 .findFirst()
                 .orElseThrow();
-        Client probe = connectClusterClient(server, keptKeys);
-        for (int pollCount = 0; !probe.runInline("GET " + movedKey).startsWith("-MOVED "); pollCount++) {
-            assertThat(pollCount).isLessThan(300);
-            Thread.sleep(100);
-        }
+        waitUntilRedirected(connectClusterClient(server, keptKeys), "GET " + movedKey);
         server.stopClock();
     }
 
@@ -163,6 +159,40 @@ class RedirectTest {
             assertThat(pipelining.runInline(write + "\r\n" + write)).isEqualTo("+OK");
             assertThat(pipelining.readReply()).startsWith("-MOVED ");
             assertThat(node.connect().runInline(write)).isEqualTo("+OK");
+        }
+    }
+
+    @Test
+    void sendsNoClientBackToAPeerThatMayBeCutOff() throws Exception {
+        try (TestServer node = new TestServer(RespSettings.DEFAULT)) {
+            TestClusterView cluster = new TestClusterView(3);
+            node.startServing(cluster);
+            List<String> keys = findLocalKeys(node);
+            Client probe = connectClusterClient(node, keys);
+            String read = "GET "
+                    + IntStream.range(0, SAMPLE_KEY_COUNT)
+                            .mapToObj(index -> "key" + index)
+                            .filter(key -> !keys.contains(key))
+                            .findFirst()
+                            .orElseThrow();
+            waitUntilRedirected(probe, read);
+
+            node.runOnControlLoop(() -> IntStream.of(1, 2).forEach(index -> cluster.setMissedPollCount(index, 1)));
+            assertThat(findLocalKeys(node)).isEqualTo(keys);
+            node.advanceClock(Duration.ofMinutes(1));
+            assertThat(probe.runInline(read)).isEqualTo("$-1");
+
+            node.runOnControlLoop(() -> cluster.setMissedPollCount(1, 3));
+            assertThat(node.connect().runInline("CLUSTER NODES"))
+                    .contains(":7002@")
+                    .doesNotContain(":7001@");
+        }
+    }
+
+    private static void waitUntilRedirected(Client probe, String command) throws Exception {
+        for (int pollCount = 0; !probe.runInline(command).startsWith("-MOVED "); pollCount++) {
+            assertThat(pollCount).isLessThan(300);
+            Thread.sleep(100);
         }
     }
 

@@ -287,7 +287,7 @@ class RespServerTest {
     }
 
     @Test
-    void slotHintsGiveNoSlotToANodeThatIsDownOrLeavingOrHoldsNothing() throws IOException {
+    void slotHintsGiveNoSlotToANodeThatIsDownOrHoldsNothing() throws IOException {
         TestClusterView cluster = new TestClusterView(4);
         cluster.markDown(3);
         cluster.addMember(NodeState.JOINING);

@@ -52,6 +52,13 @@ class SlotReporterTest {
         cluster.runFor(OBSERVATION_TIME);
 
         assertThat(NAMES).map(this::findReport).containsExactly(UNFIT, SERVING, SERVING, SERVING, SERVING, SERVING);
+        runRounds(Duration.ofMillis(1), Duration.ofMillis(1));
+        assertThat(NAMES)
+                .filteredOn(name -> reportsByObserver
+                                .get(name)
+                                .getMissedPollCount(cluster.getNode("a1").getId())
+                        >= 3)
+                .containsExactly("b1", "c1");
         cluster.getNetwork().heal();
         waitUntilAllServe();
     }
@@ -102,16 +109,17 @@ class SlotReporterTest {
 
     /** Makes a1 and the other nodes record rounds of the given durations. */
     private void runRounds(Duration firstDuration, Duration otherDuration) {
-        int roundsPerSecond = 5000;
-        for (int second = 0; second < OBSERVATION_TIME.toSeconds(); second++) {
+        Duration stepDuration = Duration.ofMillis(100);
+        int roundCount = 500;
+        for (int step = 0; step < OBSERVATION_TIME.dividedBy(stepDuration); step++) {
             for (String name : NAMES) {
                 long roundNanos = (name.equals("a1") ? firstDuration : otherDuration).toNanos();
                 cluster.getNode(name)
                         .getNode()
                         .getRequestHealth()
-                        .addEvents(RequestHealth.Stage.ROUND, roundsPerSecond, roundsPerSecond * roundNanos);
+                        .addEvents(RequestHealth.Stage.ROUND, roundCount, roundCount * roundNanos);
             }
-            cluster.runFor(Duration.ofSeconds(1));
+            cluster.runFor(stepDuration);
         }
     }
 

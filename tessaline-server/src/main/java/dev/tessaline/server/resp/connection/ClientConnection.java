@@ -176,7 +176,7 @@ public final class ClientConnection {
             hadBacklog = writer.hasBacklog();
             writer.flush();
         }
-        loop.latencies().flush();
+        loop.latencies().finishSlice(writer.hasBacklog());
         account.returnSurplus();
         socket.finishSlice();
         // The end of a backlog can unblock dispatch without any event of the channel.

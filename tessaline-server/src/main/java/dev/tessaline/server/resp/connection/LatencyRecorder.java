@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.LongAdder;
  * Passes the latencies of commands to their histograms in batches. Commands that arrive together and are answered together have
  * equal latencies. Confined to one data loop.
  */
-final class LatencyRecorder {
+public final class LatencyRecorder {
     private static final int MAX_TIMER_COUNT = 4;
 
     private final Metrics.Timer[] timers = new Metrics.Timer[MAX_TIMER_COUNT];
@@ -17,6 +17,8 @@ final class LatencyRecorder {
     private final LongAdder totalNanos = new LongAdder();
     private int timerCount;
     private long batchNanos;
+    private long sliceCount;
+    private long sliceNanos;
 
     void recordLatency(Metrics.Timer timer, long durationNanos) {
         if (durationNanos != batchNanos || timerCount == MAX_TIMER_COUNT) {
@@ -33,21 +35,30 @@ final class LatencyRecorder {
         commandCounts[timerCount++] = 1;
     }
 
-    void flush() {
+    private void flush() {
         long commandCount = 0;
         for (int index = 0; index < timerCount; index++) {
             timers[index].recordNanos(batchNanos, commandCounts[index]);
             commandCount += commandCounts[index];
         }
         timerCount = 0;
-        if (commandCount > 0) {
-            totalCount.add(commandCount);
-            totalNanos.add(commandCount * batchNanos);
+        sliceCount += commandCount;
+        sliceNanos += commandCount * batchNanos;
+    }
+
+    /** Ends the work for one connection. The total omits the commands of a client that is slow to read their replies. */
+    void finishSlice(boolean hasUnreadReplies) {
+        flush();
+        if (sliceCount > 0 && !hasUnreadReplies) {
+            totalCount.add(sliceCount);
+            totalNanos.add(sliceNanos);
         }
+        sliceCount = 0;
+        sliceNanos = 0;
     }
 
     /** Any thread may call this method. */
-    RequestHealth.Total getTotal() {
+    public RequestHealth.Total getTotal() {
         return new RequestHealth.Total(totalCount.sum(), totalNanos.sum());
     }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>The command has not run, and the client learns of the redirect only after all earlier commands have finished.
- *   <li>Later commands of the slot are redirected too, except reads after a read, until the slot returns to this node. The last
+ *   <li>Later commands of the slot that could depend on it are redirected too, until the slot returns to this node. The last
  *       command of the input is preferred, so there rarely are any.
  *   <li>After the reload, new commands could overtake those that are unanswered here. So a connection that relies on the order of
  *       its pipeline is redirected only if it must leave this node anyway, or has stopped following any map: ioredis sends the
@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 public final class Redirector {
+    private static final int KEY_HASH_MASK = (1 << 14) - 1;
     private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(5).toNanos();
     /** The interval between redirects is the time since the first one, divided by this. */
     private static final int BACKOFF_DIVISOR = 4;
@@ -44,6 +45,9 @@ public final class Redirector {
     private final RedirectPolicy policy;
     private final BitSet redirectedSlots = new BitSet(0);
     private final BitSet slotsWithRedirectedWrite = new BitSet(0);
+    /** A hash of the first key of each redirected read. */
+    private final BitSet redirectedKeys = new BitSet(0);
+
     private @Nullable PipelineObserver pipeline;
     private int historyVersion;
     private boolean redirecting;
@@ -83,13 +87,18 @@ public final class Redirector {
             return null;
         }
         server.getHandover().recordCommand();
-        if (!(effect == Effect.READ ? slotsWithRedirectedWrite : redirectedSlots).get(slot)) {
+        int keyHash = (int) firstKeyToken & KEY_HASH_MASK;
+        boolean followsRedirectedRead = effect != Effect.READ
+                && redirectedSlots.get(slot)
+                && (effect == Effect.MULTI_KEY_WRITE || redirectedKeys.get(keyHash));
+        if (!followsRedirectedRead && !slotsWithRedirectedWrite.get(slot)) {
+            boolean reliesOnOrder = pipeline.reliesOnOrder(nowNanos);
             boolean urgent = !history.hasLocalSlots() || !history.wasLocal(slot);
-            long selectionTimeoutNanos = (urgent || effect == Effect.READ ? 0 : SELECTION_TIMEOUT_NANOS)
+            long selectionTimeoutNanos = (effect == Effect.READ || reliesOnOrder ? 0 : SELECTION_TIMEOUT_NANOS)
                     + (hasLaterInput ? SELECTION_TIMEOUT_NANOS : 0);
             boolean unlimited = !history.hasLocalSlots() && (hints.isUnfit() || !pipeline.isPipelining());
             if (!hints.hasMoved(slot)
-                    || (!urgent && pipeline.reliesOnOrder(nowNanos))
+                    || (!urgent && reliesOnOrder)
                     || !(unlimited || tryAcquireRedirect(selectionTimeoutNanos, nowNanos))) {
                 return null;
             }
@@ -99,7 +108,9 @@ public final class Redirector {
             return null;
         }
         redirectedSlots.set(slot);
-        if (effect != Effect.READ) {
+        if (effect == Effect.READ) {
+            redirectedKeys.set(keyHash);
+        } else {
             slotsWithRedirectedWrite.set(slot);
         }
         return "MOVED " + slot + " " + target.host() + ":" + target.port();

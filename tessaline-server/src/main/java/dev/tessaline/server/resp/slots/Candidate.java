@@ -1,7 +1,6 @@
 package dev.tessaline.server.resp.slots;
 
 import dev.tessaline.core.ring.Member;
-import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.SlotReport;
 
 /**
@@ -14,9 +13,6 @@ record Candidate(Member member, SlotReport report, boolean available) {
 
     /** Returns the share of its usual load that it should get, or {@link #UNAVAILABLE}. */
     int getShare() {
-        if (!available) {
-            return UNAVAILABLE;
-        }
-        return member.state() == NodeState.LEAVING ? 0 : report.share();
+        return available ? report.share() : UNAVAILABLE;
     }
 }

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,15 +26,17 @@ import org.jspecify.annotations.Nullable;
  * clients. Confined to the control loop, except for the methods that say otherwise.
  *
  * <p>A client that loses a node reloads its map at once, before that node is DOWN. So the map also omits the peers to which this
- * node has just lost its own connection, or that refuse a new one. A node that is unfit itself may be the cause of a lost
+ * node has just lost its own connection, that refuse a new one, or that ignore its polls. A node that is unfit itself may be the cause of a lost
  * connection, and believes only refusals.
  */
 public final class SlotHints {
     private static final Duration UPDATE_INTERVAL = Duration.ofMillis(250);
     /** By then, a redirected client gets the new map from whichever node it asks. */
-    private static final Duration SETTLING_TIME = Duration.ofMillis(750);
+    private static final Duration SETTLING_TIME = Duration.ofMillis(500);
 
     private static final Duration SETTLING_TIME_PER_MEMBER = Duration.ofMillis(2);
+    /** A pause of two seconds makes a peer miss this many polls. */
+    private static final int MAX_MISSED_POLLS = 2;
     /** Limits a node to 200 probes per second, however often clients load the map. */
     private static final Duration PROBE_DELAY_PER_PEER = Duration.ofMillis(5);
 
@@ -55,6 +58,7 @@ public final class SlotHints {
     /** The version of the newest map that has settled, or 0 if no client may be redirected. */
     private volatile int settledVersion;
 
+    private volatile Set<NodeAddress> silentPeers = Set.of();
     private volatile boolean unfit;
     private volatile boolean updating;
     private volatile boolean updateRequested;
@@ -95,9 +99,14 @@ public final class SlotHints {
         return firstVersion > 0 && !history.wasLocalSince(slot, firstVersion);
     }
 
-    /** Returns false for a peer that has failed since the last map. Any thread may call this method. */
+    /**
+     * Returns false for a peer that may have failed since the last map. If it is cut off, it sends its clients here, and must not get
+     * them back. Any thread may call this method.
+     */
     public boolean isReachable(NodeAddress peer) {
-        return unfit || !reachability.getDisconnectedPeers().contains(peer);
+        return unfit
+                || !(silentPeers.contains(peer)
+                        || reachability.getDisconnectedPeers().contains(peer));
     }
 
     /** Returns whether this node reports that it should get no requests. Any thread may call this method. */
@@ -174,6 +183,10 @@ public final class SlotHints {
             topology = createTopology();
         }
         unfit = hasNoShare();
+        silentPeers = cluster.getMembers().stream()
+                .filter(member -> reports.getMissedPollCount(member.id()) > 0)
+                .map(Member::address)
+                .collect(Collectors.toSet());
         // Until this node reports, some peers may run a release with other maps, and would send a client back.
         if ((changed || settledVersion == 0) && reports.findSlotReport(localId) != null) {
             int version = history.getVersion();
@@ -198,9 +211,12 @@ public final class SlotHints {
 
     private List<Candidate> listCandidates() {
         Set<NodeAddress> failedPeers = hasNoShare() ? refusingPeers : reachability.getDisconnectedPeers();
+        int maxMissedPolls = hasNoShare() ? Integer.MAX_VALUE : MAX_MISSED_POLLS;
         List<Candidate> current = listCandidates(member -> member.id().equals(localId)
                 ? !stopping
-                : !reports.isReportedDown(member.id()) && !failedPeers.contains(member.address()));
+                : !reports.isReportedDown(member.id())
+                        && !failedPeers.contains(member.address())
+                        && reports.getMissedPollCount(member.id()) <= maxMissedPolls);
         return current.stream().anyMatch(Candidate::available)
                 ? current
                 : listCandidates(member -> member.id().equals(localId));

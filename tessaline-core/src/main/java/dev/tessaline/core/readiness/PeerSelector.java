@@ -1,0 +1,82 @@
+package dev.tessaline.core.readiness;
+
+import dev.tessaline.core.liveness.MembershipService;
+import dev.tessaline.core.messaging.LocalProcess;
+import dev.tessaline.core.ownership.descriptor.PublishedRanges;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.TokenRange;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Selects the peers with which a node compares itself: those that would take most of its slots. Confined to the control loop. */
+final class PeerSelector {
+    private final LocalProcess localProcess;
+    private final MembershipService membership;
+    private final PublishedRanges localRanges;
+    private final RandomGenerator random;
+    private @Nullable List<NodeId> mainOwners;
+
+    PeerSelector(
+            LocalProcess localProcess,
+            MembershipService membership,
+            PublishedRanges localRanges,
+            RandomGenerator random) {
+        this.localProcess = localProcess;
+        this.membership = membership;
+        this.localRanges = localRanges;
+        this.random = random;
+        localRanges.addListener(() -> mainOwners = null);
+    }
+
+    /** If the usual peers {@code wereSilent}, a random one shows whose fault that is. */
+    Set<Member> selectPeers(boolean wereSilent) {
+        if (mainOwners == null) {
+            mainOwners = IntStream.range(0, Member.RACK_COUNT)
+                    .mapToObj(this::findMainOwner)
+                    .flatMap(Optional::stream)
+                    .toList();
+        }
+        Set<Member> peers = new LinkedHashSet<>();
+        mainOwners.stream()
+                .filter(this::isPeer)
+                .forEach(id -> peers.add(Objects.requireNonNull(membership.getMember(id))));
+        if (peers.isEmpty() || wereSilent) {
+            List<Member> allPeers = membership.getMembers().stream()
+                    .filter(member -> isPeer(member.id()))
+                    .toList();
+            if (!allPeers.isEmpty()) {
+                peers.add(allPeers.get(random.nextInt(allPeers.size())));
+            }
+        }
+        return peers;
+    }
+
+    boolean hasUpPeer() {
+        return membership.getMembers().stream().anyMatch(member -> isPeer(member.id()) && membership.isUp(member.id()));
+    }
+
+    /** Returns the node of {@code rack} that owns the largest part of the ranges on which this node votes. */
+    private Optional<NodeId> findMainOwner(int rack) {
+        Map<NodeId, Double> fractions = new TreeMap<>();
+        localRanges.getSnapshot().getIntervals(TokenRange.ALL).stream()
+                .filter(interval -> interval.value().voting())
+                .forEach(interval -> fractions.merge(
+                        interval.value().descriptor().getEntry(rack).owner(),
+                        interval.range().getRingFraction(),
+                        Double::sum));
+        return fractions.entrySet().stream().max(Map.Entry.comparingByValue()).map(Map.Entry::getKey);
+    }
+
+    private boolean isPeer(NodeId id) {
+        return !id.equals(localProcess.getNodeId()) && !membership.isReportedDown(id);
+    }
+}
