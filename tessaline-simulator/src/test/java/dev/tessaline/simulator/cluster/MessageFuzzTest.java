@@ -56,8 +56,8 @@ class MessageFuzzTest {
     private static final int SEED_COUNT = Integer.getInteger("fuzz.seedCount", 16);
     private static final int TYPE_COUNT = 256;
 
-    /** The ping of release 0.4.0. */
-    private static final int OLD_PING_TYPE = 161;
+    /** The ping of release 0.4.0, and the load poll, which only the server starts. */
+    private static final List<Integer> RARE_EMPTY_REQUEST_TYPES = List.of(161, 41);
 
     private static final int MUTATIONS_PER_MESSAGE = 4;
     private static final int ALWAYS_MUTATED_MESSAGE_COUNT = 40;
@@ -148,7 +148,7 @@ class MessageFuzzTest {
             IntStream.range(0, TYPE_COUNT)
                     .forEach(type -> mutatedTypes.set(type, random.nextDouble() < mutatedTypeShare));
             cluster.getNode("b1").getNode().getHealthMonitor().start(() -> 0);
-            runStep(this::sendOldPing);
+            runStep(() -> RARE_EMPTY_REQUEST_TYPES.forEach(this::sendEmptyRequest));
             runStep(() -> cluster.join("b2"));
             runStep(() -> cluster.getNodes().getRunningMembers().forEach(this::requestRebalance));
             runStep(() -> cluster.getNode("c1").crash());
@@ -166,12 +166,12 @@ class MessageFuzzTest {
             cluster.runFor(STEP_DURATION);
         }
 
-        private void sendOldPing() {
+        private void sendEmptyRequest(int type) {
             SimulatedLoop loop = cluster.getNode("a1").getHost().getProcess().getControlLoop();
             loop.transport().send(Lane.CONTROL, cluster.getNode("b1").getHost().getAddress(), new Message() {
                 @Override
                 public int getType() {
-                    return OLD_PING_TYPE;
+                    return type;
                 }
 
                 @Override
