@@ -87,8 +87,11 @@ public final class Coordinator implements KeyValueService {
 
     @Override
     public void importRecord(Key key, ImportedRecord record, ClientCall<ImportedRecord.Outcome> call) {
-        checkValueLength(record.value().length);
-        new ImportOperation(this, clusterClock, key, record, call).start();
+        var request = new CallRequest<ImportedRecord.Outcome>(key, call);
+        request.prepareSet(record.expiresAtMillis(), false);
+        request.getRecord().shareValue(record.value());
+        request.exclusiveOperation = batch -> new ImportOperation(operations, batch, request, record);
+        submit(request);
     }
 
     /** Reads the record of {@code key} without regard to the time. */

@@ -1,46 +1,81 @@
 package dev.tessaline.core.replication;
 
-import dev.tessaline.core.runtime.Completion;
-import dev.tessaline.core.store.Key;
+import dev.tessaline.core.replication.protocol.ReplicaRequest;
+import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.store.WriteKind;
-import dev.tessaline.core.time.ClusterClock;
-import dev.tessaline.core.time.TimeBounds;
-import java.util.function.Consumer;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores one record of {@code tessaline import}, like SET or RESTOREREPORT but just above a fence that the command chose while
  * it ran. So a request that waited in a paused node until the command had ended replaces no later write.
  */
-record ImportOperation(
-        Coordinator coordinator,
-        ClusterClock clock,
-        Key key,
-        ImportedRecord record,
-        ClientCall<ImportedRecord.Outcome> call) {
+final class ImportOperation extends Operation {
+    private final CallRequest<ImportedRecord.Outcome> request;
+    private final ImportedRecord record;
+    private @Nullable StoredRecord queried;
+    private boolean versionChosen;
 
-    void start() {
-        coordinator.readRecord(key, continueWith(this::handleRead));
+    ImportOperation(
+            Context context, KeyQueue.Batch batch, CallRequest<ImportedRecord.Outcome> request, ImportedRecord record) {
+        super(context, batch);
+        this.request = request;
+        this.record = record;
+    }
+
+    @Override
+    void run() {
+        startQuery(true);
+    }
+
+    @Override
+    void handleQueryResult(QueryResult result) {
+        if (versionChosen) {
+            // A purge has overtaken the store. Repeating it under this query's round could undo a DEL.
+            batch.failAfterStore();
+            return;
+        }
+        queried = result.toStoredRecord();
+        if (result.isStoredByQuorum()) {
+            handleRead(queried);
+        } else {
+            getStoreRound().startAfterQuery(StoreRound.Kind.WRITE_BACK, result.getLatest(), result);
+        }
+    }
+
+    @Override
+    void handleStored(RecordBuffer stored) {
+        if (versionChosen) {
+            completeWith(new ImportedRecord.Finished(true));
+        } else {
+            handleRead(Objects.requireNonNull(queried));
+        }
+    }
+
+    @Override
+    boolean isPossiblyApplied() {
+        return versionChosen;
     }
 
     private void handleRead(StoredRecord stored) {
-        TimeBounds now = clock.getTime();
+        updateTime();
         long expiresAtMillis = stored.value() == null
                 ? VersionedValue.NO_EXPIRY
                 : stored.value().expiresAtMillis();
         if (!now.isKnown() || Expiry.isExpired(expiresAtMillis, now) != Expiry.mayBeExpired(expiresAtMillis, now)) {
-            call.onFailure(RequestException.createClusterTimeError());
+            handleQueryRefusal(RequestException.createClusterTimeError());
         } else if (record.eventTimeMillis().isPresent()) {
-            importReport(stored, record.eventTimeMillis().getAsLong(), now);
+            importReport(stored, record.eventTimeMillis().getAsLong());
         } else {
-            importValue(stored, now);
+            importValue(stored);
         }
     }
 
-    private void importValue(StoredRecord stored, TimeBounds now) {
+    private void importValue(StoredRecord stored) {
         if (stored.getTimestampMicros() > record.fenceMicros()) {
-            call.onSuccess(new ImportedRecord.Fenced(stored.getTimestampMicros()));
+            completeWith(new ImportedRecord.Fenced(stored.getTimestampMicros()));
             return;
         }
         long timestampMicros =
@@ -52,12 +87,10 @@ record ImportOperation(
         storeVersion(stored, new Version(timestampMicros, kind.createWriteId(hash)));
     }
 
-    private void importReport(StoredRecord stored, long eventTimeMillis, TimeBounds now) {
-        long maxMillis = Math.min(
-                now.getLatestMillis() + coordinator.getMaxEventTimeLead().toMillis(),
-                EventTimeWrite.MAX_EVENT_TIME_MILLIS);
+    private void importReport(StoredRecord stored, long eventTimeMillis) {
+        long maxMillis = timeAdmission.getMaxEventTimeMillis(now);
         if (eventTimeMillis < 0 || eventTimeMillis > maxMillis) {
-            call.onFailure(new RequestException(
+            handleQueryRefusal(new RequestException(
                     RequestException.Kind.ERR,
                     "event_time_ms must be in [0, %d], got %d".formatted(maxMillis, eventTimeMillis)));
             return;
@@ -71,7 +104,7 @@ record ImportOperation(
             storeVersion(stored, report.version());
         } else if (found.isTombstone() || Expiry.isExpired(found.expiresAtMillis(), now)) {
             if (foundMicros > record.fenceMicros()) {
-                call.onSuccess(new ImportedRecord.Fenced(foundMicros));
+                completeWith(new ImportedRecord.Fenced(foundMicros));
             } else {
                 storeVersion(stored, Versions.createRestoredVersion(report.version(), foundMicros + 1));
             }
@@ -81,7 +114,7 @@ record ImportOperation(
                     : report.version();
             boolean present = Versions.hasSameContents(found, report);
             if (present || version.compareTo(found.version()) <= 0) {
-                call.onSuccess(new ImportedRecord.Finished(present));
+                completeWith(new ImportedRecord.Finished(present));
             } else {
                 storeVersion(stored, version);
             }
@@ -89,40 +122,18 @@ record ImportOperation(
     }
 
     private void storeVersion(StoredRecord stored, Version version) {
-        coordinator.storeRecord(
-                key,
-                new VersionedValue(version, record.value(), record.expiresAtMillis()),
-                stored.sourceReplicatedRound(),
-                continueWith(_ -> call.onSuccess(new ImportedRecord.Finished(true))));
+        versionChosen = true;
+        request.getRecord().setVersion(version.timestampMicros(), version.writeId(), record.expiresAtMillis());
+        getStoreRound()
+                .startWithoutQuery(
+                        StoreRound.Kind.QUERIED_REPORT,
+                        request.getRecord(),
+                        stored.sourceReplicatedRound(),
+                        ReplicaRequest.NO_DEADLINE);
     }
 
-    /** Returns a call with the deadline and the budget of the client's. */
-    private <T> ClientCall<T> continueWith(Consumer<T> nextStep) {
-        return new ClientCall<T>() {
-            @Override
-            public long getDeadlineNanos() {
-                return call.getDeadlineNanos();
-            }
-
-            @Override
-            public int getMaxReadBytes() {
-                return call.getMaxReadBytes();
-            }
-
-            @Override
-            public void reserveReadBytes(int valueBytes, Completion completion) {
-                call.reserveReadBytes(valueBytes, completion);
-            }
-
-            @Override
-            public void onSuccess(T result) {
-                nextStep.accept(result);
-            }
-
-            @Override
-            public void onFailure(Exception cause) {
-                call.onFailure(cause);
-            }
-        };
+    private void completeWith(ImportedRecord.Outcome outcome) {
+        request.setResult(outcome);
+        batch.complete();
     }
 }

@@ -49,7 +49,7 @@ public interface KeyValueService {
      */
     void restoreReport(Key key, EventTimeWrite report, ClientCall<Boolean> call);
 
-    /** Reads {@code key} and then stores {@code record}, so a later operation on the key may overtake it. */
+    /** Stores {@code record}, unless its fence or a later report prevents that. */
     void importRecord(Key key, ImportedRecord record, ClientCall<ImportedRecord.Outcome> call);
 
     /**

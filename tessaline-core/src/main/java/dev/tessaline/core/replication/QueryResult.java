@@ -49,11 +49,6 @@ final class QueryResult {
         return sourceReplicatedRound;
     }
 
-    /** Returns the highest purged round in the quorum. */
-    long getPurgedRound() {
-        return purgedRound;
-    }
-
     /** Returns the highest version timestamp or replicated round in the quorum. */
     long getHighestTimestampMicros() {
         return highestTimestampMicros;
@@ -67,6 +62,11 @@ final class QueryResult {
     /** Returns the merged descriptor of the quorum, which routes the store phase. */
     RangeDescriptor getDescriptor() {
         return descriptor;
+    }
+
+    /** The result is durable only once a quorum stores the latest record. */
+    StoredRecord toStoredRecord() {
+        return new StoredRecord(latest.toRecord(), sourceReplicatedRound, purgedRound);
     }
 
     private static boolean isLater(RecordBuffer candidate, RecordBuffer other) {

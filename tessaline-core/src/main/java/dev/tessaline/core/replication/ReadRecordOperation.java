@@ -19,8 +19,7 @@ final class ReadRecordOperation extends Operation {
     @Override
     void handleQueryResult(QueryResult result) {
         RecordBuffer latest = result.getLatest();
-        request.setResult(
-                new StoredRecord(latest.toRecord(), result.getSourceReplicatedRound(), result.getPurgedRound()));
+        request.setResult(result.toStoredRecord());
         if (result.isStoredByQuorum()) {
             batch.complete();
         } else {
