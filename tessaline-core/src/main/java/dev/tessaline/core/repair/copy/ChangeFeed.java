@@ -215,6 +215,10 @@ public final class ChangeFeed {
         }
         long endPosition = Math.max(cursor.position(), getServedMark().position());
         long endNumber = recentWrites.findFirstAfter(endPosition);
+        if (endNumber < firstNumber) {
+            // The search read an entry before firstNumber that the commit thread had overwritten meanwhile.
+            return null;
+        }
         RecentWrites.Selection selection = recentWrites.selectFingerprints(firstNumber, endNumber, ranges, maxCount);
         long number = selection.endNumber();
         boolean complete = number == endNumber;
