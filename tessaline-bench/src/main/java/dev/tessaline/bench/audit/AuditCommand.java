@@ -144,11 +144,12 @@ public final class AuditCommand implements Callable<Integer> {
     private void recordScenario(Recording recording, AuditScenario chosen) throws IOException, InterruptedException {
         try (Testbed testbed =
                 new Testbed(createClusterSettings(), new LoopbackHosts(0), CLUSTER_SIZE, chosen.getTestbedFeatures())) {
-            AuditedCluster audit = new AuditedCluster(testbed, recording);
+            AuditedCluster audit = new AuditedCluster(testbed, recording, new BulkKeys(recording, bulkKeyCount));
             Traffic traffic = new Traffic(recording, audit::getAddresses);
             traffic.startStandardClients(bulkKeyCount, new CommandMix(recording, chosen.getReportLead()));
             try {
                 audit.restoreCluster();
+                recording.logEvent("bytes in the tables before the faults: " + audit.sumMetric("storage_data_bytes"));
                 chosen.injectFaults(audit);
                 audit.restoreCluster();
                 recording.logEvent("bytes that have left the storage logs: " + audit.sumMetric("storage_data_bytes"));

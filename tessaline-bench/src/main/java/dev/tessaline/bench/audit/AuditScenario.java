@@ -11,6 +11,7 @@ import java.util.Set;
 /** The fault sequences of the audit. Each starts on six nodes. */
 enum AuditScenario {
     CRASHES,
+    LOG_GROWTH,
     RESTARTS,
     OVERLOAD,
     CLOCK_JUMPS,
@@ -22,6 +23,7 @@ enum AuditScenario {
     FULL_DISKS,
     PURGES,
     MOVES,
+    REPLACEMENTS,
     TABLE_LOADS,
     PARTITIONS,
     CONFLICTS,
@@ -31,6 +33,7 @@ enum AuditScenario {
     void injectFaults(AuditedCluster audit) throws IOException, InterruptedException {
         switch (this) {
             case CRASHES -> ProcessScenarios.runCrashes(audit);
+            case LOG_GROWTH -> new LogGrowthScenario(audit).injectFaults();
             case RESTARTS -> ProcessScenarios.runRestarts(audit);
             case OVERLOAD -> ProcessScenarios.runOverload(audit);
             case CLOCK_JUMPS -> ProcessScenarios.runClockJumps(audit);
@@ -42,6 +45,7 @@ enum AuditScenario {
             case FULL_DISKS -> DiskScenarios.runFullDisks(audit);
             case PURGES -> DiskScenarios.runPurges(audit);
             case MOVES -> TopologyScenarios.runMoves(audit);
+            case REPLACEMENTS -> TopologyScenarios.runReplacements(audit);
             case TABLE_LOADS -> TableLoadScenario.runTableLoads(audit);
             case PARTITIONS -> TopologyScenarios.runPartitions(audit);
             case CONFLICTS -> new ConflictScenario(audit).injectFaults();
@@ -52,7 +56,8 @@ enum AuditScenario {
 
     /** Quorum reads hide a record that a transfer lost on one replica. */
     boolean isReplicaComparisonNeeded() {
-        return EnumSet.of(REBOOTS, MOVES, TABLE_LOADS, CONFLICTS, UPGRADE).contains(this);
+        return EnumSet.of(LOG_GROWTH, REBOOTS, MOVES, REPLACEMENTS, TABLE_LOADS, CONFLICTS, UPGRADE)
+                .contains(this);
     }
 
     Set<TestbedFeature> getTestbedFeatures() {

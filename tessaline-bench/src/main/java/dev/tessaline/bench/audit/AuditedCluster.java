@@ -41,12 +41,14 @@ final class AuditedCluster {
     final Testbed testbed;
     final LocalCluster cluster;
     final Recording recording;
+    final BulkKeys bulkKeys;
 
     private final Map<NodeProcess, Incarnation> incarnations = new HashMap<>();
     private final List<String> mountPoints = new ArrayList<>();
     private volatile List<NodeAddress> addresses;
 
-    AuditedCluster(Testbed testbed, Recording recording) {
+    AuditedCluster(Testbed testbed, Recording recording, BulkKeys bulkKeys) {
+        this.bulkKeys = bulkKeys;
         this.testbed = testbed;
         this.cluster = testbed.getCluster();
         this.recording = recording;

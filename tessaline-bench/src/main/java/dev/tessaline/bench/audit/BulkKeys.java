@@ -2,9 +2,11 @@ package dev.tessaline.bench.audit;
 
 import static dev.tessaline.bench.audit.CommandMix.chooseBelow;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -19,9 +21,11 @@ final class BulkKeys {
     private static final int MAX_VALUE_BYTES = 6 << 10;
 
     private static final int KEYS_PER_READ = 4;
+    private static final int OVERWRITES_PER_PIPELINE = 200;
 
     private final Recording recording;
     private final int keyCount;
+    private final AtomicLong overwriteCount = new AtomicLong();
 
     BulkKeys(Recording recording, int keyCount) {
         this.recording = recording;
@@ -55,6 +59,24 @@ final class BulkKeys {
                                 .limit(KEYS_PER_READ)
                                 .toList());
                 });
+    }
+
+    /** Overwrites the next keys in turn, and reads half as many random ones. */
+    List<DataCommand> createOverwritePipeline() {
+        List<DataCommand> commands = new ArrayList<>();
+        for (int index = 0; index < OVERWRITES_PER_PIPELINE; index++) {
+            commands.add(
+                    DataCommand.createSet(Map.of(PREFIX + overwriteCount.getAndIncrement() % keyCount, createValue())));
+            if (index % 2 == 0) {
+                commands.add(DataCommand.createGet(List.of(chooseKey())));
+            }
+        }
+        return commands;
+    }
+
+    /** Returns how many times {@link #createOverwritePipeline} has passed over all keys. */
+    double getRoundCount() {
+        return (double) overwriteCount.get() / keyCount;
     }
 
     private String chooseKey() {

@@ -95,7 +95,21 @@ final class CommandMix {
                 DataCommand.createGet(keys.reversed()));
     }
 
-    /** Returns as many writes as a node accepts from one connection. */
+    /** Returns enough commands to fill batches, several per key. Some values exceed what a read reserves at first. */
+    List<DataCommand> createBatchPipeline() {
+        int firstIndex = chooseBelow(5000);
+        Supplier<String> keys = () -> "audit:batch:" + (firstIndex + chooseBelow(100));
+        Supplier<DataCommand> source = () -> switch (chooseBelow(32)) {
+            case 0 ->
+                DataCommand.createSet(Map.of(keys.get(), createValue(UNIQUE_VALUE_BYTES + chooseBelow(24 << 10))));
+            case 1, 2 ->
+                createPlainCommand(Stream.generate(keys).distinct().limit(8).toList());
+            default -> createPlainCommand(List.of(keys.get()));
+        };
+        return Stream.generate(source).limit(300).toList();
+    }
+
+    /** Returns many small writes. */
     List<DataCommand> createDeepPipeline() {
         return chooseKeys("wide", 200_000, 1000).stream()
                 .map(key -> DataCommand.createSet(Map.of(key, createValue(UNIQUE_VALUE_BYTES))))

@@ -51,6 +51,32 @@ final class TopologyScenarios {
         audit.killNodes(audit.cluster.getNodes());
     }
 
+    /** Replaces a running and then a dead node. Each successor crashes during its transfer. */
+    static void runReplacements(AuditedCluster audit) throws IOException, InterruptedException {
+        NodeProcess running = audit.getRack(0).getFirst();
+        audit.expectServed("a running node is replaced", audit.cluster.getNodesExcept(List.of(running)), () -> {
+            startAndCrashSuccessor(audit, running);
+            retireLeaver(audit, running);
+            audit.restoreCluster();
+        });
+        NodeProcess dead = audit.getRack(1).getFirst();
+        audit.expectServed("a dead node is replaced", audit.cluster.getNodesExcept(List.of(dead)), () -> {
+            audit.cluster.retireNode(dead);
+            startAndCrashSuccessor(audit, dead);
+            audit.restoreCluster();
+        });
+    }
+
+    private static void startAndCrashSuccessor(AuditedCluster audit, NodeProcess predecessor)
+            throws IOException, InterruptedException {
+        NodeProcess successor = audit.cluster.addNode(predecessor.getRack());
+        successor.setOption("--replace", predecessor.getName());
+        audit.startNodes(List.of(successor));
+        audit.waitUntilReceiving(successor);
+        audit.killNodes(List.of(successor));
+        audit.startNodes(List.of(successor));
+    }
+
     static void runPartitions(AuditedCluster audit) throws IOException, InterruptedException {
         PrivateNetwork network = audit.testbed.getNetwork();
         int rackIndex = 0;
@@ -94,6 +120,10 @@ final class TopologyScenarios {
     static void finishLeave(AuditedCluster audit, NodeProcess node, AdminCommand leave)
             throws IOException, InterruptedException {
         leave.awaitSuccess(TIMEOUT);
+        retireLeaver(audit, node);
+    }
+
+    private static void retireLeaver(AuditedCluster audit, NodeProcess node) throws InterruptedException {
         int exitCode = node.awaitExit(TIMEOUT);
         if (exitCode != 0) {
             audit.recording.addViolation("%s exited with code %d after it left".formatted(node, exitCode));

@@ -6,12 +6,14 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 
 /** A group of client threads that move between random nodes. Confined to the controlling thread. */
 final class Traffic {
@@ -20,6 +22,10 @@ final class Traffic {
     private static final Duration RECONNECT_DELAY = Duration.ofMillis(50);
     private static final Duration MAX_RACE_DELAY = Duration.ofMillis(4);
     private static final Duration BATCH_TIMEOUT = Duration.ofSeconds(60);
+    private static final int FILLER_VALUE_BYTES = 32 << 10;
+
+    /** The largest logs of one rack, if that has two nodes with the default memory. */
+    private static final long EVICTION_BYTES = 672L << 20;
 
     /** What a client does with one connection. */
     private interface Session {
@@ -44,6 +50,8 @@ final class Traffic {
         RacedKeys.raceAndDeleteKeys(this);
         BulkKeys bulkKeys = new BulkKeys(recording, bulkKeyCount);
         runBatches(bulkKeys.getKeys(), bulkKeys::createFirstWrite);
+        evictLoggedRecords();
+        startClients(1, Duration.ofMillis(500), mix::createBatchPipeline);
         startClients(6, Duration.ofMillis(25), bulkKeys::createPipeline);
         startClients(2, Duration.ofMillis(25), () -> RetiredKeys.createPipeline(recording));
         startClients(32, Duration.ofMillis(25), mix::createPipeline);
@@ -114,6 +122,18 @@ final class Traffic {
                     return false;
                 }
             });
+        }
+    }
+
+    /** A log grows to six times its size in memory before a record leaves it, so without this most faults would find empty tables. */
+    private void evictLoggedRecords() throws IOException, InterruptedException {
+        List<String> keys = IntStream.range(0, 128)
+                .mapToObj(index -> "audit:filler:" + index)
+                .toList();
+        for (long writtenBytes = 0;
+                writtenBytes < EVICTION_BYTES;
+                writtenBytes += (long) keys.size() * FILLER_VALUE_BYTES) {
+            runBatches(keys, key -> DataCommand.createSet(Map.of(key, CommandMix.createValue(FILLER_VALUE_BYTES))));
         }
     }
 
