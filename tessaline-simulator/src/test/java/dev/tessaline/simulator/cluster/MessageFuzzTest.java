@@ -10,6 +10,7 @@ import dev.tessaline.core.messaging.MessageDispatcher;
 import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.messaging.Sender;
 import dev.tessaline.core.node.AdminException;
+import dev.tessaline.core.node.NodeListener;
 import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
@@ -229,6 +230,10 @@ class MessageFuzzTest {
         }
 
         private void requestLeave(SimulatedNode node) {
+            // The replaced node can finish its own leave while the nodes before it are asked.
+            if (node.getStopReason() == NodeListener.StopReason.LEFT) {
+                return;
+            }
             try {
                 node.getAdmin().startLeave(_ -> {});
             } catch (AdminException lastNodeOfRack) {
