@@ -52,8 +52,10 @@ enum Fitness {
         if (receiverDelays.getCount() == 0) {
             return eventCount <= MAX_IDLE_EVENT_COUNT ? IDLE : MUCH_FASTER;
         }
+        // Peers that coordinate nothing do not show how long a round should take.
+        long comparedCount = peers.stream().anyMatch(LoadSample::hasFinishedRounds) ? eventCount : 0;
         long toleranceMicros =
-                MIN_TOLERANCE_MICROS + SHARED_TOLERANCE_MICROS / Math.max(MAX_IDLE_EVENT_COUNT / 2, eventCount);
+                MIN_TOLERANCE_MICROS + SHARED_TOLERANCE_MICROS / Math.max(MAX_IDLE_EVENT_COUNT / 2, comparedCount);
         double ratio = (double) (delayMicros + toleranceMicros) / (receiverDelays.getMax() + toleranceMicros);
         if (ratio > 4 && local.hasFailedRounds() && roundTripMicros >= CONGESTED_ROUND_TRIP_MICROS) {
             return FAILING;

@@ -29,10 +29,11 @@ final class ShareController {
     private long lastChangeSample;
     private long nextIncreaseSample;
     private int unfitCount;
-    private int fitCount;
+    private int usableCount;
     private int backoffSamples = MIN_BACKOFF_SAMPLES;
     private boolean decreasing;
     private boolean failing;
+    private boolean disconnected;
     private boolean hadFullShare;
 
     ShareController(boolean startWithFullShare) {
@@ -46,7 +47,7 @@ final class ShareController {
 
     /** Returns whether the node has given up its share because it could not serve at all. */
     boolean isFailing() {
-        return failing;
+        return failing || disconnected;
     }
 
     /** Returns whether the node has reached its full share, or has had the time to. */
@@ -61,16 +62,17 @@ final class ShareController {
 
     void addSample(Fitness fitness) {
         sampleCount++;
+        disconnected &= fitness == Fitness.DISCONNECTED;
         if (level == FULL_LEVEL && sampleCount - lastChangeSample > backoffSamples) {
             backoffSamples = MIN_BACKOFF_SAMPLES;
         }
         unfitCount = fitness.isUnfit() ? unfitCount + 1 : 0;
-        fitCount = fitness.isUnfit() ? 0 : fitCount + 1;
+        usableCount = fitness.compareTo(Fitness.MUCH_SLOWER) >= 0 ? 0 : usableCount + 1;
         if (unfitCount >= getRequiredUnfitCount()) {
             decreaseShare(fitness);
         } else if (!fitness.isUnfit() && level < FULL_LEVEL) {
             increaseShare(fitness);
-            failing &= level == 0 && fitCount < MAX_FAILING_SAMPLES;
+            failing &= level == 0 && usableCount < MAX_FAILING_SAMPLES;
         }
     }
 
@@ -79,8 +81,9 @@ final class ShareController {
     }
 
     private void decreaseShare(Fitness fitness) {
-        failing |= fitness == Fitness.FAILING || fitness == Fitness.DISCONNECTED;
-        int stepCount = failing || fitness == Fitness.FAR_SLOWER ? level : countDecreaseSteps(fitness);
+        failing |= fitness == Fitness.FAILING;
+        disconnected = fitness == Fitness.DISCONNECTED;
+        int stepCount = isFailing() || fitness == Fitness.FAR_SLOWER ? level : countDecreaseSteps(fitness);
         if (level == 0 || stepCount == 0) {
             return;
         }

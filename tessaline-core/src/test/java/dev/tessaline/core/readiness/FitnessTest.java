@@ -38,6 +38,14 @@ class FitnessTest {
     }
 
     @Test
+    void onlyCoordinatorIsNotSlowerThanIdlePeers() {
+        LoadSample idlePeer = new LoadSample(64, 0, 0, false, false);
+
+        assertThat(Fitness.compare(new LoadSample(64, 700, 13_000, true, false), 100, List.of(idlePeer, idlePeer)))
+                .isEqualTo(Fitness.EQUAL);
+    }
+
+    @Test
     void shedsNoLoadOntoAPeerThatIsAsSlow() {
         LoadSample slow = new LoadSample(64, 10_000, 500_000, true, false);
 

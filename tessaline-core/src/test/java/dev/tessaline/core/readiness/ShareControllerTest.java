@@ -80,6 +80,14 @@ class ShareControllerTest {
     }
 
     @Test
+    void nodeThatIsOnlySlowAfterAPartitionIsNotFailing() {
+        addSamples(Fitness.DISCONNECTED, 20);
+
+        assertThat(addSamples(Fitness.MUCH_SLOWER, 1)).containsExactly(0);
+        assertThat(controller.isFailing()).isFalse();
+    }
+
+    @Test
     void overloadedPeersEndTheBackoff() {
         addSamples(Fitness.EQUAL, 60);
         addSamples(Fitness.MUCH_SLOWER, 7);
