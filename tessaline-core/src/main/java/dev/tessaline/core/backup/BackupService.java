@@ -74,6 +74,7 @@ public final class BackupService {
     public void pace(Direction direction, long byteCount, Runnable nextStep) {
         Throttle throttle = direction == Direction.RECEIVE ? context.receiveThrottle() : sendThrottle;
         throttle.submit(Priority.BACKGROUND, permit -> {
+            context.rate().recordBackupActivity();
             permit.release(byteCount);
             nextStep.run();
         });

@@ -30,8 +30,6 @@ import org.jspecify.annotations.Nullable;
  * read that completes after it began. So the range may move away or lose its other replicas during the reads.
  */
 public final class RangeReader implements LocalCopy.Writer {
-    /** Pages are smaller than those of a transfer, so that each keeps a core from clients for about a millisecond. */
-    private static final int PAGE_DIVISOR = 4;
 
     private final PullContext context;
     private final NodeId localId;
@@ -66,11 +64,7 @@ public final class RangeReader implements LocalCopy.Writer {
     }
 
     public void scanHeaders(@Nullable Key afterKey, Callback<Page<RecordHeader>> callback) {
-        store.scanHeaders(
-                range,
-                afterKey,
-                Math.ceilDiv(context.settings().pageHeaderCount(), PAGE_DIVISOR),
-                checkAfterRead(callback));
+        store.scanHeaders(range, afterKey, context.settings().pageHeaderCount(), checkAfterRead(callback));
     }
 
     /** Reads the records of as many of {@code keys} as fill a chunk. */
@@ -96,8 +90,10 @@ public final class RangeReader implements LocalCopy.Writer {
         open = false;
     }
 
+    /** Each page costs several wake-ups and seeks, so it has a higher minimum than the chunk of a transfer. */
     private int getChunkBytes() {
-        return Math.ceilDiv(context.settings().chunkBytes(), PAGE_DIVISOR);
+        int maxBytes = context.settings().chunkBytes();
+        return Math.max(maxBytes / 4, context.rate().limitChunkBytes(maxBytes));
     }
 
     private void catchUpWithNextPeer(Iterator<NodeId> peers, RangeSet remaining, String problem, Completion outcome) {

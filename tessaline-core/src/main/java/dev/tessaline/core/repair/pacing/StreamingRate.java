@@ -44,6 +44,9 @@ public final class StreamingRate {
 
     private static final double REFERENCE_BYTES_PER_SECOND = 50e6;
 
+    /** What a backup may add to the delay. Where rounds take under 1 ms, the tolerance alone would stretch it beyond a night. */
+    private static final long BACKUP_ALLOWANCE_NANOS = Duration.ofMillis(2).toNanos();
+
     /** Steps of the rate's logarithm per sample. The rate settles where about 5% of the samples cause the full decrease. */
     private static final double INCREASE_STEP = 0.0125;
 
@@ -76,6 +79,7 @@ public final class StreamingRate {
     private long delayScaleNanos = MIN_DELAY_SCALE_NANOS;
     private long lastSampleNanos;
     private long nanosWithoutClients = CLIENT_TIMEOUT_NANOS;
+    private long nanosWithoutBackup = CLIENT_TIMEOUT_NANOS;
     private boolean inQuietPeriod;
     private @Nullable Cancellable idleTimer;
 
@@ -121,6 +125,11 @@ public final class StreamingRate {
         return (long) ((double) byteCount * 1e9 / getBytesPerSecond());
     }
 
+    /** Grants {@link #BACKUP_ALLOWANCE_NANOS} for the next seconds. */
+    public void recordBackupActivity() {
+        nanosWithoutBackup = 0;
+    }
+
     void recordBytes(long byteCount) {
         bytesSinceSample += byteCount;
         if (idleTimer != null && byteCount > 0) {
@@ -151,6 +160,7 @@ public final class StreamingRate {
                     quietCongestion + (computeCongestion() - quietCongestion) / MEAN_SAMPLE_COUNT);
         }
         nanosWithoutClients = hasEvents ? 0 : nanosWithoutClients + elapsedNanos;
+        nanosWithoutBackup += elapsedNanos;
         inQuietPeriod = isServingClients() && cycleMicros < QUIET_PERIOD_MICROS;
         if (!inQuietPeriod) {
             bytesPerSecond = isServingClients() ? computeNextRate() : maxBytesPerSecond;
@@ -166,7 +176,10 @@ public final class StreamingRate {
 
     /** Returns 0 if the latest sample is within the tolerance, and up to 1 otherwise. */
     private double computeCongestion() {
-        long excessNanos = Math.max(rounds.getExcessNanos(), stores.getExcessNanos());
+
+        long excessNanos = Math.max(rounds.getExcessNanos(), stores.getExcessNanos())
+                - (nanosWithoutBackup < CLIENT_TIMEOUT_NANOS ? BACKUP_ALLOWANCE_NANOS : 0);
+
         double tolerance = TOLERANCE * Math.sqrt(REFERENCE_BYTES_PER_SECOND / bytesPerSecond);
         return Math.clamp((double) excessNanos / (double) delayScaleNanos - tolerance, 0, 1);
     }

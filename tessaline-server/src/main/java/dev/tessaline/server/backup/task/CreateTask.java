@@ -63,13 +63,13 @@ final class CreateTask {
                 for (KeyedValue record : findChangedItems(page, KeyedValue::getHeader)) {
                     writer.addRecord(record);
                 }
-                paceRecords(page.items());
+                chargeRecords(page.items());
             } else {
                 Page<RecordHeader> page = control.awaitResult(callback -> reader.scanHeaders(lastKey, callback));
                 copyKeys(findChangedItems(page, header -> header).stream()
                         .map(RecordHeader::key)
                         .toList());
-                control.pace(BlockHashes.estimateScanBytes(page));
+                control.chargeBytes(BlockHashes.estimateScanBytes(page));
             }
         }
         return lastToken;
@@ -105,12 +105,12 @@ final class CreateTask {
             for (KeyedValue record : result.records()) {
                 writer.addRecord(record);
             }
-            paceRecords(result.records());
+            chargeRecords(result.records());
             copiedCount += result.keyCount();
         }
     }
 
-    private void paceRecords(List<KeyedValue> records) throws IOException {
-        control.pace(records.stream().mapToLong(KeyedValue::getSizeBytes).sum());
+    private void chargeRecords(List<KeyedValue> records) {
+        control.chargeBytes(records.stream().mapToLong(KeyedValue::getSizeBytes).sum());
     }
 }

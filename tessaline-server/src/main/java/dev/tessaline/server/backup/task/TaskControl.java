@@ -30,6 +30,9 @@ final class TaskControl {
     private final PermitExchange permits = new PermitExchange();
     private volatile long lastPollNanos = System.nanoTime();
 
+    /** Confined to the thread of the task. */
+    private long unpacedBytes;
+
     TaskControl(BackupService service, Executor controlLoop, Direction direction) {
         this.service = service;
         this.controlLoop = controlLoop;
@@ -73,10 +76,16 @@ final class TaskControl {
         return service;
     }
 
+    /** Like {@link #pace}, but the next operation does the waiting, which saves a trip to the control loop. */
+    void chargeBytes(long byteCount) {
+        processedBytes.addAndGet(byteCount);
+        unpacedBytes += byteCount;
+    }
+
     /** Counts {@code byteCount} as progress, and waits until the streaming rate allows more. */
     void pace(long byteCount) throws IOException {
-        processedBytes.addAndGet(byteCount);
-        awaitCompletion(completion -> service.pace(direction, byteCount, () -> completion.onComplete(null)));
+        chargeBytes(byteCount);
+        awaitCompletion(completion -> completion.onComplete(null));
     }
 
     void runOnControlLoop(Runnable action) {
@@ -92,7 +101,10 @@ final class TaskControl {
     <T> T awaitResult(Consumer<Callback<T>> operation) throws IOException {
         var result = new CompletableFuture<T>();
         if (!isAbandoned()) {
-            controlLoop.execute(() -> operation.accept(Callback.of(result::complete, result::completeExceptionally)));
+            long byteCount = unpacedBytes;
+            unpacedBytes = 0;
+            Runnable start = () -> operation.accept(Callback.of(result::complete, result::completeExceptionally));
+            controlLoop.execute(byteCount == 0 ? start : () -> service.pace(direction, byteCount, start));
             return awaitFuture(result, this::isAbandoned);
         }
         throw createAbandonedError();

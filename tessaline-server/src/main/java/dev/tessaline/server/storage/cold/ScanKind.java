@@ -71,7 +71,7 @@ public record ScanKind<T>(
             createHeaderKind(ColdFamily.LARGE_VALUES, RecordBuffer::toHeader);
 
     public boolean needsValues() {
-        return equals(RECORDS);
+        return entryDecoder.equals(RECORDS.entryDecoder);
     }
 
     public static ScanKind<RecordHeader> selectPurgeCandidates(long dueByMillis) {
