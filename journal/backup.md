@@ -179,3 +179,54 @@ on S3, where a single task cannot scan while it uploads. Shorter bursts were low
 Idle priority kept the p99 within 1.2 times in every run, but is not built. The scan threads also serve `SCAN` and moves, so
 backups would need their own, and a starved thread that holds an engine lock would stall requests. That, and a cursor that stays open
 between pages, are the next steps. Together they might allow a higher minimum rate.
+
+## Speed of 0.4.0
+
+Measured on 0.4.0, on AMD EPYC
+virtual machines whose speed varies with their hosts. Nodes have `--memory 2g`, cold values have 16 KB, and the load is 11,250
+requests/s per node. A backup writes a third of each node's data; a restore loads all of it, and its rate includes verifying.
+
+| Setup | Operation | Runs | MB/s per node | p99 without, ms | p99 during, ms |
+|---|---|---|---|---|---|
+| 3 machines of 4 cores, 10 GB each, S3 | Full backup, in a build that slowed to a quarter | 4 | 47-56 | 18-39 | 27-44 |
+| 6 machines of 4 cores, 10 GB each, S3 | Full backup | 2 | 33-35 | 35-50 | 67-78 |
+| | Restore | 1 | 37 | 30-36 | 62; 2,500 in the first 10 s |
+| 3 nodes of 2 cores on one machine, 5 GB each, tmpfs | Full backup | 6 | 42-57 | 5.5-9.3 | 14-38, once 130 |
+| | Restore | 3 | 105-124 | 6.7-19 | 2,500-5,900 |
+| The same at 10 requests/s | Full backup | 3 | 80-143 | | |
+| | Restore | 1 | 192 | | |
+
+- Every key was read back after each restore. In those runs no request failed, and the checker found no violation.
+- A full backup costs about 5 ms of CPU per MB, and under load it runs at the minimum rate ([profile](#profile)).
+- On six machines, the incremental backup after every hot key had changed wrote 241 MB of 20,614 MB in 10 s.
+- The store was SeaweedFS, behind tunnels that use the machines' cores. With no other load, `curl` uploaded 57-72 MB/s from each of
+  the six, so the S3 rows cannot show more. Steal time was 0.5-6% on the nodes.
+- The restores under load ran on new nodes, in a build that served unloaded ranges. `bench backup` restores without load.
+- At 35 MB/s, a full backup of 150 GB per node takes 24 minutes, and its restore 71 (extrapolated, if the store keeps up).
+
+## Speed of 0.5.0
+
+**The goal of 150 MB/s per node with a p99 within 1.5 times the usual is still missed.** Three nodes of 2 cores at 33,750 requests/s, with 4 GB
+each and the backup on tmpfs. Syncs are free there, so the usual p99 is lower than on a disk. A temporary patch fixed the rate, and the
+priority of scan and task threads was set from outside. Each figure is a window of 3 s, and variants alternated within a series.
+
+| Series | Variant | MB/s per node | p99 without, ms | p99 during, ms | CPU ms per MB |
+|---|---|---|---|---|---|
+| 1 | Fixed rate, pages of 256 KiB as before | 143, 145, 146 | 1.4, 1.2, 1.4 | 5.5, 5.6, 5.4 | 3.0-3.4 |
+| | Pages of 1 MiB | 150, 150, 151 | 2.7, 2.1, 1.1 | 6.2, 5.4, 5.6 | 2.5-2.7 |
+| | Those with `SCHED_IDLE` | 149, 150, 147 | 2.3, 1.7, 1.2 | 3.9, 4.0, 3.8 | 2.4-3.2 |
+| | A third of the rate, 256 KiB | 53 | 1.8 | 3.6 | 3.0 |
+| 2, noisier | The controller of moves; pages follow the rate | 13 | 4.7 | 4.4 | |
+| | With an allowance of 2 ms | 89 | 2.5 | 6.4 | 3.9 |
+| | That with nice 10 and long time slices | 160 | 5.0 | 4.9 | 3.0 |
+| | That with 3 ms | 179 | 4.9 | 7.6 | 3.2 |
+| | Fixed rate | 146 | 2.2 | 7.4 | 3.9 |
+| | Fixed rate, nice 10 and long time slices | 138, 140 | 1.2, 3.0 | 5.9, 6.5 | 4.0-4.6 |
+
+Even 53 MB/s doubles the p99, so no useful rate meets the ratio here. We kept the allowance of 2 ms, and pages that grow with the rate up
+to 1 MiB. Whole backups then ran at 106 and 87 MB/s with a p99 of 10.3 and 8.0 ms. Release 0.4.0, beside it on other cores, ran at 70 and 84 MB/s with 10.0
+and 7.0 ms. Two runs do not establish a gain. Without clients, the nodes reached 280-350 MB/s each.
+
+`SCHED_IDLE` is again the one clear gain in latency, and again not built: a thread cannot leave it without privileges, so on a busy
+host a backup would make no progress and fail. It needs a fallback to a second pool. The gain of nice 10 is within the noise.
+The remaining CPU is spread over reading values, writing the file, copies and two checksums.
