@@ -93,3 +93,35 @@ runs each; the command is in [docs/repair.md](../docs/repair.md). Rows are from 
 A large cut needs a design without a lookup per write. Peers could compare sums of fingerprints per 100 ms of version time, and
 list writes only where those differ. We did not build it: the event times of `SETNEWER` scatter over many such intervals, which
 would then always differ by the writes in flight.
+
+## Fingerprints from the commit path
+
+With batched rounds, a whole request should cost 5 µs, and repair alone took 2.4 µs per SET over the three replicas. One unknown fingerprint
+also made a peer send every header for the rest of the poll, which was 2-13 MB/s per node on real machines. The goal was 0.3 µs.
+
+| Option | Outcome |
+|---|---|
+| Skip the batches that the same processes acknowledged | Not built. A replica would have to learn from each coordinator who else acknowledged, and the cursor's invariant would rest on the request path. |
+| Sums of fingerprints per range and interval | Not built. A replica does not log a write that arrives after its successor, and a slow one misses whole batches, so sums would differ exactly under load. |
+| The commit thread lists fingerprints in memory (chosen) | No read of the log, 8 bytes per write and peer, and a cost per missed write instead of per poll. |
+
+The invariant of `CursorTable` is unchanged, so purging and catch-up rely on the same facts. A cursor passes a write only in one of three cases:
+its fingerprint was logged here after the last erasure of its range, a lookup found it or a later record, or it was fetched. The list is complete
+because storage reports a write before its cursor passes it, and a reader discards what the buffer has overwritten meanwhile. Pages are merged
+concurrently, but the cursor passes them in order.
+
+Cells are µs of the `control` and `storage-scan` threads per SET, over three nodes and with gossip.
+
+| Change | Before | After | Runs |
+|---|---|---|---|
+| Packed fingerprints, and no stream per list | 1.23 | 1.02 | One each, at 110,000 SETs/s on a busy host |
+| Everything, by the command in [docs/repair.md](../docs/repair.md) | 2.83, 2.43, 2.38 | 0.76, 0.73, 0.72 | Three, alternated |
+
+**That misses the goal.** In a profile on a busy host, about 30% of the control loop was not repair, and another 30% was the fingerprint cache.
+The commit thread's share was 12 ns per write. Aligning the cache's sets to cache lines gained nothing, which suggested TLB misses. Small tables by
+age then took 73-75 ns instead of 114-116 for one addition and two lookups (a scratch program with cold caches, three alternated runs). Going
+further needs one check per run of writes rather than per write.
+
+Two mistakes showed only after moves, as seconds with rounds of 20 ms on nodes that streamed nothing. We first blamed deoptimization, but a node
+without speculative compilation had them too. A new owner cleared its whole cache, including the writes that it took during the move. Its peers then
+searched a page of headers from its start for each unknown fingerprint, unpaced, on up to 1.9 cores.
