@@ -90,6 +90,14 @@ class RedirectTest {
     }
 
     @Test
+    void runsNoWriteOfAnyKeyOfARedirectedRead() throws IOException {
+        String secondKey = "{" + movedKey + "}:second";
+        assertThat(client.runInline("MGET " + movedKey + " " + secondKey)).startsWith("-MOVED ");
+
+        assertThat(client.runInline("SET " + secondKey + " later")).startsWith("-MOVED ");
+    }
+
+    @Test
     void servesAReadThatAWriteOfItsKeyFollows() throws IOException {
         assertThat(client.runInline("SET " + movedKey + " 1")).isEqualTo("+OK");
         assertThat(client.runInline("GET " + movedKey + "\r\nSET " + movedKey + " 2"))

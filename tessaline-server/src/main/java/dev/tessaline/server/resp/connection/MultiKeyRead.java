@@ -39,7 +39,7 @@ final class MultiKeyRead extends MultiKeyCommand {
         returnsValues = withValues;
         requiredBytes = 0;
         knownValueBytes = 0;
-        submit(Redirector.Effect.READ);
+        submit(Redirector.Effect.MULTI_KEY_READ);
         results.prepare(returnsValues, getKeyCount());
     }
 

@@ -38,14 +38,20 @@ public final class Redirector {
         READ,
         REPORT,
         WRITE,
-        MULTI_KEY_WRITE
+        MULTI_KEY_READ,
+        MULTI_KEY_WRITE;
+
+        boolean isRead() {
+            return this == READ || this == MULTI_KEY_READ;
+        }
     }
 
     private final ServerState server;
     private final RedirectPolicy policy;
     private final BitSet redirectedSlots = new BitSet(0);
     private final BitSet slotsWithRedirectedWrite = new BitSet(0);
-    /** A hash of the first key of each redirected read. */
+    private final BitSet slotsWithRedirectedMultiKeyRead = new BitSet(0);
+    /** A hash of the key of each other redirected read. */
     private final BitSet redirectedKeys = new BitSet(0);
 
     private @Nullable PipelineObserver pipeline;
@@ -79,7 +85,8 @@ public final class Redirector {
         if (pipeline == null) {
             pipeline = new PipelineObserver();
         }
-        pipeline.observeCommand(firstKeyToken, effect, earlierCount, hasLaterInput, nowNanos);
+        pipeline.observeCommand(
+                firstKeyToken, effect.isRead() ? Effect.READ : effect, earlierCount, hasLaterInput, nowNanos);
         if (historyVersion != history.getVersion()) {
             adoptHistory(history);
         }
@@ -88,13 +95,15 @@ public final class Redirector {
         }
         server.getHandover().recordCommand();
         int keyHash = (int) firstKeyToken & KEY_HASH_MASK;
-        boolean followsRedirectedRead = effect != Effect.READ
+        boolean followsRedirectedRead = !effect.isRead()
                 && redirectedSlots.get(slot)
-                && (effect == Effect.MULTI_KEY_WRITE || redirectedKeys.get(keyHash));
+                && (effect == Effect.MULTI_KEY_WRITE
+                        || slotsWithRedirectedMultiKeyRead.get(slot)
+                        || redirectedKeys.get(keyHash));
         if (!followsRedirectedRead && !slotsWithRedirectedWrite.get(slot)) {
             boolean reliesOnOrder = pipeline.reliesOnOrder(nowNanos);
             boolean urgent = !history.hasLocalSlots() || !history.wasLocal(slot);
-            long selectionTimeoutNanos = (effect == Effect.READ || reliesOnOrder ? 0 : SELECTION_TIMEOUT_NANOS)
+            long selectionTimeoutNanos = (effect.isRead() || reliesOnOrder ? 0 : SELECTION_TIMEOUT_NANOS)
                     + (hasLaterInput ? SELECTION_TIMEOUT_NANOS : 0);
             boolean unlimited = !history.hasLocalSlots() && (hints.isUnfit() || !pipeline.isPipelining());
             if (!hints.hasMoved(slot)
@@ -110,6 +119,8 @@ public final class Redirector {
         redirectedSlots.set(slot);
         if (effect == Effect.READ) {
             redirectedKeys.set(keyHash);
+        } else if (effect == Effect.MULTI_KEY_READ) {
+            slotsWithRedirectedMultiKeyRead.set(slot);
         } else {
             slotsWithRedirectedWrite.set(slot);
         }
@@ -123,6 +134,7 @@ public final class Redirector {
             redirectedSlots.set(slot, !history.isLocal(slot));
         }
         slotsWithRedirectedWrite.and(redirectedSlots);
+        slotsWithRedirectedMultiKeyRead.and(redirectedSlots);
     }
 
     /** Returns whether a redirect has been due for {@code minDelayNanos}, and then schedules the next one. */
