@@ -6,6 +6,36 @@ since the last release, extended that check, and wrote the fixes of its findings
 
 A **call** is one key of one command. A complete `SCAN` or `export` counts as a read of each of 10,000 preloaded keys.
 
+## The audit of 0.5.0
+
+The auditor read the rewritten request path, client port, storage engine and continuous repair, and the changes to ownership, time and
+the fences of restore and import. It found no way to lose an acknowledged write in the first three.
+
+| | Symptom | Cause | Resolution |
+|---|---|---|---|
+| 28 | By reading: a repeated `MGET` returns the value of a `SET` that was sent after it. | Only the first key of a redirected read was remembered, so a write of another one ran. | The slot's writes are redirected. `RedirectTest` |
+| 29 | By reading: a `GET` that is pipelined behind `IMPORTRECORD` returns the old value. | The command was two entries of the key's queue. | It is one operation. `ImportTest` |
+| 30 | By reading: a repair cursor passes writes that were never listed. | The commit thread can overwrite entries during the binary search for a page's end, which then precedes its start. | Such a page is read from the log. No test reaches the race. |
+
+Left as they are:
+
+- After `MOVED` for a write, a later write of its slot runs if the target has missed a poll in between. Redirecting it could form a loop.
+- `LogSizer` counts live entries, not their bytes. A few small keys among large, overwritten values keep the log at its maximum size.
+  The first form of `log-growth` failed for that reason, with no wrong answer; it now shrinks the logs with small values.
+
+| Change to a check since 0.4.0 | Verdict |
+|---|---|
+| The audit's bulk keys | Weakened without an edit: a log now grows to 336 MiB before a record leaves it, and a node has 105 MB of them. The preparation now writes enough to evict them, and the tables hold 700 MB before the first fault. |
+| The mutations of a report's expiry | They edited a method that `SETNEWER` no longer calls. Corrected, they fail `EXPIRY_TIME` at seeds 8 and 1. `single-sweep` no longer matched; it fails at seed 7. |
+| `ReportChecker`, `DurableWriteChecker`, `RebootScenario`, the fault mix, `QuorumRuleTest`, `ReplicationCodecTest` | Stricter |
+| `HistoryChecker` takes no lock for most reads | As strict: such a read can be linearized at its start. |
+| `UpgradeIT` and `MixedReleases` start from 0.4.0; `RedirectTest` expects `MOVED` for writes | As strict, for changed promises |
+| The test that an unproved directory disowns its claims is gone | So is the rule. A takeover now votes only once both witnesses hold its entry, which has a test and a mutation. |
+| `DiskConfirmationScenarioTest` waits 32 s; `ShareControllerTest` allows seven samples, not six | Both follow slower behavior of the product, and check the same results. |
+
+The scenarios `log-growth` and `replacements` are new, and every scenario has a client with pipelines of 300 commands.
+Only the authors' tests cover redirects, `import`, `restore --match`, lapsed proofs, withdrawn claims and full receivers.
+
 ## The audit of 0.4.0
 
 Five scenarios are new: `reboots`, `wrong-clocks`, `conflicts`, `backups` and `upgrade`. Future reports now lead by 4 minutes, so only

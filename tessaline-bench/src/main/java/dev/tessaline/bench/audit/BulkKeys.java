@@ -63,10 +63,15 @@ final class BulkKeys {
 
     /** Overwrites the next keys in turn, and reads half as many random ones. */
     List<DataCommand> createOverwritePipeline() {
+        return createOverwritePipeline(keyCount);
+    }
+
+    /** Like {@link #createOverwritePipeline()}, for the first {@code cycleKeyCount} keys. */
+    List<DataCommand> createOverwritePipeline(int cycleKeyCount) {
         List<DataCommand> commands = new ArrayList<>();
         for (int index = 0; index < OVERWRITES_PER_PIPELINE; index++) {
-            commands.add(
-                    DataCommand.createSet(Map.of(PREFIX + overwriteCount.getAndIncrement() % keyCount, createValue())));
+            commands.add(DataCommand.createSet(
+                    Map.of(PREFIX + overwriteCount.getAndIncrement() % cycleKeyCount, createValue())));
             if (index % 2 == 0) {
                 commands.add(DataCommand.createGet(List.of(chooseKey())));
             }

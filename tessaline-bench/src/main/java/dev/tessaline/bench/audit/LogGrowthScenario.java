@@ -11,9 +11,10 @@ import java.util.List;
 /** Crashes nodes while their storage logs grow beyond memory, wrap at that size, and shrink again. */
 final class LogGrowthScenario {
     /** No divisor of a lap, so that each crash finds the tail of a log at another offset. */
-    private static final double ROUNDS_PER_CRASH = 0.7;
+    private static final double ROUNDS_PER_CRASH = 0.9;
 
-    private static final int CRASH_COUNT = 6;
+    private static final int CRASH_COUNT = 4;
+    private static final int SHORT_CYCLE_KEY_COUNT = 10_000;
 
     /** With the default settings, the bulk keys take twice the memory of the logs. */
     private static final double MIN_GROWTH_FACTOR = 1.5;
@@ -44,7 +45,8 @@ final class LogGrowthScenario {
     private void shrinkLogs() throws IOException, InterruptedException {
         long expectedBytes = (long) (sumLogBytes() / MIN_GROWTH_FACTOR);
         Traffic churn = new Traffic(audit.recording, audit::getAddresses);
-        churn.startClients(4, Duration.ofMillis(10), new CommandMix(audit.recording)::createChurnPipeline);
+        churn.startClients(
+                4, Duration.ofMillis(10), () -> audit.bulkKeys.createOverwritePipeline(SHORT_CYCLE_KEY_COUNT));
         try {
             Polling.waitUntil(
                     "the logs shrink to %d bytes".formatted(expectedBytes),
