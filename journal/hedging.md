@@ -28,6 +28,8 @@ need no hedge, and a slow disk delays nothing as long as two are fast.
 wait, and that a local disk with 500 ms per write delays no request beyond 25 ms. The figures on real processes are in
 [performance.md](../docs/performance.md).
 
+Since 0.5.0, hedges also have a budget, and nothing is resent for slowness alone: see [batched-rounds.md](batched-rounds.md).
+
 ## Deadlines
 
 Rounds are kept in start order, so one timer per data loop finds those that are due by reading a prefix. It runs only
