@@ -16,7 +16,11 @@ final class WindowController {
     static final long MIN_WINDOW_BYTES = 256 << 10;
 
     private static final long INITIAL_WINDOW_BYTES = 2 << 20;
-    private static final long MIN_QUEUEING_NANOS = Duration.ofMillis(50).toNanos();
+    private static final long JITTER_ALLOWANCE_NANOS = Duration.ofMillis(50).toNanos();
+
+    /** More operations than this no longer fit in the processor's cache, so a loop that has fallen behind would become slower. */
+    private static final int MAX_QUEUED_OPERATION_COUNT = 1024;
+
     private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(25).toNanos();
     private static final long MAX_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
     /** A pause of the process or the disk spoils up to this many intervals, and its backlog needs the whole window. */
@@ -35,6 +39,7 @@ final class WindowController {
     private long peakUsedBytes;
     private long intervalStartNanos;
     private long intervalNanos = MIN_INTERVAL_NANOS;
+    private int operationCount;
     private int slowIntervalCount;
     private boolean wasNearlyEmpty;
 
@@ -45,7 +50,7 @@ final class WindowController {
         private double baseNanos = Double.NaN;
 
         /** Ends the interval, and returns what {@code weightedSumNanos} would be at the target. */
-        double finishInterval(boolean withoutQueueing) {
+        double finishInterval(boolean withoutQueueing, double allowanceNanos) {
             if (costBytes == 0) {
                 return 0;
             }
@@ -57,7 +62,7 @@ final class WindowController {
             } else if (withoutQueueing) {
                 baseNanos = Math.min(meanNanos, baseNanos + (double) maxQueueingNanos / 2);
             }
-            double targetNanos = baseNanos + Math.min(2 * baseNanos + MIN_QUEUEING_NANOS, (double) maxQueueingNanos);
+            double targetNanos = baseNanos + Math.min(2 * baseNanos + allowanceNanos, (double) maxQueueingNanos);
             double weightedTargetNanos = targetNanos * (double) costBytes;
             costBytes = 0;
             weightedSumNanos = 0;
@@ -81,6 +86,7 @@ final class WindowController {
         Latencies latencies = write ? writes : reads;
         latencies.costBytes += costBytes;
         latencies.weightedSumNanos += (double) (nowNanos - startNanos) * costBytes;
+        operationCount++;
         peakUsedBytes = Math.max(peakUsedBytes, usedBytes);
         if (nowNanos - intervalStartNanos >= intervalNanos) {
             finishInterval(nowNanos);
@@ -93,9 +99,12 @@ final class WindowController {
         // The operations of this interval started in the previous one.
         boolean nearlyEmpty = Math.min(peakUsedBytes, windowBytes) <= MIN_WINDOW_BYTES;
         boolean withoutQueueing = nearlyEmpty && wasNearlyEmpty;
-        double targetNanos =
-                (reads.finishInterval(withoutQueueing) + writes.finishInterval(withoutQueueing)) / costBytes;
         double elapsedNanos = (double) (nowNanos - intervalStartNanos);
+        double allowanceNanos =
+                Math.min((double) JITTER_ALLOWANCE_NANOS, elapsedNanos * MAX_QUEUED_OPERATION_COUNT / operationCount);
+        double targetNanos = (reads.finishInterval(withoutQueueing, allowanceNanos)
+                        + writes.finishInterval(withoutQueueing, allowanceNanos))
+                / costBytes;
         long targetBytes = (long) (costBytes / elapsedNanos * targetNanos);
         if (meanNanos <= targetNanos) {
             slowIntervalCount = 0;
@@ -104,6 +113,7 @@ final class WindowController {
             setWindowBytes(Math.clamp(targetBytes, windowBytes / 4, windowBytes - windowBytes / 8));
         }
         wasNearlyEmpty = nearlyEmpty;
+        operationCount = 0;
         peakUsedBytes = 0;
         intervalStartNanos = nowNanos;
         intervalNanos = Math.clamp((long) meanNanos, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
