@@ -23,7 +23,7 @@ final class LogSizer {
 
     private static final double MAX_FREE_FRACTION = 1.0 / 3;
     private static final int GROWTH_DIVISOR = 16;
-    private static final double MIN_LIVE_FRACTION = 0.25;
+    private static final double MIN_LIVE_FRACTION = 0.03;
     private static final int SAMPLE_RUN_COUNT = 8;
     private static final int SAMPLE_RUN_LENGTH = 16;
     private static final int SAMPLES_PER_STEP = 4;
@@ -102,7 +102,9 @@ final class LogSizer {
         return 1 - RESERVE_DIVISOR * (1 - (double) headers.getUsedBytes() / settings.getMaxHeaderBytes());
     }
 
-    /** Samples the entries that the next two checkpoints would pass. A concurrent one at worst distorts the sample. */
+    /** Samples the entries that the next two checkpoints would pass. Large values count as overwritten: the cold store rarely
+     * rewrites them, and a log full of them would slow all later writes until they are copied.
+     * A concurrent one at worst distorts the sample. */
     private boolean isHeadLive(long usedBytes) {
         long head = headers.getHead();
         long tail = headers.getTail();
@@ -121,7 +123,7 @@ final class LogSizer {
             }
             for (int index = 0; index < SAMPLE_RUN_LENGTH && address < start + strideBytes; index++) {
                 sampleCount++;
-                liveCount += headers.isRecord(address) && hot.isLatest(address) ? 1 : 0;
+                liveCount += headers.isSmallRecord(address) && hot.isLatest(address) ? 1 : 0;
                 address = headers.getNextAddress(address);
             }
         }

@@ -76,6 +76,14 @@ class LogGrowthTest {
     }
 
     @Test
+    void largeValuesDoNotGrowTheLog() throws IOException {
+        try (TestStore store = openStore()) {
+            TestStore.createRecords(0, 70, 10 * VALUE_BYTES).forEach(record -> store.writeAll(List.of(record)));
+        }
+        assertThat(readUsableLogBytes()).isLessThan(StorageSettings.MIN_MEMORY_BYTES);
+    }
+
+    @Test
     void opensAGrownLogWithAnotherMemorySetting() throws IOException {
         try (var store = new TestStore(directory, new StorageSettings(4 << 20))) {
             store.activateLatestFormat();

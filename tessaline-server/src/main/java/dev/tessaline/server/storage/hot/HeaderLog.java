@@ -6,6 +6,7 @@ import static dev.tessaline.server.storage.log.FrameHeader.LONG;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.server.storage.format.LogEntry;
+import dev.tessaline.server.storage.format.RowCodec;
 import dev.tessaline.server.storage.log.FrameHeader;
 import dev.tessaline.server.storage.log.LogFile;
 import dev.tessaline.server.storage.memory.PagePool;
@@ -74,6 +75,10 @@ public final class HeaderLog {
     /** Returns the log position of the frame that starts with the header at {@code address}. */
     public long getFramePosition(long address) {
         return getLogPosition(address) - FrameHeader.BYTES;
+    }
+
+    public boolean isSmallRecord(long address) {
+        return isRecord(address) && !RowCodec.isLarge(LogEntry.getValueLength(memory, getEntryOffset(address)));
     }
 
     public boolean replacesSideRows(long address) {
@@ -165,7 +170,7 @@ public final class HeaderLog {
         return LogEntry.getToken(memory, getEntryOffset(address));
     }
 
-    public boolean isRecord(long address) {
+    boolean isRecord(long address) {
         return LogEntry.isRecord(memory, getEntryOffset(address));
     }
 
