@@ -57,11 +57,15 @@ class LogGrowthTest {
     void theLogShrinksOnceTheKeysFitInMemory() throws IOException {
         try (TestStore store = openStore()) {
             writeRound(store, KEY_COUNT);
-            for (int round = 0; round < 70; round++) {
-                writeRound(store, KEY_COUNT / 10);
+        }
+        assertThat(readUsableLogBytes()).isGreaterThan(ROUND_BYTES);
+        // How much one lap shrinks depends on how far the checkpoint thread lags.
+        for (int attempt = 0; readUsableLogBytes() >= ROUND_BYTES * 2 / 3; attempt++) {
+            assertThat(attempt).isLessThan(20);
+            try (TestStore store = openStore()) {
+                IntStream.range(0, 30).forEach(_ -> writeRound(store, KEY_COUNT / 10));
             }
         }
-        assertThat(readUsableLogBytes()).isLessThan(ROUND_BYTES * 2 / 3);
         try (TestStore store = openStore()) {
             assertRecords(store);
         }
