@@ -4,15 +4,15 @@ import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Keeps a busy event loop from spending all its time on system calls for a few messages each. Confined to that loop.
+ * Keeps a busy event loop from sending a packet for every few requests while its peers are slow to answer. Confined to that loop.
  *
- * <p>A loop that polls again at once uses a whole core at any sizable load, which starves the storage threads beside it.
- * Above a message rate that a client without pipelining cannot cause, each turn therefore lasts a minimum time, during
- * which input accumulates. That time grows with the round trip to peers: on a slow network it adds little latency, and saves
- * the packets that such a network is usually short of.
+ * <p>Above a request rate that a client without pipelining cannot cause, each turn lasts a fraction of the round trip, during which
+ * input accumulates. That adds little latency, and saves the packets or the CPU time whose lack makes the round trip long.
  */
 final class TurnPacer {
-    private static final long MIN_TURN_NANOS = 250_000;
+    /** Shorter waits doubled the median latency on a fast network, and saved only CPU time that was idle anyway. */
+    private static final long MIN_TURN_NANOS = 400_000;
+
     private static final long MAX_TURN_NANOS = Duration.ofMillis(2).toNanos();
     private static final int TURNS_PER_ROUND_TRIP = 4;
     private static final int SUFFICIENT_REQUESTS_PER_TURN = 48;
@@ -49,9 +49,8 @@ final class TurnPacer {
 
     /** Near saturation the round trip is long for lack of CPU, and the batches are large without any wait. */
     private long computeTurnNanos(long requestIntervalNanos) {
-        return Math.clamp(
-                Math.min(roundTripNanos / TURNS_PER_ROUND_TRIP, SUFFICIENT_REQUESTS_PER_TURN * requestIntervalNanos),
-                MIN_TURN_NANOS,
-                MAX_TURN_NANOS);
+        long nanos =
+                Math.min(roundTripNanos / TURNS_PER_ROUND_TRIP, SUFFICIENT_REQUESTS_PER_TURN * requestIntervalNanos);
+        return nanos < MIN_TURN_NANOS ? 0 : Math.min(nanos, MAX_TURN_NANOS);
     }
 }
