@@ -73,6 +73,9 @@ overlap. The profile is now flat, and what remains would need rounds in arrays i
 | Less inlining and unrolling | The same peak. The compiler had finished after 26 s, where it otherwise still took 4%. | Kept |
 | A window of two batches | 7.7 µs, as with four | Four stay, for long round trips. |
 | Turns of a quarter of the round trip, up to 2 ms | The peak fell from 1,000,000/s to 800,000: near saturation the round trip is long for lack of CPU, and sleeping made it longer. | Kept, but a turn is never longer than 48 requests take to arrive. |
+| No minimum turn on a fast network (three alternated runs) | At 700,000/s the median fell from 6.5-7.5 to 2.8-3.6 ms and p99 from 15-26 to 10-19 ms, for 13.3 instead of 10.7 µs. The peak rose from 1.11-1.17 to 1.14-1.30 M/s. At 1 M/s, p99 was no better: 63-76 against 42-65 ms. | Kept: turns are paced only above a round trip of 1.6 ms. |
+| Admitting 50 ms of requests per loop | After a stall the window grew to 50 MB, overflowed the pools, and the nodes stayed at 810,000-970,000/s in one run whose host otherwise peaked at 1.29 M/s. | At most 1,024 requests queue per loop. The six runs above then kept their peak under overload. |
+| G1 with a 5 ms goal, open loop | p99 of 48-98 ms at 700,000-1,000,000/s, against 7-31 ms with ZGC. In a one-thread microbenchmark of this package, G1 took 1.3 µs per request and ZGC 1.8. | ZGC stays. |
 | Six loops on 8 cores | On real machines, batches of 18-24 requests and 10,000-13,000 packets/s per node | The default is now four. Moving connections between loops by load was not built. |
 
 Two wrong turns cost the most time. Two clusters on one disk looked like a collapse, but were both in the first lap of their logs, where
