@@ -8,7 +8,7 @@ import dev.tessaline.core.node.identity.PeerProgressTable;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.readiness.Readiness;
 import dev.tessaline.core.replication.Coordinator;
-import dev.tessaline.core.replication.RequestHealth;
+import dev.tessaline.core.replication.context.RequestHealth;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.SlotReports;
 import dev.tessaline.core.store.DiskInspection;

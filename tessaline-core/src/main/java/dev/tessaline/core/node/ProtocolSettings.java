@@ -3,7 +3,7 @@ package dev.tessaline.core.node;
 import dev.tessaline.core.liveness.MembershipSettings;
 import dev.tessaline.core.ownership.OwnershipSettings;
 import dev.tessaline.core.repair.settings.RepairSettings;
-import dev.tessaline.core.replication.ReplicationSettings;
+import dev.tessaline.core.replication.context.ReplicationSettings;
 
 /** The settings of all protocol components. */
 public record ProtocolSettings(

@@ -1,8 +1,8 @@
 package dev.tessaline.core.readiness;
 
-import dev.tessaline.core.replication.RequestHealth;
-import dev.tessaline.core.replication.RequestHealth.Stage;
-import dev.tessaline.core.replication.RequestHealth.Total;
+import dev.tessaline.core.replication.context.RequestHealth;
+import dev.tessaline.core.replication.context.RequestHealth.Stage;
+import dev.tessaline.core.replication.context.RequestHealth.Total;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.EventLoop;
 import java.time.Duration;

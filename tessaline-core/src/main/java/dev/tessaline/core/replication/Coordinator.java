@@ -2,6 +2,9 @@ package dev.tessaline.core.replication;
 
 import dev.tessaline.core.messaging.MessageDispatcher;
 import dev.tessaline.core.messaging.Transport;
+import dev.tessaline.core.replication.context.ReplicationContext;
+import dev.tessaline.core.replication.replica.Replica;
+import dev.tessaline.core.replication.round.RoundTable;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.store.Key;
@@ -15,7 +18,7 @@ import java.time.Duration;
  * Runs client requests against the replicas of their keys. Any node coordinates any key. Confined to one data loop.
  *
  * <p>{@link KeyQueue} orders a request with the others on its key. An {@link Operation} then runs the register protocol as a
- * sequence of {@link Round}s, each of which ends when the quorum rule accepts its replies. The argument for correctness is per
+ * sequence of {@code Round}s, each of which ends when the quorum rule accepts its replies. The argument for correctness is per
  * key, but the costs are per batch: the rounds of a turn share their messages, clock reads, quorum verdicts and commit requests.
  */
 public final class Coordinator implements KeyValueService {

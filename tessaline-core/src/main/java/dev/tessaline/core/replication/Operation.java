@@ -1,5 +1,6 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.replication.round.RoundTable;
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.Version;
@@ -67,7 +68,7 @@ abstract class Operation {
         return new RecordBuffer();
     }
 
-    /** See {@link Round#prefetch}. */
+    /** See {@code Round.prefetch}. */
     final long prefetch() {
         return peerTimeMillis + batch.getFirst().queryDeadlineNanos + (batch.getFirst().next == null ? 0 : 1);
     }

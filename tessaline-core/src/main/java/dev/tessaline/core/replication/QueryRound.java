@@ -4,6 +4,7 @@ import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.replication.protocol.Reply;
 import dev.tessaline.core.replication.protocol.RequestKind;
 import dev.tessaline.core.replication.quorum.ReplySet;
+import dev.tessaline.core.replication.round.Round;
 import dev.tessaline.core.replication.routing.Peer;
 import dev.tessaline.core.replication.routing.Route;
 import dev.tessaline.core.store.RecordBuffer;
@@ -68,7 +69,7 @@ final class QueryRound extends Round {
     }
 
     @Override
-    long prefetch() {
+    protected long prefetch() {
         return super.prefetch()
                 + operation.prefetch()
                 + operation.prefetchStore()
@@ -76,7 +77,7 @@ final class QueryRound extends Round {
     }
 
     @Override
-    boolean acceptReply(Reply reply, int index) {
+    protected boolean acceptReply(Reply reply, int index) {
         borrowedIndex = -1;
         if (index >= records.length) {
             records = Arrays.copyOf(records, 2 * index);
@@ -112,7 +113,7 @@ final class QueryRound extends Round {
     }
 
     @Override
-    boolean evaluateReplies(ReplySet replySet) {
+    protected boolean evaluateReplies(ReplySet replySet) {
         ReplySet.QueryQuorum quorum = replySet.getQueryQuorum();
         if (quorum != null) {
             finishWithQuorum();
@@ -139,14 +140,14 @@ final class QueryRound extends Round {
     }
 
     @Override
-    void askDeferredNodes(@Nullable Reply reply) {
+    protected void askDeferredNodes(@Nullable Reply reply) {
         if (deferredOwner != null) {
             askPeer(deferredOwner, false);
         }
     }
 
     @Override
-    void handleTimeout() {
+    protected void handleTimeout() {
         operation.handleQueryTimeout();
     }
 

@@ -5,6 +5,8 @@ import dev.tessaline.core.replication.protocol.Reply;
 import dev.tessaline.core.replication.protocol.ReplyStatus;
 import dev.tessaline.core.replication.protocol.RequestKind;
 import dev.tessaline.core.replication.quorum.ReplySet;
+import dev.tessaline.core.replication.round.Round;
+import dev.tessaline.core.replication.round.RoundTable;
 import dev.tessaline.core.replication.routing.Peer;
 import dev.tessaline.core.replication.routing.Route;
 import dev.tessaline.core.ring.TokenRange;
@@ -150,7 +152,7 @@ final class ScanOperation {
         }
 
         @Override
-        boolean acceptReply(Reply reply, int index) {
+        protected boolean acceptReply(Reply reply, int index) {
             if (reply.getStatus() != ReplyStatus.SCANNED || reply.getScanned().lastToken() < request.getToken()) {
                 return !reply.getStatus().isSuccess();
             }
@@ -159,7 +161,7 @@ final class ScanOperation {
         }
 
         @Override
-        boolean evaluateReplies(ReplySet replySet) {
+        protected boolean evaluateReplies(ReplySet replySet) {
             ReplySet.QueryQuorum quorum = replySet.getQueryQuorum();
             if (quorum != null) {
                 finish();
@@ -177,10 +179,10 @@ final class ScanOperation {
         }
 
         @Override
-        void askDeferredNodes(@Nullable Reply reply) {}
+        protected void askDeferredNodes(@Nullable Reply reply) {}
 
         @Override
-        void handleTimeout() {
+        protected void handleTimeout() {
             reportTimeout();
         }
     }

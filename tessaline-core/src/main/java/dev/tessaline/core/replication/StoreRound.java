@@ -5,6 +5,7 @@ import dev.tessaline.core.replication.protocol.Reply;
 import dev.tessaline.core.replication.protocol.ReplyStatus;
 import dev.tessaline.core.replication.protocol.RequestKind;
 import dev.tessaline.core.replication.quorum.ReplySet;
+import dev.tessaline.core.replication.round.Round;
 import dev.tessaline.core.replication.routing.Peer;
 import dev.tessaline.core.replication.routing.Route;
 import dev.tessaline.core.store.RecordBuffer;
@@ -83,12 +84,12 @@ final class StoreRound extends Round {
     }
 
     @Override
-    long prefetch() {
+    protected long prefetch() {
         return super.prefetch() + operation.prefetch();
     }
 
     @Override
-    boolean acceptReply(Reply reply, int index) {
+    protected boolean acceptReply(Reply reply, int index) {
         if (reply.getStatus() == ReplyStatus.SUPERSEDED) {
             Version version = reply.getRecord().getVersion();
             if (supersedingVersion == null || version.compareTo(supersedingVersion) > 0) {
@@ -102,7 +103,7 @@ final class StoreRound extends Round {
     }
 
     @Override
-    boolean evaluateReplies(ReplySet replySet) {
+    protected boolean evaluateReplies(ReplySet replySet) {
         if (replySet.hasStoreQuorum() && (kind == Kind.WRITE_BACK || replySet.hasNodeMajority(table.getCluster()))) {
             finishWithQuorum();
             if (supersedingVersion == null) {
@@ -128,19 +129,19 @@ final class StoreRound extends Round {
     }
 
     @Override
-    void askDeferredNodes(@Nullable Reply reply) {
+    protected void askDeferredNodes(@Nullable Reply reply) {
         if (reply != null) {
             askNodes(router.getRoute(reply.getState().state().descriptor()).nodes());
         }
     }
 
     @Override
-    boolean isRackDeferred(int rack) {
+    protected boolean isRackDeferred(int rack) {
         return awaitingOtherRack && router.isLocalRack(rack);
     }
 
     @Override
-    void handleTimeout() {
+    protected void handleTimeout() {
         operation.batch.failAfterStore();
     }
 }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * What a quorum durably holds for one key. Every later query finds at least this.
  *
  * @param value the record, also if it is a tombstone or has expired, or null if the key has none
- * @param sourceReplicatedRound the {@link PurgeFence} round under which it was read
+ * @param sourceReplicatedRound the {@code PurgeFence} round under which it was read
  * @param purgedRound at least the timestamp of every tombstone of the key that the quorum has erased
  */
 public record StoredRecord(@Nullable VersionedValue value, long sourceReplicatedRound, long purgedRound) {

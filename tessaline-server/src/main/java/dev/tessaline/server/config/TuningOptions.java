@@ -5,7 +5,7 @@ import dev.tessaline.core.liveness.MembershipSettings;
 import dev.tessaline.core.node.ProtocolSettings;
 import dev.tessaline.core.ownership.OwnershipSettings;
 import dev.tessaline.core.repair.settings.RepairSettings;
-import dev.tessaline.core.replication.ReplicationSettings;
+import dev.tessaline.core.replication.context.ReplicationSettings;
 import dev.tessaline.core.runtime.EventLog;
 import dev.tessaline.server.resp.session.RespSettings;
 import dev.tessaline.server.transport.DescriptorLimits;

@@ -7,7 +7,7 @@ import dev.tessaline.core.node.Node;
 import dev.tessaline.core.node.NodeListener;
 import dev.tessaline.core.node.NodeListener.StopReason;
 import dev.tessaline.core.node.NodeSettings;
-import dev.tessaline.core.replication.RequestHealth;
+import dev.tessaline.core.replication.context.RequestHealth;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Environment;

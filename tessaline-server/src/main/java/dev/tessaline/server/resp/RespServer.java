@@ -3,7 +3,7 @@ package dev.tessaline.server.resp;
 import dev.tessaline.core.health.Problem;
 import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.replication.KeyValueService;
-import dev.tessaline.core.replication.RequestHealth;
+import dev.tessaline.core.replication.context.RequestHealth;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.SlotReports;

@@ -4,7 +4,7 @@ import dev.tessaline.core.liveness.MembershipSettings;
 import dev.tessaline.core.node.ProtocolSettings;
 import dev.tessaline.core.ownership.OwnershipSettings;
 import dev.tessaline.core.repair.settings.RepairSettings;
-import dev.tessaline.core.replication.ReplicationSettings;
+import dev.tessaline.core.replication.context.ReplicationSettings;
 
 /**
  * The settings that all nodes of a simulated cluster share.

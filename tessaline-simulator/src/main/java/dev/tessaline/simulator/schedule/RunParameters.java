@@ -5,7 +5,7 @@ import dev.tessaline.core.node.ProtocolSettings;
 import dev.tessaline.core.ownership.DiskTrust;
 import dev.tessaline.core.ownership.OwnershipSettings;
 import dev.tessaline.core.repair.settings.RepairSettings;
-import dev.tessaline.core.replication.ReplicationSettings;
+import dev.tessaline.core.replication.context.ReplicationSettings;
 import dev.tessaline.simulator.client.WorkloadSettings;
 import dev.tessaline.simulator.client.WorkloadSettings.RequestKind;
 import dev.tessaline.simulator.environment.NetworkConditions;

@@ -3,7 +3,7 @@ package dev.tessaline.simulator.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.messaging.Lane;
-import dev.tessaline.core.replication.RequestHealth;
+import dev.tessaline.core.replication.context.RequestHealth;
 import dev.tessaline.core.ring.SlotReport;
 import dev.tessaline.core.ring.SlotReports;
 import dev.tessaline.simulator.cluster.SimulatedCluster;

@@ -9,7 +9,7 @@ import dev.tessaline.core.ownership.OwnershipSettings;
 import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.repair.protocol.PurgeProtocol;
 import dev.tessaline.core.repair.settings.RepairSettings;
-import dev.tessaline.core.replication.ReplicationSettings;
+import dev.tessaline.core.replication.context.ReplicationSettings;
 import dev.tessaline.core.replication.protocol.RequestBatch;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.wire.WireReader;

@@ -11,7 +11,7 @@ import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.repair.RepairService;
 import dev.tessaline.core.repair.settings.RepairSettings;
-import dev.tessaline.core.replication.RequestHealth;
+import dev.tessaline.core.replication.context.RequestHealth;
 import dev.tessaline.core.ring.IntervalMap;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.NodeState;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tessaline.core.repair.pacing.StreamingRate;
 import dev.tessaline.core.repair.pacing.Throttle;
 import dev.tessaline.core.repair.protocol.Priority;
-import dev.tessaline.core.replication.RequestHealth;
+import dev.tessaline.core.replication.context.RequestHealth;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.simulator.environment.Simulation;
 import java.time.Duration;

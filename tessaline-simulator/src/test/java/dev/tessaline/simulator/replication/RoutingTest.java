@@ -2,7 +2,7 @@ package dev.tessaline.simulator.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tessaline.core.replication.ReplicationSettings;
+import dev.tessaline.core.replication.context.ReplicationSettings;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.environment.Packet;

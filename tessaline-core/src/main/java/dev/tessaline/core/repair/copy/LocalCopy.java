@@ -16,7 +16,7 @@ import dev.tessaline.core.repair.protocol.PurgeBounds;
 import dev.tessaline.core.repair.protocol.RecordBatch;
 import dev.tessaline.core.repair.protocol.RepairException;
 import dev.tessaline.core.repair.settings.RepairSettings;
-import dev.tessaline.core.replication.LoadFence;
+import dev.tessaline.core.replication.context.LoadFence;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.IntervalSnapshot;
 import dev.tessaline.core.ring.RangeSet;

@@ -1,6 +1,6 @@
 package dev.tessaline.core.repair.pacing;
 
-import dev.tessaline.core.replication.RequestHealth;
+import dev.tessaline.core.replication.context.RequestHealth;
 import java.time.Duration;
 
 /**

@@ -1,7 +1,7 @@
 package dev.tessaline.core.repair.persistence;
 
 import dev.tessaline.core.repair.protocol.PurgeBounds;
-import dev.tessaline.core.replication.PurgeFence;
+import dev.tessaline.core.replication.context.PurgeFence;
 import dev.tessaline.core.store.MetadataStore;
 
 /**

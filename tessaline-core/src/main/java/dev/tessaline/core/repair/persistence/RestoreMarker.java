@@ -1,7 +1,7 @@
 package dev.tessaline.core.repair.persistence;
 
 import dev.tessaline.core.repair.protocol.UnfinishedRestore;
-import dev.tessaline.core.replication.LoadFence;
+import dev.tessaline.core.replication.context.LoadFence;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Completion;

@@ -1,6 +1,6 @@
 package dev.tessaline.core.repair.protocol;
 
-import dev.tessaline.core.replication.PurgeFence;
+import dev.tessaline.core.replication.context.PurgeFence;
 import dev.tessaline.core.ring.IntervalSnapshot;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.wire.Encodable;

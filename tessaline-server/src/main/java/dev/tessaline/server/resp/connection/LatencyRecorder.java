@@ -1,6 +1,6 @@
 package dev.tessaline.server.resp.connection;
 
-import dev.tessaline.core.replication.RequestHealth;
+import dev.tessaline.core.replication.context.RequestHealth;
 import dev.tessaline.core.runtime.Metrics;
 import java.util.concurrent.atomic.LongAdder;
 

@@ -1,6 +1,6 @@
 package dev.tessaline.server.resp.session;
 
-import dev.tessaline.core.replication.ReplicationSettings;
+import dev.tessaline.core.replication.context.ReplicationSettings;
 import java.time.Duration;
 import java.util.function.Supplier;
 

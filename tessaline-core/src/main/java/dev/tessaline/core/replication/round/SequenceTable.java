@@ -1,4 +1,4 @@
-package dev.tessaline.core.replication;
+package dev.tessaline.core.replication.round;
 
 import java.util.ArrayList;
 import java.util.Collections;

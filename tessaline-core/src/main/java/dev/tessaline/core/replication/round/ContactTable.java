@@ -1,4 +1,4 @@
-package dev.tessaline.core.replication;
+package dev.tessaline.core.replication.round;
 
 import dev.tessaline.core.replication.routing.Peer;
 import dev.tessaline.core.ring.Member;

@@ -1,10 +1,12 @@
-package dev.tessaline.core.replication;
+package dev.tessaline.core.replication.round;
 
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.MessageDispatcher;
 import dev.tessaline.core.messaging.Sender;
 import dev.tessaline.core.messaging.Transport;
 import dev.tessaline.core.ownership.descriptor.Role;
+import dev.tessaline.core.replication.context.ReplicationContext;
+import dev.tessaline.core.replication.context.RequestHealth;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.replication.protocol.Reply;
 import dev.tessaline.core.replication.protocol.ReplyBatch;
@@ -14,6 +16,7 @@ import dev.tessaline.core.replication.protocol.RequestBatch;
 import dev.tessaline.core.replication.protocol.RequestKind;
 import dev.tessaline.core.replication.protocol.StateCache;
 import dev.tessaline.core.replication.quorum.ReplySetCache;
+import dev.tessaline.core.replication.replica.Replica;
 import dev.tessaline.core.replication.routing.HedgePolicy;
 import dev.tessaline.core.replication.routing.Outbox;
 import dev.tessaline.core.replication.routing.Peer;
@@ -33,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Round ids count up from a random value, so a reply counts only for the process and the loop that asked.
  */
-final class RoundTable {
+public final class RoundTable {
     private static final long MIN_TIMER_DELAY_NANOS = Duration.ofMillis(1).toNanos();
 
     private final EventLoop loop;
@@ -58,7 +61,7 @@ final class RoundTable {
     private long roundTripSumNanos;
     private int roundTripCount;
 
-    RoundTable(
+    public RoundTable(
             ReplicationContext context,
             Environment environment,
             Transport transport,
@@ -94,11 +97,11 @@ final class RoundTable {
         });
     }
 
-    EventLoop getLoop() {
+    public EventLoop getLoop() {
         return loop;
     }
 
-    ClusterView getCluster() {
+    public ClusterView getCluster() {
         return context.cluster();
     }
 
@@ -115,13 +118,12 @@ final class RoundTable {
     }
 
     /** Returns the time of this loop turn. */
-    long getTimeNanos() {
+    public long getTimeNanos() {
         return outbox.getTimeNanos();
     }
 
     /** Returns an object that is the same for replies that arrived together, or null if no reply is being handled. */
-    @Nullable
-    Object getReplyGroup() {
+    public @Nullable Object getReplyGroup() {
         return replyGroup;
     }
 

@@ -1,6 +1,9 @@
-package dev.tessaline.core.replication;
+package dev.tessaline.core.replication.replica;
 
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
+import dev.tessaline.core.replication.context.LoadFence;
+import dev.tessaline.core.replication.context.PurgeFence;
+import dev.tessaline.core.replication.context.ReplicationContext;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.replication.protocol.ReplyReceiver;
 import dev.tessaline.core.replication.protocol.ReplyStatus;

@@ -1,4 +1,4 @@
-package dev.tessaline.core.replication;
+package dev.tessaline.core.replication.context;
 
 import java.util.EnumMap;
 import java.util.Map;

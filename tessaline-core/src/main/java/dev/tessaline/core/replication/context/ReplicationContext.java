@@ -1,4 +1,4 @@
-package dev.tessaline.core.replication;
+package dev.tessaline.core.replication.context;
 
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;

@@ -1,12 +1,12 @@
-package dev.tessaline.core.replication;
+package dev.tessaline.core.replication.round;
 
-import dev.tessaline.core.replication.ContactTable.Contact;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.replication.protocol.Reply;
 import dev.tessaline.core.replication.protocol.ReplyStatus;
 import dev.tessaline.core.replication.protocol.RequestKind;
 import dev.tessaline.core.replication.quorum.ReplicaReply;
 import dev.tessaline.core.replication.quorum.ReplySet;
+import dev.tessaline.core.replication.round.ContactTable.Contact;
 import dev.tessaline.core.replication.routing.Peer;
 import dev.tessaline.core.replication.routing.RequestQueue;
 import dev.tessaline.core.replication.routing.Router;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * state. A request that is only slow is never repeated. While no awaited replica makes progress, the round also polls those that
  * have answered, since they may have aborted a handoff.
  */
-abstract class Round {
+public abstract class Round {
     private static final long MAX_RETRY_DELAY_NANOS = Duration.ofMillis(64).toNanos();
     private static final long MIN_SILENCE_NANOS = Duration.ofMillis(150).toNanos();
 
@@ -37,9 +37,9 @@ abstract class Round {
     private static final int CLOCKWISE_NODES_PER_ATTEMPT = 4;
     private static final int MAX_LAG_HEDGE_DELAYS = 3;
 
-    final RoundTable table;
-    final Router router;
-    final ReplicaRequest request;
+    protected final RoundTable table;
+    protected final Router router;
+    protected final ReplicaRequest request;
 
     private final ContactTable contacts = new ContactTable();
     private ReplySet replies;
@@ -52,7 +52,7 @@ abstract class Round {
     private boolean widened;
     private boolean running;
 
-    Round(RoundTable table, ReplicaRequest request) {
+    protected Round(RoundTable table, ReplicaRequest request) {
         this.table = table;
         this.router = table.getRouter();
         this.request = request;
@@ -64,18 +64,18 @@ abstract class Round {
      *
      * @param index the index that the reply gets in the round's {@link ReplySet}
      */
-    abstract boolean acceptReply(Reply reply, int index);
+    protected abstract boolean acceptReply(Reply reply, int index);
 
     /** Calls {@link #finish} and then reports the result if {@code replySet} decides this round. Returns whether it did. */
-    abstract boolean evaluateReplies(ReplySet replySet);
+    protected abstract boolean evaluateReplies(ReplySet replySet);
 
     /** Asks the nodes that had to wait for {@code reply}, which has not decided the round, or for the hedge delay if it is null. */
-    abstract void askDeferredNodes(@Nullable Reply reply);
+    protected abstract void askDeferredNodes(@Nullable Reply reply);
 
-    abstract void handleTimeout();
+    protected abstract void handleTimeout();
 
     /** Returns whether the nodes of {@code rack} must not be asked yet. */
-    boolean isRackDeferred(int rack) {
+    protected boolean isRackDeferred(int rack) {
         return false;
     }
 
@@ -83,21 +83,21 @@ abstract class Round {
      * Reads each object that a reply will need, and returns a meaningless sum. They have usually left the processor's cache since the
      * round began, and in a short loop over a batch their misses overlap.
      */
-    long prefetch() {
+    protected long prefetch() {
         return prefetchOwnObjects() + request.getRecord().getValueLength();
     }
 
-    final long prefetchOwnObjects() {
+    public final long prefetchOwnObjects() {
         return startNanos + retryCount + request.getRoundId() + contacts.prefetch();
     }
 
     /** Returns the latest time that a replica has advertised in a reply. */
-    final long getPeerTimeMillis() {
+    protected final long getPeerTimeMillis() {
         return peerTimeMillis;
     }
 
     /** Starts the round for the prepared {@link #request}. The caller then asks the first nodes. */
-    final void begin(long newDeadlineNanos) {
+    protected final void begin(long newDeadlineNanos) {
         startNanos = table.getTimeNanos();
         deadlineNanos = newDeadlineNanos;
         lastPollNanos = startNanos;
@@ -111,11 +111,11 @@ abstract class Round {
     }
 
     /** Ends a round that has no quorum. */
-    final void finish() {
+    protected final void finish() {
         end(false);
     }
 
-    final void finishWithQuorum() {
+    protected final void finishWithQuorum() {
         table.recordQuorum(table.getTimeNanos() - startNanos);
         end(request.getKind() == RequestKind.STORE);
         if (widened) {
@@ -139,7 +139,7 @@ abstract class Round {
         }
     }
 
-    final boolean wasRetried() {
+    protected final boolean wasRetried() {
         return retryCount > 0;
     }
 
@@ -286,14 +286,14 @@ abstract class Round {
         }
     }
 
-    final void askNodes(Peer[] peers) {
+    protected final void askNodes(Peer[] peers) {
         for (Peer peer : peers) {
             askPeer(peer, false);
         }
     }
 
     /** Asks {@code peer} unless it is a contact already or is in a deferred rack. Its reply arrives in a later task. */
-    final void askPeer(Peer peer, boolean delayed) {
+    protected final void askPeer(Peer peer, boolean delayed) {
         if (running && contacts.findContact(peer.getNode()) == null && !isRackDeferred(peer.getRack())) {
             sendRequest(contacts.addContact(peer), delayed);
         }

@@ -1,7 +1,8 @@
-package dev.tessaline.core.replication;
+package dev.tessaline.core.replication.replica;
 
 import dev.tessaline.core.messaging.MessageDispatcher;
 import dev.tessaline.core.messaging.Sender;
+import dev.tessaline.core.replication.context.ReplicationContext;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.replication.protocol.Reply;
 import dev.tessaline.core.replication.protocol.ReplyBatch;
@@ -48,12 +49,12 @@ public final class Replica {
         });
     }
 
-    StateCache getStateCache() {
+    public StateCache getStateCache() {
         return replies.getStateCache();
     }
 
     /** Runs the requests of {@code batch}, which is not used after the call. Replies may be passed on before it returns. */
-    void serveBatch(RequestBatch batch, ReplyReceiver receiver) {
+    public void serveBatch(RequestBatch batch, ReplyReceiver receiver) {
         long nowNanos = clock.getTimeNanos();
         if (batch.getKind() == RequestKind.QUERY) {
             queries.serveBatch(batch, nowNanos + batch.getTimeoutNanos(), receiver);
@@ -63,7 +64,7 @@ public final class Replica {
     }
 
     /** Takes ownership of {@code scan}. */
-    void serveScan(ReplicaRequest scan, ReplyReceiver receiver) {
+    public void serveScan(ReplicaRequest scan, ReplyReceiver receiver) {
         scans.serveScan(scan, receiver);
     }
 

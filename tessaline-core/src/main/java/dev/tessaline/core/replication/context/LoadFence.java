@@ -1,4 +1,4 @@
-package dev.tessaline.core.replication;
+package dev.tessaline.core.replication.context;
 
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
@@ -52,7 +52,7 @@ public final class LoadFence {
         return !unloadedRanges.intersect(ranges).isEmpty();
     }
 
-    boolean refusesRead(long token) {
+    public boolean refusesRead(long token) {
         RangeSet unloaded = unloadedRanges;
         return !unloaded.isEmpty() && unloaded.contains(token);
     }

@@ -1,4 +1,4 @@
-package dev.tessaline.core.replication;
+package dev.tessaline.core.replication.context;
 
 /**
  * Keeps a delayed store from reviving a key whose tombstone was purged. Thread-safe; both bounds are timestamps in

@@ -1,7 +1,8 @@
-package dev.tessaline.core.replication;
+package dev.tessaline.core.replication.replica;
 
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
+import dev.tessaline.core.replication.context.ReplicationContext;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.replication.protocol.Reply;
 import dev.tessaline.core.replication.protocol.ReplyReceiver;

@@ -1,5 +1,6 @@
-package dev.tessaline.core.replication;
+package dev.tessaline.core.replication.replica;
 
+import dev.tessaline.core.replication.context.ReplicationContext;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.replication.protocol.Reply;
 import dev.tessaline.core.replication.protocol.ReplyReceiver;

@@ -1,4 +1,4 @@
-package dev.tessaline.core.replication;
+package dev.tessaline.core.replication.round;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

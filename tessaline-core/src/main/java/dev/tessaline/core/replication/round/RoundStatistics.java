@@ -1,5 +1,6 @@
-package dev.tessaline.core.replication;
+package dev.tessaline.core.replication.round;
 
+import dev.tessaline.core.replication.context.RequestHealth;
 import dev.tessaline.core.runtime.Metrics;
 
 /** Counts the events of one loop's rounds. It publishes the frequent ones once per batch of replies. Confined to that loop. */
