@@ -117,7 +117,8 @@ the record with that. A first fence of 0 would need no clock, but would send eve
 
 One order is left to event times. After a job that did not succeed, a paused node's store can still hide a report that it would also
 have hidden had it been prompt: one that is not later than the backup's, or a `RESTOREREPORT` that shares the timestamp of a key that was restored before.
-
+After `abandon-restore`, a partly loaded report with a future event time can also beat a later SET. Two imports can tie, and the fence of
+`import` assumes that cluster times differ by under 3 s. None of these is fixed.
 ## Pacing
 
 Three nodes of 2 cores with 5 GB each, at 33,750 requests/s; p99 without a backup was 4-6 ms.
