@@ -21,7 +21,7 @@ Left as they are:
 
 - After `MOVED` for a write, a later write of its slot runs if the target has missed a poll in between. Redirecting it could form a loop.
 - `LogSizer` counts live entries, not their bytes. A few small keys among large, overwritten values keep the log at its maximum size.
-  The first form of `log-growth` failed for that reason, with no wrong answer; it now shrinks the logs with small values.
+  The first form of `log-growth` failed for that reason, with no wrong answer; it now pauses its other clients until the logs shrink.
 
 | Change to a check since 0.4.0 | Verdict |
 |---|---|
