@@ -29,6 +29,7 @@ final class FrameBuilder {
     private long payloadOffset;
     private int payloadBytes;
     private long headerBytes;
+    private int largeValueBytes;
 
     /** @param maxHeaderBytes the space that one frame may take in the {@link HeaderLog} */
     FrameBuilder(RingLog log, long maxHeaderBytes) {
@@ -45,6 +46,7 @@ final class FrameBuilder {
         payloadOffset = log.getPayloadOffset();
         payloadBytes = 0;
         headerBytes = 0;
+        largeValueBytes = 0;
     }
 
     long getPayloadOffset() {
@@ -53,6 +55,10 @@ final class FrameBuilder {
 
     int getPayloadBytes() {
         return payloadBytes;
+    }
+
+    int getLargeValueBytes() {
+        return largeValueBytes;
     }
 
     boolean hasKeys() {
@@ -72,6 +78,7 @@ final class FrameBuilder {
         LogEntry.write(buffer, offset, record, valueSource, valueOffset, replacesSideRows);
         payloadBytes += LogEntry.computeSizeBytes(record.getKeyLength(), record.getValueLength());
         headerBytes += HeaderLog.computeSizeBytes(record.getKeyLength());
+        largeValueBytes += RowCodec.isLarge(record.getValueLength()) ? record.getValueLength() : 0;
         int cell = findCell(record);
         if (cells[cell] == NOT_FOUND) {
             occupiedCells[keyCount++] = cell;

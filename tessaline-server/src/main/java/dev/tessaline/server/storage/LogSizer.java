@@ -40,6 +40,9 @@ final class LogSizer {
     private long nextSamplePosition;
     private boolean headLive;
 
+    /** By how much large values outweigh the other recent writes. An import of them must not accumulate behind a live head. */
+    private long largeValueExcessBytes;
+
     LogSizer(RecordDatabase records, DataDirectory directory) {
         this.directory = directory;
         settings = records.settings();
@@ -76,13 +79,17 @@ final class LogSizer {
     }
 
     /** Moves the end of the lap if that is useful and possible. Call it before each frame. */
-    void adjustSize() throws IOException {
+    void adjustSize(FrameBuilder frame) throws IOException {
+        long smallBytes = frame.getPayloadBytes() - frame.getLargeValueBytes();
+        long windowBytes = 2 * settings.getCheckpointBytes();
+        largeValueExcessBytes =
+                Math.clamp(largeValueExcessBytes + frame.getLargeValueBytes() - smallBytes, 0L, windowBytes);
         long usableBytes = log.getUsableBytes();
         long usedBytes = log.getUsedBytes(log.getTail());
         // A move of either end makes the sample outdated.
         if (log.getHead() + log.getTail() >= nextSamplePosition) {
             nextSamplePosition = log.getHead() + log.getTail() + settings.getCheckpointBytes() / SAMPLES_PER_STEP;
-            headLive = isHeadLive(usedBytes);
+            headLive = largeValueExcessBytes < windowBytes / 2 && isHeadLive(usedBytes);
             log.trimFile(TRIM_STEP_BYTES);
         }
         if (!log.isResizable() || !directory.hasResizableLog()) {

@@ -116,7 +116,7 @@ final class LogWriter {
         }
         // The sizer's view of the oldest entries is outdated if a checkpoint ends after this.
         boolean checkpointIdle = checkpoint.isDone();
-        sizer.adjustSize();
+        sizer.adjustSize(frame);
         waitForSpace();
         reserveHalfUsed = sizer.getReserveUsage() > 0.5;
         records.cold().getPacer().setUnlimited(reserveHalfUsed);

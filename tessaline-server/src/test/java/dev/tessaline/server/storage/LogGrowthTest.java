@@ -82,7 +82,8 @@ class LogGrowthTest {
     @Test
     void largeValuesDoNotGrowTheLog() throws IOException {
         try (TestStore store = openStore()) {
-            TestStore.createRecords(0, 70, 10 * VALUE_BYTES).forEach(record -> store.writeAll(List.of(record)));
+            writeRound(store, KEY_COUNT / 10);
+            TestStore.createRecords(KEY_COUNT, 70, 10 * VALUE_BYTES).forEach(record -> store.writeAll(List.of(record)));
         }
         assertThat(readUsableLogBytes()).isLessThan(StorageSettings.MIN_MEMORY_BYTES);
     }
