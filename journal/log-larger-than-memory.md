@@ -37,8 +37,12 @@ Considered and not built:
   the generator's threads drift apart and skip keys under overload. One run with six generator threads, on another host with 2-7% steal time, peaked at 94,000
   requests/s, below 0.4.0's 131,000 there. It has no profile, and was not repeated on that host; slow random reads may also explain it. The threshold is now 3% of live entries.
 - **Growing for large values.** After an import of 12.5 GiB the log held 5 GB of them, and each hot write then waited for their compression:
-  the peak was 31% of that without cold data. They no longer count as live.
+  the peak was 31% of that without cold data. Not counting them as live was not enough (47-49% at a smaller scale), because they
+  accumulated behind live small entries. The log now also stops growing while they outweigh the other writes (69-82%).
 - **Sampling only the starts of pages** to decide whether the oldest entries are live. With few entries per step it saw only the head.
+
+The longer log exposed an older bug in the model test. A load compared every logged key of its range with the tables, and so merged a
+purged row back whose erasure was still only in the log. It now compares only the keys that it ingested.
 
 ## Open
 

@@ -80,7 +80,7 @@ final class LogSizer {
 
     /** Moves the end of the lap if that is useful and possible. Call it before each frame. */
     void adjustSize(FrameBuilder frame) throws IOException {
-        long smallBytes = frame.getPayloadBytes() - frame.getLargeValueBytes();
+        int smallBytes = frame.getPayloadBytes() - frame.getLargeValueBytes();
         long windowBytes = 2 * settings.getCheckpointBytes();
         largeValueExcessBytes =
                 Math.clamp(largeValueExcessBytes + frame.getLargeValueBytes() - smallBytes, 0L, windowBytes);

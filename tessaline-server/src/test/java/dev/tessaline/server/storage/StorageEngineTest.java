@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.ChangeCursor;
 import dev.tessaline.core.store.DiskCondition;
@@ -44,6 +45,23 @@ class StorageEngineTest {
         try (var store = new TestStore(directory, StorageSettings.DEFAULT)) {
             store.write(key, TestStore.createValue(5, 10));
             assertThat(store.read(key)).isEqualTo(pendingErasure);
+        }
+    }
+
+    @Test
+    void aLoadAroundAPurgedRecordDoesNotRestoreIt() throws IOException {
+        List<KeyedValue> records = TestStore.createRecords(10, 3, 10).stream()
+                .sorted(Comparator.comparing(KeyedValue::key))
+                .toList();
+        KeyedValue purged = records.get(1);
+        try (var store = new TestStore(directory)) {
+            store.loadRecords(TokenRange.ALL, List.of(purged));
+            TestStore.mutate(done -> store.session.purge(List.of(purged.getHeader()), done));
+            store.write(purged.key(), TestStore.createValue(1, 10));
+
+            store.loadRecords(TokenRange.ALL, List.of(records.getFirst(), records.getLast()));
+
+            assertThat(store.read(purged.key())).isEqualTo(TestStore.createValue(1, 10));
         }
     }
 

@@ -16,11 +16,13 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -43,6 +45,9 @@ public final class TableLoad implements Closeable {
     private final TableFiles files;
     private final long startPosition;
 
+    /** The logged tokens within {@link #fileRange} that the files lack, in order. Their rows may be of purged records. */
+    private final LongStream.Builder skippedTokens = LongStream.builder();
+
     /** The tokens from the first record in the files to the last. */
     private @Nullable TokenRange fileRange;
 
@@ -64,13 +69,19 @@ public final class TableLoad implements Closeable {
         }
         if (!candidates.isEmpty()) {
             Predicate<Key> mayBeCold = readColdKeys(candidates);
+            LongStream.Builder fileTokens = LongStream.builder();
+            if (fileRange != null) {
+                fileTokens.add(fileRange.last());
+            }
             for (KeyedValue record : candidates) {
                 if (mayBeCold.test(record.key())) {
                     loggedRecords.add(record);
                 } else {
                     addToFiles(record);
+                    fileTokens.add(record.key().getToken());
                 }
             }
+            skipOtherLoggedTokens(fileTokens.build().toArray());
         }
         return loggedRecords;
     }
@@ -105,8 +116,13 @@ public final class TableLoad implements Closeable {
         List<KeyedValue> shadowedRecords = new ArrayList<>();
         if (fileRange != null) {
             HotStore.TokenRun run = records.hot().collectTokens(fileRange, Integer.MAX_VALUE, false);
+            long[] skipped = skippedTokens.build().toArray();
             while (run.tokens().hasNext()) {
-                for (HotStore.Row row : records.hot().readRows(run.tokens().nextLong())) {
+                long token = run.tokens().nextLong();
+                if (Arrays.binarySearch(skipped, token) >= 0) {
+                    continue;
+                }
+                for (HotStore.Row row : records.hot().readRows(token)) {
                     RecordHeader logged = row.record().toHeader();
                     VersionedValue value = logged == null ? null : readShadowedValue(logged);
                     if (value != null) {
@@ -132,6 +148,20 @@ public final class TableLoad implements Closeable {
             reader.read(record, VersionedValue.MAX_VALUE_BYTES);
         }
         return record.toRecord();
+    }
+
+    private void skipOtherLoggedTokens(long[] fileTokens) {
+        if (fileTokens.length > 0) {
+            var range = new TokenRange(fileTokens[0], fileTokens[fileTokens.length - 1]);
+            records.hot()
+                    .collectTokens(range, Integer.MAX_VALUE, false)
+                    .tokens()
+                    .forEachRemaining((long token) -> {
+                        if (Arrays.binarySearch(fileTokens, token) < 0) {
+                            skippedTokens.add(token);
+                        }
+                    });
+        }
     }
 
     private boolean mayBeLogged(Key key) {
