@@ -87,7 +87,7 @@ public final class FleetTracker {
 
     /** Pipelines {@code reports} and returns those that got an error. */
     private static List<Report> sendReports(Jedis jedis, List<Report> reports) {
-        List<Response<Object>> replies = new ArrayList<>();
+        List<Response<String>> replies = new ArrayList<>();
         try (Pipeline pipeline = jedis.pipelined()) {
             for (Report report : reports) {
                 replies.add(pipeline.set(report.key(), report.toJson(), report.toOptions()));
