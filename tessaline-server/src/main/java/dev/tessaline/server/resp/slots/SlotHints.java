@@ -4,6 +4,8 @@ import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.NodeState;
+import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.SlotReport;
 import dev.tessaline.core.ring.SlotReports;
 import dev.tessaline.core.runtime.EventLoop;
@@ -11,6 +13,7 @@ import dev.tessaline.server.transport.PeerReachability;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -47,6 +50,7 @@ public final class SlotHints {
     private final NodeId localId;
     private final BooleanSupplier hasClients;
     private final Map<NodeId, Long> processIds = new HashMap<>();
+    private final Set<NodeId> reportingMembers = new HashSet<>();
     private final List<Runnable> probeWaiters = new ArrayList<>();
     private Set<NodeAddress> refusingPeers = Set.of();
     private boolean probeAllowed = true;
@@ -230,7 +234,14 @@ public final class SlotHints {
     }
 
     private SlotReport getReport(Member member) {
-        return Objects.requireNonNullElse(reports.findSlotReport(member.id()), SlotReport.getDefault(member));
+        SlotReport report = reports.findSlotReport(member.id());
+        if (report != null) {
+            reportingMembers.add(member.id());
+            return report;
+        }
+        // A restart discards the member's report, and the new process is known here before its first report is.
+        boolean restarted = reportingMembers.contains(member.id()) && member.state() != NodeState.JOINING;
+        return restarted ? SlotReport.of(0, RangeSet.EMPTY) : SlotReport.getDefault(member);
     }
 
     private boolean hasNoShare() {
