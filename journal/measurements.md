@@ -191,3 +191,73 @@ all nine under load and read every key back before any further write, again with
 This power loss is emulated: it drops unsynced data from the page cache and keeps direct writes. It tests
 that a record is written before it is acknowledged, and the syncs of tables and metadata. It does not test
 that the log's `O_DSYNC` flushes a drive's own cache.
+
+## Latency through failures before 0.5.0
+
+Measured on 0.2.0: six nodes of 4 cores, 2 M keys, 330,000 requests/s, clients on the healthy nodes. **No request failed in any of four
+runs.** The goal is a p99.9 of 25 ms. On a quiet host, 23 of 28 fault and recovery phases met it. On a busy host, whose virtual CPUs
+waited 70-90 s per run instead of 2 s, none did.
+
+| Phase | p99.9 in ms: quiet host, two runs | Busy host, two runs |
+|---|---|---|
+| No fault | 9 | 21-23 |
+| One node is paused for 2 s, and resumes | 14-20 | 60-125 |
+| It is cut off silently, and the partition heals | 11-**48** | 99-213 |
+| Its disk is slow, and recovers | 12-**61** | 35-100 |
+| It is killed, restarts and catches up | 17-**223** | 37-131 |
+| Rolling restart, per node | 15-**95** | 25-78 |
+
+Only one of these runs has a verdict of the checker: no violation in 95 M requests. The plot shows that run, on a busy host.
+
+![Latency percentiles per second through each fault](images/latency-through-failures.png)
+
+```sh
+bin/tessaline bench scenario pause-node isolate-node slow-disk kill-node rolling-restart --nodes 6 --cores-per-node 4 \
+  --memory 8g --keys 2000000 --rate 330000 --threads 6 --warm-up 14 --hold 5 --keep-cpus-awake --plot latency.png
+```
+
+**Five joins with two leaves miss their goal of a p99 of 15 ms.** Eleven nodes of 4 cores do not fit on the machine, so the
+goal's load was not run. Measured on development builds of 0.3.0:
+
+| Setup | Requests/s | p99 before, ms | p99 during the moves, ms | Failed requests |
+|---|---|---|---|---|
+| A virtual machine per node, 4 cores, a tunnelled network, 1 M keys (two runs) | 100,000 | about 55 | 289-622 | 0 |
+| One machine, 2 cores per node, quiet host (one run) | 25,000 | 10 | 23 | 0 |
+| The same while the host withheld 1-4 virtual CPUs (five runs) | 25,000 or 110,000 | 14-59 | 750-3,000 | 512-23,796 |
+
+The last two rows are from `scenario churn --cores-per-node 2 --memory 4g --keys 600000`, and have no verdict of the checker.
+Where the tail matters, add one node at a time: [repair.md](../docs/repair.md#moves) has those figures.
+
+## 6, 24 and 96 machines
+
+Measured on a development build of 0.2.0, which had no [replica groups](../docs/scaling.md#replica-groups).
+Each node (`--memory 4g`) has its own virtual machine with 2 cores, as does each generator. One generator per six nodes
+runs a closed loop on its own keys (for 35 s on 96 machines):
+
+```sh
+bin/tessaline bench --host HOST:7379 --first-key 1000000 --keys 100000 --threads 2 --concurrency 3072 \
+  --warm-up 70 --duration 50
+```
+
+Rates are the mean and range of three consecutive 15 s windows per cluster, after at least 50 s of load. There were four
+clusters of 6 machines, three of 24, and one for each row of 96. The checker found no violation.
+
+| Machines | Requests/s | Per machine | Packets sent per request | Packets/s per machine | CPU µs per request, node | Outside the node | p99 at saturation, ms |
+|---|---|---|---|---|---|---|---|
+| 6 | 91,000 | 15,100 (14,300-16,500) | 0.34 | 5,100 | 43 | 48 | 76 |
+| 24 | 167,000 | 6,950 (6,710-7,110) | 1.2 | 8,400 | 76 | 121 | 156 |
+| 96 | 362,000 | 3,770 (3,740-3,810) | 2.7 | 10,000 | 131 | 235 | 392 |
+| 96, `--tokens 16` | 489,000 | 5,090 (4,970-5,240) | 1.9 | 9,600 | 96 | 172 | 218 |
+
+**Throughput per machine falls because fewer messages share a packet.** Without groups, a node shares ranges with 4, 16 and 64
+peers at these sizes; with them, it has two.
+Within 4%, every row costs 50 µs of CPU per request plus 120 µs per packet. With 16 tokens a node has fewer
+peers, and the same 96 machines serve 35% more, at the price of
+[less even ownership](token-allocation.md#fewer-peers-per-node).
+
+A packet is that expensive because the network of these machines is a user-space tunnel on the same two cores. The node
+got 0.5-0.7 of a core, the tunnel and other work outside it 0.7-0.9, and the host withheld 0.2-0.4. So the table shows the
+trend, not what a physical network allows.
+
+No request failed on 6 or 24 machines, or after the warm-up on 96. During the preload and warm-up on 96 machines, 450
+requests failed (853 with 16 tokens), most of them at the one machine that had the least idle CPU.

@@ -99,7 +99,7 @@ The default stays, for these reasons, at 400 nodes:
   not evaluated.
 
 The model understates the gain on saturated machines, whose turns are longer. On 96 real ones with an expensive network,
-16 tokens [served a third more](../docs/performance.md#6-24-and-96-machines), in one run each. So a lower `--tokens` suits a
+16 tokens [served a third more](measurements.md#6-24-and-96-machines), in one run each. So a lower `--tokens` suits a
 cluster that is limited by packets and not by disk space.
 
 ## The token map

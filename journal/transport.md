@@ -86,7 +86,7 @@ loop, where a request costs 39 µs and not 117: batches grow by themselves when 
 
 ## Separate machines
 
-[performance.md](../docs/performance.md#6-24-and-96-machines) has the runs on 6, 24 and 96 machines, of commit 244aeab.
+[measurements.md](measurements.md#6-24-and-96-machines) has the runs on 6, 24 and 96 machines, of commit 244aeab.
 Packets are counted on the interface that the nodes use. An earlier count of all TCP segments included those of the
 network tunnel, and was four to six times as high. The generators used at most 0.6 of their two cores.
 

@@ -3,6 +3,7 @@ package dev.tessaline.bench.scenarios;
 import dev.tessaline.bench.load.LatencySummary;
 import dev.tessaline.bench.load.LatencyTarget;
 import dev.tessaline.bench.load.LoadGenerator;
+import dev.tessaline.bench.load.Timeline;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -40,13 +41,15 @@ final class LatencyEvents {
 
     /** Prints the events that have ended since the last call. */
     void printResults(LatencySummary steady) {
+        Timeline timeline = generator.getTimeline();
         for (EndedEvent ended : endedEvents) {
             Event event = ended.event();
+            // The interval in which the event ended may not have been sampled yet.
+            double endSeconds =
+                    Math.min(ended.endSeconds(), timeline.points().getLast().seconds());
             System.out.printf(
                     "RESULT %s: %s%n",
-                    event.name(),
-                    event.target()
-                            .formatResult(generator.getTimeline(), event.startSeconds(), ended.endSeconds(), steady));
+                    event.name(), event.target().formatResult(timeline, event.startSeconds(), endSeconds, steady));
         }
         endedEvents.clear();
     }

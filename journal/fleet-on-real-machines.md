@@ -1,0 +1,63 @@
+# The fleet's load through failures, locally and on real machines
+
+## Problem
+
+On 60 machines, 0.4.0 refused millions of requests during a return and during joins, at under half of the fleet's load. The goal was
+4.5 M requests/s on at most 512 cores through a power loss, a return, five joins and two leaves: no violation, no refusal, a steady p99 of 100 ms, and twice that in any 10 s.
+**Only the rate and the absence of violations were reached.**
+
+## Runs on virtual machines of 8 vCPUs
+
+Each row is one run. The network is a user-space tunnel with a round trip of 2-3 ms. No run had a violation.
+
+| Servers, load | Build | Steady p99 | What it showed |
+|---|---|---|---|
+| 9, 680,000/s | Batched rounds, old slot map and pacing | 10.7 s | One machine with 50% steal carried 55 MB/s and backed up every generator. Moves caused 23,000 `NOQUORUM`. |
+| 30, 2.25 M/s | First slot shares and pacing | 218 ms | No refusal at the loss or the return. 233,000 failures in the moves, 90% in one group: its members shed slots to each other until all were unfit, and then the slowest got a third again. |
+| 57, 4.5 M/s, no fault | Sheds only to fit peers | 2.9 s | Two members of one group had 4 vCPUs of steal. Racks were dealt in turn, so group members were neighbors and may have shared hosts. Later runs assign racks in blocks. |
+| The same, with an idle loop on every vCPU | | 3 s or more | Steal fell by a quarter, and more requests failed. Not used again. |
+| 57, 4.5 M/s, all faults | Also a bounded loop queue | 476 ms | 3.9 M failures. For 10 s after the moves began, nearly every node returned `NOQUORUM`, 255,000 in all. Two members of one group had 3-4 vCPUs of steal then, and connections per node rose from about 60 to 300. Why other groups failed too is not established. |
+| The same | | 4.7 s | Repeated because 42 other benchmark machines had run beside the first. That was not the cause: 4.0 M failures, and more machines with steal. |
+
+The closed-loop preloads, which retry, had 20 M and 1.9 M failed attempts in the last two runs, nearly all timeouts and the lost connections after them.
+
+The median machine was 60% idle, and answered in about 20 ms. So the limit is the slowest group, and the cores needed on such hosts were not determined.
+What is left to try: a slow group's overflow cannot go anywhere, a node needs several seconds to shed, and a saturated node lets commands wait
+beyond the clients' timeout instead of refusing them.
+
+## One machine, against 0.4.0
+
+Three nodes of 2 cores, six runs per cell (three on links of 1 Gbit/s), each on its own virtual machine. The first two columns alternated on the same machine; the
+third ran there afterwards. Figures are the worst window's p99 over the steady p99, for which the goal is 2. The highest rates at a p99 of 10 ms were 36,000-106,000/s for 0.4.0,
+35,000-155,000 for the earlier build and 54,000-195,000 for the later one. They vary so much because these machines' p99 is near 10 ms at any rate. So the rates are not the 70% that the goal names,
+and **0.4.0 had the easier load**.
+
+| Event | 0.4.0 at 50,000/s | Earlier 0.5.0 at 120,000/s | Later 0.5.0 at 90,000/s |
+|---|---|---|---|
+| New cluster | 126-274 | 0.5-1.8 | 0.8-1.4 |
+| Killed | 1.3-4.9 | 1.0-9.2 | 1.1-3.1 |
+| Returns after 60 s | 4.5-13 | 3.6-450 | 2.5-228 |
+| Rolling restart | 9-36; once 2,525 failures | 6-386 | 124-596; once 85,225 failures |
+| Paused | 0.7-1.1 | 0.1-1.0 | 0.6-1.5 |
+| Cut off | Fails until the heal | 1.5-5.7 | 1.4-2.3 |
+| Slow disk | 1.3-4.3 | 1.2-2.0 | 0.9-7.0 |
+| Slow link | Fails throughout | 0.7-641 | 0.9-636 |
+| A quarter of the CPU | 1.5-15 | 1.3-33 | 1.8-24 |
+
+**Restarts were worse than in 0.4.0.** Latency climbed for up to 15 s while the restarted node was warming up with a share of 0. Polling all slot maps during a restart
+showed why: a peer learns of the new process before it gets that process's slot report, and assumed a full share for 0.4 s. A client that loaded its map then sent a third of its load to the cold node.
+A member whose report has disappeared now gets no slots until its next one. The runs of the table were not repeated after that fix.
+
+Five joins and two leaves, on seven nodes of one core at 40,000/s, alternated on a busy machine: the worst 10 s had a p99 of 567, 350, 209 and 363 ms in 0.4.0, and 83, 164 and 326 ms in 0.5.0.
+The fourth run of 0.5.0 had not settled at its limit of two minutes, about twice the usual time for the moves; its logs were lost, and it is unexplained.
+The nodes held about 50 MB each, not the goal's 5 GB. `churn-slow-cpu` and `vacancy` ran only as smoke tests.
+
+| Overload: share of the closed-loop peak that was served | 0.4.0 | Later 0.5.0 |
+|---|---|---|
+| CPU | 102-136% of 171,000-244,000/s | 126-161% of 154,000-375,000/s |
+| 200 Mbit/s | 95-101% of 63,000-66,000/s | 89-95% of 77,000-80,000/s |
+| 5,000 packets/s | 240-278% of 21,000-27,000/s | 292-297% of 41,000-46,000/s |
+| 15 MB/s of disk | 91-102% of 50,000-52,000/s | 125-131% of 46,000-48,000/s |
+
+This scenario is weaker than intended. A closed loop of 1,024 requests per node underestimates the capacity, most of all where packets are the limit, so
+three times that peak is less than three times the capacity. And three nodes do not reproduce the collapse that 0.4.0 showed on six.
