@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,6 +22,7 @@ import redis.clients.jedis.Jedis;
  * Starts a cluster from data directories that an earlier version wrote. Never regenerate an archive to make this test pass:
  * a new format adds an archive, and must still open the old ones.
  */
+@Tag("slow")
 class StoredFormatIT {
     @TempDir
     Path directory;

@@ -8,22 +8,25 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RandomScheduleTest {
     private static final int SEED_COUNT = 300;
+    private static final int QUICK_SEED_COUNT = 30;
 
     @Test
-    void fixedSeedsPassEveryCheckAndInjectEveryKindOfFault() {
-        List<SeedResult> results = LongStream.rangeClosed(1, SEED_COUNT)
-                .parallel()
-                .mapToObj(seed -> new SeedRun(seed).execute())
-                .toList();
+    void firstSeedsPassEveryCheck() {
+        checkSeeds(QUICK_SEED_COUNT);
+    }
 
-        assertThat(results.stream().filter(result -> result.failure() != null).map(SeedResult::describeFailure))
-                .isEmpty();
+    @Test
+    @Tag("slow")
+    void fixedSeedsPassEveryCheckAndInjectEveryKindOfFault() {
+        List<SeedResult> results = checkSeeds(SEED_COUNT);
+
         assertThat(results.stream()
                         .flatMap(result -> result.counts().keySet().stream())
                         .distinct())
@@ -57,6 +60,17 @@ class RandomScheduleTest {
                 .as("without tracing")
                 .isEqualTo(traceHash);
         assertThat(new SeedRun(seed + 1).execute().traceHash()).isNotEqualTo(traceHash);
+    }
+
+    private static List<SeedResult> checkSeeds(int seedCount) {
+        List<SeedResult> results = LongStream.rangeClosed(1, seedCount)
+                .parallel()
+                .mapToObj(seed -> new SeedRun(seed).execute())
+                .toList();
+
+        assertThat(results.stream().filter(result -> result.failure() != null).map(SeedResult::describeFailure))
+                .isEmpty();
+        return results;
     }
 
     private static SeedResult runTraced(long seed, List<String> trace) {
