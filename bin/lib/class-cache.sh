@@ -4,6 +4,7 @@
 
 # Creates the cache $1 for the jar $2 with jvm_options, unless it is current. A failed training run
 # leaves an empty file, so that it is not repeated.
+# shellcheck disable=SC2094 # The jar is opened only as a lock.
 create_class_cache() (
   flock 9
   [[ $1 -nt $2 && $1 -nt $JAVA_HOME/bin/java ]] && return
