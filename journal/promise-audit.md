@@ -36,6 +36,26 @@ Left as they are:
 The scenarios `log-growth` and `replacements` are new, and every scenario has a client with pipelines of 300 commands.
 Only the authors' tests cover redirects, `import`, `restore --match`, lapsed proofs, withdrawn claims and full receivers.
 
+### The final check
+
+Another model ran each check once, and changed none. Commits after e87ad367 are not covered.
+
+| Runs | Commit | Hardware | Size | Passed |
+|---|---|---|---|---|
+| `upgrade`, `purges`, `wrong-clocks`, `clock-jumps` | 51422271 | 16 shared vCPUs | 4,852,017 calls | 4 of 4 |
+| `bench faults`, seeds 101 to 103 | 51422271 | The same | 2,504,283 requests | 1 of 3 |
+| The other scenarios | e87ad367 | 15 virtual machines of 6 vCPUs | 18,864,044 calls | 14 of 15 |
+| Four power losses; no directory was found damaged | e87ad367 | Six of 2 vCPUs | 1,181,720 calls | 1 of 1 |
+| Simulator | e87ad367 | Twelve of 8 vCPUs | Seeds 1 to 84,000 | 83,999 |
+
+No history of real processes has a lost write or a stale read. These findings are **open**:
+
+| | Symptom | Cause |
+|---|---|---|
+| 31 | Seed 26726 (`--trace-key restored-18`): an ended `restore --match` overwrites a later, successful one. | A task paused on b1 for 0.95 s, while another node finished its job and a second job ran. On resuming it stored a version 9.5 s above theirs. Why their versions were lower is not established; two racks' replicas were moving. |
+| 32 | `bench faults`, seeds 101 and 103: 50% and 17% of the keys stay unavailable. 0.4.0 passed both. | A proof now also lapses by the wall clock. Nodes that were down for 8 to 11 s started unproved after a clock jump, and another rack lost a disk before they had caught up. Each waits for the other. |
+| 33 | `log-growth`: the logs do not shrink from 292 MB to 194 MB in 120 s, although the other clients are paused. | Unknown. Crashes after a log has shrunk are therefore not covered by this check. |
+
 ## The audit of 0.4.0
 
 Five scenarios are new: `reboots`, `wrong-clocks`, `conflicts`, `backups` and `upgrade`. Future reports now lead by 4 minutes, so only
