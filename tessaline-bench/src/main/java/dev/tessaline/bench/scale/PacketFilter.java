@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** Drops peer traffic at this host, with nftables. It needs root, and matches only peer ports. */
+/** Drops peer traffic as it arrives at this host, with nftables. It needs root, and matches only peer ports. */
 public final class PacketFilter implements AutoCloseable {
     private final String table;
 
@@ -19,27 +19,11 @@ public final class PacketFilter implements AutoCloseable {
 
     /** Drops the packets that meet any of {@code matches} until the filter is closed. */
     public static PacketFilter install(int tableId, List<String> matches) throws IOException, InterruptedException {
-        return installHook("input", tableId, matches);
-    }
-
-    /** Drops what the processes of {@code groupId} send to {@code peers}. No address identifies a connection's source on one host. */
-    public static PacketFilter installForSender(int groupId, List<NodeAddress> peers)
-            throws IOException, InterruptedException {
-        List<String> matches = new ArrayList<>();
-        for (NodeAddress peer : peers) {
-            matches.add("meta skgid %d %s".formatted(groupId, matchInbound(peer)));
-        }
-        return installHook("output", groupId, matches);
-    }
-
-    private static PacketFilter installHook(String hook, int tableId, List<String> matches)
-            throws IOException, InterruptedException {
-        String table = "table ip tessaline_scale_%s_%d".formatted(hook, tableId);
+        String table = "table ip tessaline_scale_" + tableId;
         String rules = matches.stream()
                 .map(match -> "meta l4proto { tcp, udp } " + match + " drop; ")
                 .collect(Collectors.joining());
-        Commands.run(
-                "nft", "add %s { chain peers { type filter hook %s priority 0; %s}; }".formatted(table, hook, rules));
+        Commands.run("nft", "add %s { chain input { type filter hook input priority 0; %s}; }".formatted(table, rules));
         return new PacketFilter(table);
     }
 

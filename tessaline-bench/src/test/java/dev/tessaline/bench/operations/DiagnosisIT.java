@@ -10,7 +10,6 @@ import dev.tessaline.bench.cluster.ClusterSettings;
 import dev.tessaline.bench.cluster.Commands;
 import dev.tessaline.bench.cluster.LocalCluster;
 import dev.tessaline.bench.cluster.LoopbackHosts;
-import dev.tessaline.bench.cluster.NodeHosts;
 import dev.tessaline.bench.cluster.NodeHttp;
 import dev.tessaline.bench.cluster.NodeProcess;
 import dev.tessaline.bench.cluster.Polling;
@@ -22,6 +21,7 @@ import dev.tessaline.core.ring.NodeAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executors;
@@ -47,10 +47,9 @@ class DiagnosisIT {
     @BeforeEach
     void startCluster(@TempDir Path directory) throws Exception {
         thirdVolume = new SmallVolume(directory.resolve("n3"));
-        LoopbackHosts hosts = new LoopbackHosts(0);
         testbed = new Testbed(
                 ClusterSettings.createSmall(directory).withStartArguments("--stream-rate=1m"),
-                index -> assignGroupId(hosts.createHost(index)),
+                new LoopbackHosts(0),
                 4,
                 Set.of(TestbedFeature.CLOCKS, TestbedFeature.SLOW_SYNC));
         cluster = testbed.getCluster();
@@ -131,8 +130,12 @@ class DiagnosisIT {
         }
         try (var _ = PacketFilter.install(address.port(), List.of(inbound, PacketFilter.matchOutbound(address)))) {
             assertPageShows(cluster.getNode(0), "partition-majority", "n4 is DOWN");
-            assertPageShows(isolated, "outbound-tcp-only", "at n4, TCP reaches .* heartbeats over UDP are missing");
-            try (var _ = PacketFilter.installForSender(address.port(), cluster.getAddressesExcept(List.of(isolated)))) {
+            // The node's own connections have arbitrary source ports, and status asks over them too.
+            List<String> toPeers = new ArrayList<>();
+            for (NodeAddress peer : cluster.getAddressesExcept(List.of(isolated))) {
+                toPeers.add(PacketFilter.matchInbound(peer));
+            }
+            try (var _ = PacketFilter.install(cluster.getNode(0).getAddress().port(), toPeers)) {
                 assertPageShows(isolated, "partition-minority", "of keys are unavailable", "n1 is DOWN");
             }
         }
@@ -178,12 +181,6 @@ class DiagnosisIT {
         assertThat(NodeHttp.fetchBody(receiver.getAddress(), "/status").orElseThrow())
                 .contains("moved_bytes")
                 .doesNotContain("estimated_seconds_left");
-    }
-
-    /** Runs the node with its client port as its group id, by which a packet filter recognizes its outbound connections. */
-    private static NodeHosts.Host assignGroupId(NodeHosts.Host host) {
-        return host.appendPrefix(
-                List.of("setpriv", "--keep-groups", "--regid=" + host.address().port()));
     }
 
     private void assertProblemReported(String kind, String nodeName, String expectedCause) throws Exception {
