@@ -6,7 +6,7 @@ import dev.tessaline.bench.cluster.NodeProcess;
 import dev.tessaline.bench.faults.Testbed;
 import dev.tessaline.bench.load.LatencyTarget;
 import dev.tessaline.bench.load.PhaseResult;
-import dev.tessaline.core.ownership.OwnershipSettings;
+import dev.tessaline.core.ownership.settings.OwnershipSettings;
 import dev.tessaline.core.replication.context.ReplicationSettings;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,7 +1,4 @@
-/**
- * Assembles the protocol components into a {@code Node}, and decides how a process enters its cluster: as a founder,
- * as a new member, or as a member that restarted. {@code NodeAdmin} is the operator's interface.
- */
+/** Assembles the protocol components into a {@code Node}. */
 @NullMarked
 package dev.tessaline.core.node;
 

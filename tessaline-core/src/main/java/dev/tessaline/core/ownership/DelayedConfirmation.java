@@ -1,5 +1,9 @@
 package dev.tessaline.core.ownership;
 
+import dev.tessaline.core.ownership.state.LocalRange;
+import dev.tessaline.core.ownership.state.OwnershipContext;
+import dev.tessaline.core.ownership.state.RangeCommitter;
+import dev.tessaline.core.ownership.state.RangeTable;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.store.DiskFreshness;
 import java.time.Duration;

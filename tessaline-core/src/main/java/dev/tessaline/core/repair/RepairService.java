@@ -2,8 +2,8 @@ package dev.tessaline.core.repair;
 
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.Rpc;
-import dev.tessaline.core.ownership.RangeTransfer;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
+import dev.tessaline.core.ownership.transfer.RangeTransfer;
 import dev.tessaline.core.repair.continuous.ContinuousRepair;
 import dev.tessaline.core.repair.copy.LocalCopy;
 import dev.tessaline.core.repair.copy.SharedRanges;

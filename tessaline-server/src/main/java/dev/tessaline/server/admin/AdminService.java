@@ -2,8 +2,8 @@ package dev.tessaline.server.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tessaline.core.node.AdminException;
-import dev.tessaline.core.node.NodeAdmin;
+import dev.tessaline.core.node.admin.NodeAdmin;
+import dev.tessaline.core.node.context.AdminException;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.runtime.Callback;

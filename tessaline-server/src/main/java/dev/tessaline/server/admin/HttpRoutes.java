@@ -1,7 +1,7 @@
 package dev.tessaline.server.admin;
 
-import dev.tessaline.core.node.AdminException;
-import dev.tessaline.core.node.NodeAdmin;
+import dev.tessaline.core.node.admin.NodeAdmin;
+import dev.tessaline.core.node.context.AdminException;
 import dev.tessaline.core.node.status.ClusterStatus;
 import dev.tessaline.core.readiness.Readiness;
 import dev.tessaline.server.monitoring.PrometheusMetrics;

@@ -1,6 +1,6 @@
 package dev.tessaline.server.config;
 
-import dev.tessaline.core.ownership.DiskTrust;
+import dev.tessaline.core.ownership.settings.DiskTrust;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;

@@ -2,8 +2,8 @@ package dev.tessaline.server.config;
 
 import dev.tessaline.core.liveness.LivenessSettings;
 import dev.tessaline.core.liveness.MembershipSettings;
-import dev.tessaline.core.node.ProtocolSettings;
-import dev.tessaline.core.ownership.OwnershipSettings;
+import dev.tessaline.core.node.context.ProtocolSettings;
+import dev.tessaline.core.ownership.settings.OwnershipSettings;
 import dev.tessaline.core.repair.settings.RepairSettings;
 import dev.tessaline.core.replication.context.ReplicationSettings;
 import dev.tessaline.core.runtime.EventLog;

@@ -2,7 +2,7 @@ package dev.tessaline.server.monitoring;
 
 import dev.tessaline.core.health.LocalHealth;
 import dev.tessaline.core.health.Problem;
-import dev.tessaline.core.node.HealthMonitor;
+import dev.tessaline.core.node.admin.HealthMonitor;
 import dev.tessaline.core.node.status.ClusterStatus;
 import dev.tessaline.core.node.status.MoveProgress;
 import dev.tessaline.core.ring.RangeSet;

@@ -1,12 +1,12 @@
 package dev.tessaline.server.process;
 
 import dev.tessaline.core.messaging.LocalProcess;
-import dev.tessaline.core.node.HealthMonitor;
-import dev.tessaline.core.node.LoopContext;
 import dev.tessaline.core.node.Node;
-import dev.tessaline.core.node.NodeListener;
-import dev.tessaline.core.node.NodeListener.StopReason;
-import dev.tessaline.core.node.NodeSettings;
+import dev.tessaline.core.node.admin.HealthMonitor;
+import dev.tessaline.core.node.context.LoopContext;
+import dev.tessaline.core.node.context.NodeListener;
+import dev.tessaline.core.node.context.NodeListener.StopReason;
+import dev.tessaline.core.node.context.NodeSettings;
 import dev.tessaline.core.replication.context.RequestHealth;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.runtime.Clock;

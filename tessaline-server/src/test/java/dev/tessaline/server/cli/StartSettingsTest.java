@@ -3,7 +3,7 @@ package dev.tessaline.server.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tessaline.core.ownership.DiskTrust;
+import dev.tessaline.core.ownership.settings.DiskTrust;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.server.config.AddressOptions;
 import dev.tessaline.server.config.ConfigurationException;

@@ -1,8 +1,8 @@
 package dev.tessaline.simulator.cluster;
 
 import dev.tessaline.core.messaging.FeatureLevel;
-import dev.tessaline.core.node.AdminException;
-import dev.tessaline.core.node.NodeAdmin;
+import dev.tessaline.core.node.admin.NodeAdmin;
+import dev.tessaline.core.node.context.AdminException;
 import dev.tessaline.core.node.status.ClusterStatus;
 import dev.tessaline.core.node.status.InitProgress;
 import dev.tessaline.core.ring.Member;

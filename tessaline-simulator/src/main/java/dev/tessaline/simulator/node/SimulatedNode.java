@@ -1,10 +1,10 @@
 package dev.tessaline.simulator.node;
 
-import dev.tessaline.core.node.LoopContext;
 import dev.tessaline.core.node.Node;
-import dev.tessaline.core.node.NodeAdmin;
-import dev.tessaline.core.node.NodeListener;
-import dev.tessaline.core.node.NodeSettings;
+import dev.tessaline.core.node.admin.NodeAdmin;
+import dev.tessaline.core.node.context.LoopContext;
+import dev.tessaline.core.node.context.NodeListener;
+import dev.tessaline.core.node.context.NodeSettings;
 import dev.tessaline.core.node.identity.ClusterName;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ring.ClusterView;

@@ -1,6 +1,6 @@
 package dev.tessaline.simulator.scale;
 
-import dev.tessaline.core.node.ProtocolSettings;
+import dev.tessaline.core.node.context.ProtocolSettings;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.TokenChoices;

@@ -1,7 +1,7 @@
 package dev.tessaline.simulator.schedule;
 
-import dev.tessaline.core.node.AdminException;
-import dev.tessaline.core.node.NodeAdmin;
+import dev.tessaline.core.node.admin.NodeAdmin;
+import dev.tessaline.core.node.context.AdminException;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.node.NodeRegistry;
 import dev.tessaline.simulator.node.SimulatedNode;

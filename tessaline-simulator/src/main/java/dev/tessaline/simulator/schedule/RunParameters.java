@@ -1,9 +1,9 @@
 package dev.tessaline.simulator.schedule;
 
 import dev.tessaline.core.liveness.MembershipSettings;
-import dev.tessaline.core.node.ProtocolSettings;
-import dev.tessaline.core.ownership.DiskTrust;
-import dev.tessaline.core.ownership.OwnershipSettings;
+import dev.tessaline.core.node.context.ProtocolSettings;
+import dev.tessaline.core.ownership.settings.DiskTrust;
+import dev.tessaline.core.ownership.settings.OwnershipSettings;
 import dev.tessaline.core.repair.settings.RepairSettings;
 import dev.tessaline.core.replication.context.ReplicationSettings;
 import dev.tessaline.simulator.client.WorkloadSettings;

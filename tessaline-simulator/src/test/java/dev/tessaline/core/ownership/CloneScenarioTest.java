@@ -3,7 +3,7 @@ package dev.tessaline.core.ownership;
 import static dev.tessaline.core.ownership.OwnershipScenario.LONG_WAIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tessaline.core.node.NodeListener.StopReason;
+import dev.tessaline.core.node.context.NodeListener.StopReason;
 import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.simulator.disk.DiskImage;
 import dev.tessaline.simulator.node.SimulatedNode;

@@ -7,6 +7,7 @@ import static dev.tessaline.core.ownership.OwnershipScenario.getEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.ownership.descriptor.Term;
+import dev.tessaline.core.ownership.settings.OwnershipSettings;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.disk.SimulatedDisk;

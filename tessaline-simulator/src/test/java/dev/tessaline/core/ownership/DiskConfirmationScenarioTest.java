@@ -4,9 +4,11 @@ import static dev.tessaline.core.ownership.OwnershipScenario.LONG_WAIT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tessaline.core.node.AdminException;
+import dev.tessaline.core.node.context.AdminException;
 import dev.tessaline.core.node.status.ConfirmationOutcome;
 import dev.tessaline.core.node.status.ProblemFinder;
+import dev.tessaline.core.ownership.settings.DiskTrust;
+import dev.tessaline.core.ownership.settings.OwnershipSettings;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.simulator.disk.DiskImage;
 import dev.tessaline.simulator.disk.SimulatedDisk;

@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.core.ownership.message.RangeRequest;
 import dev.tessaline.core.ownership.persistence.Stage;
+import dev.tessaline.core.ownership.settings.OwnershipSettings;
 import dev.tessaline.core.ownership.status.OwnershipEvent;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.store.Key;

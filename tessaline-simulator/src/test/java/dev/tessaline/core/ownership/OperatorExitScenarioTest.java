@@ -5,7 +5,7 @@ import static dev.tessaline.core.ownership.OwnershipScenario.LONG_WAIT;
 import static dev.tessaline.core.ownership.OwnershipScenario.TOKEN;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tessaline.core.node.NodeAdmin;
+import dev.tessaline.core.node.admin.NodeAdmin;
 import dev.tessaline.core.ownership.persistence.Stage;
 import dev.tessaline.core.ownership.status.MoveKind;
 import dev.tessaline.core.ownership.status.MoveStatus;

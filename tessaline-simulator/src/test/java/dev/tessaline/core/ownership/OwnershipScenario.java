@@ -3,7 +3,7 @@ package dev.tessaline.core.ownership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.messaging.Lane;
-import dev.tessaline.core.node.ProtocolSettings;
+import dev.tessaline.core.node.context.ProtocolSettings;
 import dev.tessaline.core.ownership.descriptor.Claim;
 import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.core.ownership.descriptor.Term;
@@ -12,6 +12,7 @@ import dev.tessaline.core.ownership.message.RangeRequest;
 import dev.tessaline.core.ownership.persistence.RangeRecord;
 import dev.tessaline.core.ownership.persistence.RangeRecordCodec;
 import dev.tessaline.core.ownership.persistence.Stage;
+import dev.tessaline.core.ownership.settings.OwnershipSettings;
 import dev.tessaline.core.ownership.status.OwnershipEvent;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.TokenRange;

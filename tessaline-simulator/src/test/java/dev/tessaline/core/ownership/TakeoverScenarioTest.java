@@ -16,6 +16,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.ownership.message.RangeRequest;
+import dev.tessaline.core.ownership.settings.DiskTrust;
+import dev.tessaline.core.ownership.settings.OwnershipSettings;
 import dev.tessaline.core.ownership.status.OwnershipEvent;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.simulator.disk.DiskImage;

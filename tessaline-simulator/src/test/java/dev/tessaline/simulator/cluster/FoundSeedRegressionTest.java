@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.checker.Outcome;
 import dev.tessaline.core.messaging.Lane;
-import dev.tessaline.core.node.NodeListener;
+import dev.tessaline.core.node.context.NodeListener;
 import dev.tessaline.core.replication.context.ReplicationSettings;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.store.Key;

@@ -3,7 +3,7 @@ package dev.tessaline.simulator.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tessaline.core.node.NodeListener.StopReason;
+import dev.tessaline.core.node.context.NodeListener.StopReason;
 import dev.tessaline.core.node.status.InitProgress;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.TokenScheme;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessaline.core.liveness.MembershipService;
-import dev.tessaline.core.node.AdminException;
-import dev.tessaline.core.node.NodeListener.StopReason;
+import dev.tessaline.core.node.context.AdminException;
+import dev.tessaline.core.node.context.NodeListener.StopReason;
 import dev.tessaline.core.node.identity.IdentityRecord;
 import dev.tessaline.core.ownership.persistence.StartMode;
 import dev.tessaline.core.ring.ClusterIdentity;

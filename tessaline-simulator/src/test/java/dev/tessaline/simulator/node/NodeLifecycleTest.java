@@ -3,8 +3,8 @@ package dev.tessaline.simulator.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tessaline.core.node.AdminException;
-import dev.tessaline.core.node.NodeListener.StopReason;
+import dev.tessaline.core.node.context.AdminException;
+import dev.tessaline.core.node.context.NodeListener.StopReason;
 import dev.tessaline.core.node.status.ClusterStatus;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;

@@ -3,7 +3,7 @@ package dev.tessaline.simulator.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.messaging.Lane;
-import dev.tessaline.core.node.AdminException;
+import dev.tessaline.core.node.context.AdminException;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenSets;

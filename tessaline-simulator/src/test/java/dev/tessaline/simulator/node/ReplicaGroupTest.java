@@ -3,7 +3,7 @@ package dev.tessaline.simulator.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tessaline.core.node.AdminException;
+import dev.tessaline.core.node.context.AdminException;
 import dev.tessaline.core.node.status.InitProgress;
 import dev.tessaline.core.node.status.RebalanceShare;
 import dev.tessaline.core.ring.NodeState;

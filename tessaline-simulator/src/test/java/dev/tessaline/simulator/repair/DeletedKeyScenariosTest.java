@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.checker.HistoryChecker;
 import dev.tessaline.core.liveness.MembershipSettings;
-import dev.tessaline.core.node.ProtocolSettings;
-import dev.tessaline.core.ownership.OwnershipSettings;
+import dev.tessaline.core.node.context.ProtocolSettings;
 import dev.tessaline.core.ownership.descriptor.Role;
+import dev.tessaline.core.ownership.settings.OwnershipSettings;
 import dev.tessaline.core.repair.protocol.PurgeProtocol;
 import dev.tessaline.core.repair.settings.RepairSettings;
 import dev.tessaline.core.replication.context.ReplicationSettings;

@@ -3,12 +3,12 @@ package dev.tessaline.simulator.repair;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.messaging.Rpc;
-import dev.tessaline.core.ownership.RangeTransfer;
 import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
+import dev.tessaline.core.ownership.transfer.RangeTransfer;
 import dev.tessaline.core.repair.RepairService;
 import dev.tessaline.core.repair.settings.RepairSettings;
 import dev.tessaline.core.replication.context.RequestHealth;

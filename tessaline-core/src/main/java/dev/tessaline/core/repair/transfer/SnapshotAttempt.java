@@ -1,8 +1,8 @@
 package dev.tessaline.core.repair.transfer;
 
-import dev.tessaline.core.ownership.RangeTransfer;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
+import dev.tessaline.core.ownership.transfer.RangeTransfer;
 import dev.tessaline.core.repair.protocol.CopyProtocol;
 import dev.tessaline.core.repair.protocol.CopyProtocol.Description;
 import dev.tessaline.core.repair.protocol.CopyState;

@@ -1,7 +1,7 @@
 package dev.tessaline.core.repair.transfer;
 
-import dev.tessaline.core.ownership.RangeTransfer;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
+import dev.tessaline.core.ownership.transfer.RangeTransfer;
 import dev.tessaline.core.repair.protocol.Priority;
 import dev.tessaline.core.repair.pull.PeerSession;
 import dev.tessaline.core.repair.pull.PullContext;

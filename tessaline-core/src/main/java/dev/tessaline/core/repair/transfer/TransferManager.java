@@ -1,6 +1,6 @@
 package dev.tessaline.core.repair.transfer;
 
-import dev.tessaline.core.ownership.RangeTransfer;
+import dev.tessaline.core.ownership.transfer.RangeTransfer;
 import dev.tessaline.core.repair.pacing.Throttle;
 import dev.tessaline.core.repair.protocol.Priority;
 import dev.tessaline.core.repair.protocol.RepairException;

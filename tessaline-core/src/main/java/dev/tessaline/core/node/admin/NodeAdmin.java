@@ -1,0 +1,302 @@
+package dev.tessaline.core.node.admin;
+
+import dev.tessaline.core.liveness.MembershipService;
+import dev.tessaline.core.node.context.AdminException;
+import dev.tessaline.core.node.context.ControlContext;
+import dev.tessaline.core.node.context.NodeMessages;
+import dev.tessaline.core.node.context.NodeServices;
+import dev.tessaline.core.node.discovery.ClusterCreation;
+import dev.tessaline.core.node.lifecycle.NameConflictResolver;
+import dev.tessaline.core.node.lifecycle.NodeLifecycle;
+import dev.tessaline.core.node.status.Availability;
+import dev.tessaline.core.node.status.ClusterStatus;
+import dev.tessaline.core.node.status.ClusterStatus.MemberStatus;
+import dev.tessaline.core.node.status.ConfirmationOutcome;
+import dev.tessaline.core.node.status.InitProgress;
+import dev.tessaline.core.node.status.KeyLocation;
+import dev.tessaline.core.node.status.KeyLocation.ReplicaLocation;
+import dev.tessaline.core.node.status.PlannedMove;
+import dev.tessaline.core.node.status.RebalanceShare;
+import dev.tessaline.core.node.status.StopCheck;
+import dev.tessaline.core.ring.KeyTokens;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.NodeState;
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenMap;
+import dev.tessaline.core.ring.TokenScheme;
+import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.store.Key;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * The operator's commands. Confined to the control loop. A refusal is an {@link AdminException}. Commands that start a
+ * move complete once the request is durable, and may be repeated; {@link #getStatus} shows their progress.
+ */
+public final class NodeAdmin {
+    private static final Duration RECOVER_TIMEOUT = Duration.ofSeconds(5);
+
+    private final ControlContext context;
+    private final NodeLifecycle lifecycle;
+    private final NodeServices services;
+    private final MembershipService membership;
+    private final ClusterCreation creation;
+    private final DiskConfirmation diskConfirmation;
+    private final StatusCollector statusCollector;
+    private final Rebalancer rebalancer;
+
+    public NodeAdmin(ControlContext context, NodeLifecycle lifecycle, NodeServices services) {
+        this.context = context;
+        this.lifecycle = lifecycle;
+        this.services = services;
+        this.membership = services.getMembership();
+        this.diskConfirmation = new DiskConfirmation(context, lifecycle, services.getOwnership());
+        this.rebalancer = new Rebalancer(context);
+        this.creation = new ClusterCreation(context, lifecycle.getDiscovery());
+        this.statusCollector = new StatusCollector(context, services, lifecycle.getClusterName(), lifecycle::isStarted);
+        context.rpc()
+                .register(
+                        NodeMessages.RECOVER,
+                        (_, request, reply) -> reply.accept(
+                                lifecycle.isStarted()
+                                        ? services.getOwnership().recoverRanges(request)
+                                        : RangeSet.EMPTY));
+    }
+
+    /** Creates a cluster of {@code expectedCount} blank nodes. The caller repeats the call until the phase is final. */
+    public void initialize(int expectedCount, TokenScheme scheme, Callback<InitProgress> callback) {
+        creation.initialize(expectedCount, scheme, callback);
+    }
+
+    public String getLocalName() {
+        return context.settings().name();
+    }
+
+    /** Returns whether the node votes on every range that it should own. */
+    public boolean isReady() {
+        return lifecycle.isStarted() && services.getOwnership().getStatus().ready();
+    }
+
+    public void getStatus(Consumer<ClusterStatus> callback) {
+        if (lifecycle.isStarted()) {
+            statusCollector.collectStatus(lifecycle.getCluster(), callback);
+        } else {
+            callback.accept(new ClusterStatus(
+                    context.settings().name(),
+                    lifecycle.getClusterName(),
+                    lifecycle.getDiscovery().getWaitCause(),
+                    null,
+                    lifecycle.getDiscovery().getCandidates(),
+                    context.localProcess().getFeatureLevel(),
+                    0,
+                    0,
+                    RangeSet.ALL,
+                    RangeSet.ALL,
+                    Availability.NONE,
+                    List.of()));
+        }
+    }
+
+    /** Reports whether every key stays available if the members with {@code names} stop now. */
+    public void checkStop(List<String> names, Consumer<StopCheck> callback) throws AdminException {
+        List<String> memberNames = new ArrayList<>();
+        for (String name : names) {
+            memberNames.add(findMembers(name).getFirst().name());
+        }
+        getStatus(status -> callback.accept(StopCheck.of(status, memberNames)));
+    }
+
+    StatusCollector getStatusCollector() {
+        return statusCollector;
+    }
+
+    public KeyLocation locateKey(Key key) throws AdminException {
+        checkStarted();
+        TokenMap tokenMap = membership.getTokenMap();
+        List<ReplicaLocation> replicas = IntStream.range(0, Member.RACK_COUNT)
+                .filter(rack -> tokenMap.getNodeCount(rack) > 0)
+                .mapToObj(rack -> getMember(tokenMap.getTarget(key.getToken(), rack)))
+                .map(member -> new ReplicaLocation(member, getRackName(member), membership.isUp(member.id())))
+                .toList();
+        return new KeyLocation(key.getToken(), KeyTokens.getSlot(key.getToken()), replicas);
+    }
+
+    /** Validates a leave of this node, and returns what it would move. */
+    public List<PlannedMove> planLeave() throws AdminException {
+        return planDeparture(getLocalMember());
+    }
+
+    /** Starts handing off this node's ranges. The node stops when it has left. */
+    public void startLeave(Completion onDurable) throws AdminException {
+        checkRackRemains(getLocalMember());
+        publishState(NodeState.LEAVING, onDurable);
+    }
+
+    /** Validates the removal of member {@code name}, and returns what it would move. */
+    public List<PlannedMove> planRemoval(String name) throws AdminException {
+        return planDeparture(findRemovableMember(name));
+    }
+
+    /** Removes the DOWN member {@code name} for ever. The other nodes of its rack rebuild its ranges. */
+    public void removeMember(String name, Completion onDurable) throws AdminException {
+        Member member = findRemovableMember(name);
+        checkRackRemains(member);
+        membership.publishRemoval(member.id(), onDurable);
+    }
+
+    /** Reverses this node's unfinished join or leave, and returns its new state. */
+    public NodeState cancelMove(Completion onDurable) throws AdminException {
+        Member local = getLocalMember();
+        if (local.state() == NodeState.JOINING) {
+            startLeave(onDurable);
+            return NodeState.LEAVING;
+        }
+        Member winner = NameConflictResolver.findWinner(membership.getMembers(), local);
+        if (winner != null && membership.isUp(winner.id())) {
+            throw new AdminException(NameConflictResolver.describeConflict(winner) + ", so this node must leave");
+        }
+        if (local.state() == NodeState.LEAVING) {
+            // As a JOINING node it could lose its token sets to a joiner that has none of their data.
+            publishState(NodeState.NORMAL, onDurable);
+            return NodeState.NORMAL;
+        }
+        throw new AdminException(
+                "node %s is %s, so it has no join or leave to cancel".formatted(local.name(), local.state()));
+    }
+
+    /** Reports what a rebalance would move, or nothing if every node has its final tokens. */
+    public void planRebalance(Consumer<List<RebalanceShare>> callback) throws AdminException {
+        checkStarted();
+        getStatus(status -> callback.accept(rebalancer.planRebalance(status)));
+    }
+
+    /** Starts the rebalance of one rack. The caller repeats the call until {@link #planRebalance} omits that rack. */
+    public void startRebalance(String rackName) throws AdminException {
+        checkStarted();
+        List<String> rackNames = lifecycle.getCluster().rackNames();
+        if (!rackNames.contains(rackName)) {
+            throw new AdminException("the rack must be one of %s, got '%.64s'".formatted(rackNames, rackName));
+        }
+        rebalancer.startRebalance(membership.getMembers(), rackNames.indexOf(rackName));
+    }
+
+    /** States that the running process of member {@code name} has a disk that was not restored or cloned. */
+    public void confirmDisk(String name, Callback<ConfirmationOutcome> callback) throws AdminException {
+        List<Member> matches = findMembers(name);
+        Member local = getLocalMember();
+        if (matches.size() > 1 && !matches.contains(local)) {
+            throw new AdminException(
+                    "several members are named %s; pass the address of the intended one as --host".formatted(name));
+        }
+        diskConfirmation.confirmDisk(matches.contains(local) ? local : matches.getFirst(), callback);
+    }
+
+    /** Has each UP member rebuild the unavailable ranges that it is the target of from whatever copies remain. */
+    public void recoverUnavailableRanges(Consumer<RangeSet> onStarted) throws AdminException {
+        checkStarted();
+        getStatus(status -> {
+            List<Member> upMembers = status.nodes().stream()
+                    .filter(MemberStatus::up)
+                    .map(MemberStatus::member)
+                    .toList();
+            context.createPoll(NodeMessages.RECOVER, RECOVER_TIMEOUT)
+                    .collectReplies(
+                            upMembers,
+                            status.unavailableRanges(),
+                            replies -> onStarted.accept(
+                                    replies.values().stream().reduce(RangeSet.EMPTY, RangeSet::union)));
+        });
+    }
+
+    private void publishState(NodeState state, Completion onDurable) throws AdminException {
+        NodeState current = getLocalMember().state();
+        if (current == state || current.isDeparted()) {
+            onDurable.onComplete(null);
+        } else {
+            membership.publishState(state, onDurable);
+        }
+    }
+
+    private List<PlannedMove> planDeparture(Member member) throws AdminException {
+        checkRackRemains(member);
+        return DeparturePlanner.planMoves(membership, member);
+    }
+
+    /**
+     * Returns the members with {@code name}, DOWN ones first. It may be {@code NAME@HOST:PORT}, which tells the members of an
+     * unresolved name conflict apart.
+     */
+    private List<Member> findMembers(String name) throws AdminException {
+        checkStarted();
+        List<Member> matches = membership.getMembers().stream()
+                .filter(match -> !match.state().isDeparted())
+                .filter(match -> match.name().equals(name) || qualifyName(match).equals(name))
+                .sorted(Comparator.comparing(match -> membership.isUp(match.id())))
+                .toList();
+        if (matches.isEmpty()) {
+            throw new AdminException("no member is named '%s'; status lists the members".formatted(name));
+        }
+        return matches;
+    }
+
+    private Member findRemovableMember(String name) throws AdminException {
+        List<Member> matches = findMembers(name);
+        if (matches.size() > 1 && !membership.isUp(matches.get(1).id())) {
+            throw new AdminException("several DOWN members are named %s; pass one of %s"
+                    .formatted(
+                            name, matches.stream().map(NodeAdmin::qualifyName).toList()));
+        }
+        Member member = matches.getFirst();
+        if (membership.isUp(member.id())) {
+            throw new AdminException(
+                    "node %s is UP, and only a DOWN node can be removed; run 'tessaline leave --host %s' instead, or if it has just stopped, retry in 10 s"
+                            .formatted(name, member.address()));
+        }
+        return member;
+    }
+
+    private static String qualifyName(Member member) {
+        return member.name() + "@" + member.address();
+    }
+
+    private void checkRackRemains(Member departing) throws AdminException {
+        if (membership.getMembers().stream()
+                .noneMatch(member -> member.rack() == departing.rack()
+                        && !member.id().equals(departing.id())
+                        && member.state().isStaying())) {
+            throw new AdminException("node %s is the last node of rack %s; add another node to that rack first"
+                    .formatted(departing.name(), getRackName(departing)));
+        }
+    }
+
+    private void checkStarted() throws AdminException {
+        if (!lifecycle.isStarted()) {
+            String remedy = lifecycle.getDiscovery().isBlank()
+                    ? Objects.requireNonNullElse(
+                            lifecycle.getDiscovery().getWaitCause(), "run init, or start it with --seeds")
+                    : "it is still starting, so retry later";
+            throw new AdminException("node %s is not a member of a cluster yet; %s"
+                    .formatted(context.settings().name(), remedy));
+        }
+    }
+
+    private Member getLocalMember() throws AdminException {
+        checkStarted();
+        return getMember(context.localProcess().getNodeId());
+    }
+
+    private Member getMember(NodeId id) {
+        return Objects.requireNonNull(membership.getMember(id));
+    }
+
+    private String getRackName(Member member) {
+        return lifecycle.getCluster().rackNames().get(member.rack());
+    }
+}

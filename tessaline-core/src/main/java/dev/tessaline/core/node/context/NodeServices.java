@@ -1,0 +1,192 @@
+package dev.tessaline.core.node.context;
+
+import dev.tessaline.core.backup.BackupService;
+import dev.tessaline.core.backup.KeyReplacer;
+import dev.tessaline.core.health.LocalHealth;
+import dev.tessaline.core.health.Measure;
+import dev.tessaline.core.health.PeerStatusExchange;
+import dev.tessaline.core.liveness.MembershipService;
+import dev.tessaline.core.ownership.OwnershipService;
+import dev.tessaline.core.ownership.descriptor.PublishedRanges;
+import dev.tessaline.core.ownership.persistence.StartMode;
+import dev.tessaline.core.readiness.LoadSampler;
+import dev.tessaline.core.readiness.Readiness;
+import dev.tessaline.core.readiness.SlotReporter;
+import dev.tessaline.core.repair.RepairService;
+import dev.tessaline.core.replication.Coordinator;
+import dev.tessaline.core.replication.context.ReplicationContext;
+import dev.tessaline.core.replication.context.RequestHealth;
+import dev.tessaline.core.replication.replica.Replica;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeAddress;
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.runtime.Environment;
+import dev.tessaline.core.store.DataPlaneBarrier;
+import dev.tessaline.core.store.DiskInspection;
+import dev.tessaline.core.time.ClusterTimeService;
+import dev.tessaline.core.time.TimeBounds;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Constructs and connects the protocol components of a node. They stay passive until {@link #start}. */
+public final class NodeServices {
+    private final PublishedRanges publishedRanges = new PublishedRanges();
+    private final RequestHealth requestHealth = new RequestHealth();
+    private final Supplier<List<NodeAddress>> seedSource;
+    private final RangeSet salvagedRanges;
+    private final LocalHealth health;
+    private final MembershipService membership;
+    private final ClusterTimeService clusterTime;
+    private final RepairService repair;
+    private final OwnershipService ownership;
+    private final PeerStatusExchange peerStatus;
+    private final Readiness readiness;
+    private final SlotReporter slotReporter;
+    private final List<Coordinator> coordinators;
+    private final BackupService backup;
+
+    public NodeServices(ControlContext context, LoopContext control, List<LoopContext> dataLoops, DiskInspection disk) {
+        ProtocolSettings settings = context.settings().protocol();
+        Environment environment = control.environment();
+        DataPlaneBarrier barrier = new LoopBarrier(environment.loop(), dataLoops);
+        seedSource = context.settings()::seeds;
+        salvagedRanges = disk.salvagedRanges();
+        health = new LocalHealth(context.settings().name());
+        health.addMeasure(
+                Measure.SUPPORTED_FEATURE_LEVEL,
+                () -> context.localProcess().getSupportedLevel().getNumber());
+        membership = new MembershipService(
+                settings.membership(), environment, control.transport(), control.dispatcher(), context.metadata());
+        clusterTime = new ClusterTimeService(
+                environment, context.rpc(), context.localProcess(), membership, context.metadata(), health);
+        repair = new RepairService(
+                settings.repair(),
+                environment,
+                context.localProcess(),
+                context.rpc(),
+                membership,
+                clusterTime,
+                publishedRanges,
+                new RepairService.Storage(control.store(), context.metadata(), barrier, disk),
+                requestHealth);
+        ownership = new OwnershipService(
+                settings.ownership(),
+                environment,
+                context.rpc(),
+                context.localProcess(),
+                membership,
+                membership,
+                context.metadata(),
+                barrier,
+                repair.getRangeTransfer(),
+                publishedRanges);
+        peerStatus = new PeerStatusExchange(
+                environment,
+                context.rpc(),
+                context.localProcess(),
+                membership,
+                () -> !publishedRanges.getVotingRanges().isEmpty());
+        readiness = new Readiness(
+                environment, context.rpc(), context.localProcess(), membership, publishedRanges, peerStatus);
+        readiness.addStartCondition(context.metadata()::isDiskWritable, "the disk refuses writes; free disk space");
+        readiness.addStartCondition(ownership::isCaughtUp, "catching up or joining; see /status");
+        readiness.addStartCondition(
+                () -> !clusterTime.getTime().equals(TimeBounds.UNKNOWN), "waiting for the time of a second rack");
+        LoadSampler loadSampler = new LoadSampler(
+                environment.clock(),
+                requestHealth,
+                dataLoops.stream().map(loop -> loop.environment().loop()).toList());
+        slotReporter = new SlotReporter(
+                environment,
+                context.rpc(),
+                context.localProcess(),
+                membership,
+                publishedRanges,
+                readiness,
+                loadSampler);
+        coordinators =
+                dataLoops.stream().map(loop -> createCoordinator(context, loop)).toList();
+        List<KeyReplacer> replacers = IntStream.range(0, dataLoops.size())
+                .mapToObj(index -> new KeyReplacer(
+                        dataLoops.get(index).environment(),
+                        clusterTime,
+                        coordinators.get(index),
+                        settings.replication().requestTimeout()))
+                .toList();
+        backup = new BackupService(repair, context.localProcess(), barrier, context.metadata(), replacers);
+        health.addCheck(ownership::findUnconfirmedDisk);
+        health.addCheck(backup.getRestore()::findProblem);
+    }
+
+    private Coordinator createCoordinator(ControlContext context, LoopContext loop) {
+        var replication = new ReplicationContext(
+                context.settings().protocol().replication(),
+                context.localProcess(),
+                membership,
+                clusterTime,
+                publishedRanges,
+                repair.getPurgeFence(),
+                repair.getLoadFence(),
+                requestHealth);
+        var replica = new Replica(replication, loop.environment(), loop.dispatcher(), loop.store());
+        return new Coordinator(replication, loop.environment(), loop.transport(), loop.dispatcher(), replica);
+    }
+
+    /** Starts the components, and runs {@code onDurable} once the consequences of {@code mode} are on disk. */
+    public void start(Member local, StartMode mode, boolean relocated, Runnable onDurable) {
+        membership.start(local, seedSource);
+        clusterTime.start();
+        repair.start();
+        ownership.start(local, mode, relocated, salvagedRanges, onDurable);
+        readiness.start(local);
+    }
+
+    public RepairService getRepair() {
+        return repair;
+    }
+
+    public RequestHealth getRequestHealth() {
+        return requestHealth;
+    }
+
+    public LocalHealth getHealth() {
+        return health;
+    }
+
+    public MembershipService getMembership() {
+        return membership;
+    }
+
+    public ClusterTimeService getClusterTime() {
+        return clusterTime;
+    }
+
+    public BackupService getBackup() {
+        return backup;
+    }
+
+    public OwnershipService getOwnership() {
+        return ownership;
+    }
+
+    public PeerStatusExchange getPeerStatus() {
+        return peerStatus;
+    }
+
+    public Readiness getReadiness() {
+        return readiness;
+    }
+
+    public SlotReporter getSlotReporter() {
+        return slotReporter;
+    }
+
+    public PublishedRanges getPublishedRanges() {
+        return publishedRanges;
+    }
+
+    public Coordinator getCoordinator(int loopIndex) {
+        return coordinators.get(loopIndex);
+    }
+}

@@ -1,0 +1,39 @@
+package dev.tessaline.core.node.context;
+
+import dev.tessaline.core.node.identity.Candidate;
+import dev.tessaline.core.node.identity.ClusterName;
+import dev.tessaline.core.ring.NodeAddress;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The configuration of one node.
+ *
+ * @param address the client address that the node advertises
+ * @param seedSource the first contacts of a blank node, which change with the DNS records of their names
+ * @param weight the number of token sets that the node takes
+ * @param replacedName the member whose token sets the node takes when it joins
+ */
+public record NodeSettings(
+        String name,
+        String rackName,
+        ClusterName clusterName,
+        NodeAddress address,
+        Supplier<List<NodeAddress>> seedSource,
+        int tokenCount,
+        int weight,
+        @Nullable String replacedName,
+        ProtocolSettings protocol) {
+    public NodeSettings {
+        Candidate.checkArguments(name, rackName, tokenCount, weight);
+    }
+
+    /** Returns the present seeds. One of them may be this node under another address. */
+    public List<NodeAddress> seeds() {
+        return seedSource.get().stream()
+                .filter(seed -> !seed.equals(address))
+                .distinct()
+                .toList();
+    }
+}

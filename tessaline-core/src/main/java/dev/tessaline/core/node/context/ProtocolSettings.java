@@ -1,0 +1,16 @@
+package dev.tessaline.core.node.context;
+
+import dev.tessaline.core.liveness.MembershipSettings;
+import dev.tessaline.core.ownership.settings.OwnershipSettings;
+import dev.tessaline.core.repair.settings.RepairSettings;
+import dev.tessaline.core.replication.context.ReplicationSettings;
+
+/** The settings of all protocol components. */
+public record ProtocolSettings(
+        MembershipSettings membership,
+        OwnershipSettings ownership,
+        ReplicationSettings replication,
+        RepairSettings repair) {
+    public static final ProtocolSettings DEFAULT = new ProtocolSettings(
+            MembershipSettings.DEFAULT, OwnershipSettings.DEFAULT, ReplicationSettings.DEFAULT, RepairSettings.DEFAULT);
+}

@@ -1,0 +1,211 @@
+package dev.tessaline.core.node.discovery;
+
+import dev.tessaline.core.messaging.ProcessStamp;
+import dev.tessaline.core.node.context.AdminException;
+import dev.tessaline.core.node.context.ControlContext;
+import dev.tessaline.core.node.context.NodeMessages;
+import dev.tessaline.core.node.identity.Candidate;
+import dev.tessaline.core.node.identity.ClusterRoster;
+import dev.tessaline.core.node.status.InitProgress;
+import dev.tessaline.core.node.status.InitProgress.Phase;
+import dev.tessaline.core.ring.ClusterIdentity;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeAddress;
+import dev.tessaline.core.ring.NodeState;
+import dev.tessaline.core.ring.RackBalance;
+import dev.tessaline.core.ring.TokenAllocator;
+import dev.tessaline.core.ring.TokenMap;
+import dev.tessaline.core.ring.TokenScheme;
+import dev.tessaline.core.ring.TokenSetAllocator;
+import dev.tessaline.core.runtime.Callback;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+
+/**
+ * Reserves the founders, makes the genesis record and has every founder accept it. Founders fetch the record from
+ * those that already have it, so it spreads in a logarithmic number of rounds. Confined to the control loop.
+ */
+public final class ClusterCreation {
+    private static final Duration INVITE_INTERVAL = Duration.ofMillis(200);
+    private static final int INVITES_PER_SOURCE = 6;
+    private static final int MAX_INVITES_PER_ROUND = 200;
+    private static final Duration ACCEPT_TIMEOUT = Duration.ofSeconds(90);
+
+    private final ControlContext context;
+    private final Discovery discovery;
+    private final FounderReservations reservations;
+    private final Queue<Member> awaitedFounders = new ArrayDeque<>();
+    private final List<NodeAddress> sources = new ArrayList<>();
+    private final List<String> failedNames = new ArrayList<>();
+    private int founderCount;
+
+    public ClusterCreation(ControlContext context, Discovery discovery) {
+        this.context = context;
+        this.discovery = discovery;
+        this.reservations = new FounderReservations(context, discovery);
+    }
+
+    /** Advances creation and reports its state. The caller repeats the call until the phase is final. */
+    public void initialize(int expectedCount, TokenScheme scheme, Callback<InitProgress> callback) {
+        CandidateSearch.findCandidates(context, discovery.getCandidates(), candidates -> {
+            try {
+                if (discovery.canCreateCluster() && candidates.size() >= expectedCount) {
+                    checkFounders(candidates, expectedCount);
+                    checkWeights(candidates, scheme);
+                    reservations.startAttemptIfIdle(
+                            candidates, () -> startDistribution(createGenesis(candidates, scheme)));
+                }
+                callback.onSuccess(getProgress(candidates.size()));
+            } catch (AdminException e) {
+                callback.onFailure(e);
+            }
+        });
+    }
+
+    private InitProgress getProgress(int candidateCount) throws AdminException {
+        if (!failedNames.isEmpty()) {
+            throw new AdminException(
+                    ("founders %s stopped or restarted before they confirmed the new cluster. If they are all "
+                                    + "in one rack, start them and they rebuild from the others; otherwise stop every node, empty the data "
+                                    + "directories and run init again")
+                            .formatted(failedNames));
+        }
+        if (discovery.getWaitCause() != null) {
+            throw new AdminException("a seed already belongs to a cluster, and this node has not joined it: "
+                    + discovery.getWaitCause());
+        }
+        List<String> unreservedNames = reservations.listAwaitedNames();
+        if (!unreservedNames.isEmpty()) {
+            return new InitProgress(Phase.DISTRIBUTING, candidateCount, unreservedNames);
+        }
+        if (founderCount == 0) {
+            return new InitProgress(
+                    discovery.isBlank() ? Phase.DISCOVERING : Phase.ALREADY_INITIALIZED, candidateCount, List.of());
+        }
+        return new InitProgress(
+                awaitedFounders.isEmpty() ? Phase.DONE : Phase.DISTRIBUTING,
+                founderCount,
+                awaitedFounders.stream().map(Member::name).sorted().toList());
+    }
+
+    private void checkFounders(List<Candidate> candidates, int expectedCount) throws AdminException {
+        if (candidates.size() > expectedCount) {
+            throw new AdminException("expected %d nodes, found %d: %s; raise --expect or stop the extra nodes"
+                    .formatted(
+                            expectedCount,
+                            candidates.size(),
+                            candidates.stream().map(Candidate::name).toList()));
+        }
+        for (int index = 1; index < candidates.size(); index++) {
+            Candidate previous = candidates.get(index - 1);
+            if (previous.name().equals(candidates.get(index).name())) {
+                throw new AdminException("the nodes at %s and %s are both named %s; restart one with another --name"
+                        .formatted(previous.address(), candidates.get(index).address(), previous.name()));
+            }
+        }
+        List<String> rackNames = listRackNames(candidates);
+        if (rackNames.size() != Member.RACK_COUNT) {
+            throw new AdminException("a cluster needs exactly %d racks, found %d: %s; correct the nodes' --rack"
+                    .formatted(Member.RACK_COUNT, rackNames.size(), rackNames));
+        }
+    }
+
+    private static void checkWeights(List<Candidate> candidates, TokenScheme scheme) throws AdminException {
+        for (Candidate candidate : candidates) {
+            if (scheme == TokenScheme.INDEPENDENT && candidate.weight() != 1) {
+                throw new AdminException("--weight must be 1 with independent tokens, got %d for node %s"
+                        .formatted(candidate.weight(), candidate.name()));
+            }
+        }
+        for (String rackName : listRackNames(candidates)) {
+            List<Integer> weights = candidates.stream()
+                    .filter(candidate -> candidate.rackName().equals(rackName))
+                    .map(Candidate::weight)
+                    .toList();
+            Optional<String> refusal = RackBalance.findWeightRefusal(rackName, weights);
+            if (refusal.isPresent()) {
+                throw new AdminException(refusal.get());
+            }
+        }
+    }
+
+    private static List<String> listRackNames(List<Candidate> candidates) {
+        return candidates.stream().map(Candidate::rackName).distinct().sorted().toList();
+    }
+
+    private ClusterRoster createGenesis(List<Candidate> candidates, TokenScheme scheme) {
+        ClusterIdentity cluster = new ClusterIdentity(
+                context.environment().random().nextLong(1, Long.MAX_VALUE), listRackNames(candidates));
+        List<Member> founders = new ArrayList<>();
+        TokenMap map = TokenMap.EMPTY;
+        int tokenLimit =
+                candidates.stream().mapToInt(Candidate::tokenCount).max().orElseThrow();
+        for (Candidate candidate : candidates) {
+            int rack = cluster.rackNames().indexOf(candidate.rackName());
+            TokenMap previousMap = map;
+            founders.add(candidate.createMember(
+                    cluster,
+                    0,
+                    NodeState.NORMAL,
+                    id -> scheme == TokenScheme.GROUPED
+                            ? new TokenSetAllocator(founders, rack, tokenLimit).chooseSets(candidate.weight())
+                            : TokenAllocator.chooseTokens(previousMap, id, rack, candidate.tokenCount())));
+            if (scheme == TokenScheme.INDEPENDENT) {
+                map = map.withMember(founders.getLast());
+            }
+        }
+        return new ClusterRoster(cluster, founders, true);
+    }
+
+    private void startDistribution(ClusterRoster genesis) {
+        founderCount = genesis.members().size();
+        awaitedFounders.addAll(genesis.members());
+        sources.add(context.settings().address());
+        discovery.acceptRoster(genesis, context.localProcess().getSupportedLevel());
+        inviteFounders(genesis.cluster().clusterId(), context.getTimeNanos() + ACCEPT_TIMEOUT.toNanos());
+    }
+
+    private void inviteFounders(long clusterId, long deadlineNanos) {
+        if (context.getTimeNanos() - deadlineNanos > 0) {
+            List.copyOf(awaitedFounders).forEach(this::failFounder);
+        }
+        int inviteCount =
+                Math.min(awaitedFounders.size(), Math.min(sources.size() * INVITES_PER_SOURCE, MAX_INVITES_PER_ROUND));
+        for (int index = 0; index < inviteCount; index++) {
+            Member founder = awaitedFounders.remove();
+            awaitedFounders.add(founder);
+            NodeAddress source = sources.get(context.environment().random().nextInt(sources.size()));
+            context.rpc()
+                    .call(
+                            NodeMessages.INVITE,
+                            founder.address(),
+                            source,
+                            Discovery.CALL_TIMEOUT,
+                            (stamp, _) -> handleInviteReply(clusterId, founder, stamp),
+                            () -> {});
+        }
+        if (inviteCount > 0) {
+            context.getLoop().schedule(INVITE_INTERVAL, () -> inviteFounders(clusterId, deadlineNanos));
+        }
+    }
+
+    private void handleInviteReply(long clusterId, Member founder, ProcessStamp stamp) {
+        if (stamp.processId() == founder.processId() && stamp.clusterId() == clusterId) {
+            if (awaitedFounders.remove(founder)) {
+                sources.add(founder.address());
+            }
+        } else if (stamp.processId() != founder.processId() || stamp.clusterId() != ProcessStamp.NO_CLUSTER) {
+            failFounder(founder);
+        }
+    }
+
+    private void failFounder(Member founder) {
+        if (awaitedFounders.remove(founder)) {
+            failedNames.add(founder.name());
+        }
+    }
+}

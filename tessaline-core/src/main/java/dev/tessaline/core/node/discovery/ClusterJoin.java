@@ -1,0 +1,142 @@
+package dev.tessaline.core.node.discovery;
+
+import dev.tessaline.core.node.context.AdminException;
+import dev.tessaline.core.node.context.ControlContext;
+import dev.tessaline.core.node.context.NodeListener;
+import dev.tessaline.core.node.identity.ClusterRoster;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.NodeState;
+import dev.tessaline.core.ring.NodeTokens;
+import dev.tessaline.core.store.MetadataBatch;
+import dev.tessaline.core.wire.WireReader;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which member a blank process becomes: a founder, the replacement of the member with its name, or a new
+ * member. Confined to the control loop.
+ */
+public final class ClusterJoin implements Discovery.Listener {
+    private static final String GENESIS_KEY = "node/genesis";
+    private static final int GENESIS_FORMAT_VERSION = 1;
+
+    private final ControlContext context;
+    private final NodeListener listener;
+    private final Lifecycle lifecycle;
+    private final ClusterNameCheck nameCheck;
+    private final Discovery discovery;
+    private @Nullable ClusterRoster genesis;
+
+    /** The steps that follow the decision. */
+    public interface Lifecycle {
+        /** Returns the present members, or null until the process has started as one. */
+        @Nullable
+        ClusterRoster getRoster();
+
+        void startFounder(ClusterRoster genesis, Member founder);
+
+        /** Starts as {@code member} without any of its data. */
+        void startBlankMember(ClusterRoster roster, Member member);
+
+        /** Stops the process, whose settings conflict with the cluster. */
+        void rejectSettings(String message);
+    }
+
+    public ClusterJoin(ControlContext context, NodeListener listener, Lifecycle lifecycle) {
+        this.context = context;
+        this.listener = listener;
+        this.lifecycle = lifecycle;
+        this.nameCheck = new ClusterNameCheck(context);
+        this.discovery = new Discovery(context, nameCheck.getName(), this);
+        byte[] bytes = context.metadata().load(GENESIS_KEY).get(GENESIS_KEY);
+        this.genesis = bytes == null ? null : new WireReader(bytes).read(ClusterJoin::decodeGenesis);
+    }
+
+    private static ClusterRoster decodeGenesis(WireReader reader) {
+        reader.readFormatVersion(GENESIS_KEY, GENESIS_FORMAT_VERSION);
+        return ClusterRoster.decode(reader);
+    }
+
+    public void start() {
+        context.getLog().info("data directory is blank; waiting for init, or for a seed that belongs to a cluster");
+        discovery.start();
+    }
+
+    public Discovery getDiscovery() {
+        return discovery;
+    }
+
+    public ClusterNameCheck getNameCheck() {
+        return nameCheck;
+    }
+
+    /** Adds what a blank directory stores with its first identity. */
+    public void addRecords(MetadataBatch batch, ClusterRoster roster) {
+        nameCheck.addName(batch);
+        if (roster.genesis()) {
+            // The other founders still need it if the initiator restarts before they have fetched it.
+            batch.put(GENESIS_KEY, writer -> {
+                writer.writeByte(GENESIS_FORMAT_VERSION);
+                roster.encode(writer);
+            });
+        }
+    }
+
+    /** A genesis record is offered only once it is durable, so an initiator that restarts blank has created nothing. */
+    @Override
+    public @Nullable ClusterRoster getRoster(long processId) {
+        ClusterRoster current = lifecycle.getRoster();
+        return current != null && genesis != null && genesis.findFounder(processId) != null ? genesis : current;
+    }
+
+    @Override
+    public void rejectSettings(String message) {
+        lifecycle.rejectSettings(message);
+    }
+
+    @Override
+    public void enterCluster(ClusterRoster roster) {
+        Member founder = roster.findFounder(context.localProcess().getProcessId());
+        int rack = roster.cluster().rackNames().indexOf(context.settings().rackName());
+        List<Member> sameName = roster.members().stream()
+                .filter(member -> member.name().equals(context.settings().name()))
+                .toList();
+        // There are several only until a name conflict is resolved.
+        Optional<Member> existing = sameName.stream()
+                .filter(member -> !member.state().isDeparted())
+                .max(Comparator.comparing((Member member) -> member.rack() == rack)
+                        .thenComparing(member ->
+                                member.address().equals(context.settings().address())));
+        if (founder != null) {
+            genesis = roster;
+            lifecycle.startFounder(roster, founder);
+        } else if (existing.isPresent()) {
+            lifecycle.startBlankMember(roster, existing.get());
+        } else if (!roster.cluster().rackNames().contains(context.settings().rackName())) {
+            lifecycle.rejectSettings("a cluster has exactly three racks; --rack must be one of %s, got %s"
+                    .formatted(roster.cluster().rackNames(), context.settings().rackName()));
+        } else {
+            long departedCount =
+                    sameName.stream().filter(member -> member.rack() == rack).count();
+            listener.scheduleJoin(() -> joinAsNewMember(roster, rack, departedCount));
+        }
+    }
+
+    private void joinAsNewMember(ClusterRoster roster, int rack, long departedCount) {
+        Function<NodeId, NodeTokens> tokenChooser;
+        try {
+            tokenChooser = JoinTokens.createChooser(context.settings(), roster.members(), rack);
+        } catch (AdminException refusal) {
+            lifecycle.rejectSettings(String.valueOf(refusal.getMessage()));
+            return;
+        }
+        Member member = context.createCandidate(false)
+                .createMember(roster.cluster(), departedCount, NodeState.JOINING, tokenChooser);
+        // The seed's roster may be outdated, so other members are asked whether this node existed before.
+        lifecycle.startBlankMember(roster, member.withProcess(member.address(), 0, member.processId()));
+    }
+}

@@ -1,0 +1,88 @@
+package dev.tessaline.core.node.discovery;
+
+import dev.tessaline.core.node.context.ControlContext;
+import dev.tessaline.core.node.context.NodeMessages;
+import dev.tessaline.core.node.context.NodeMessages.Hello;
+import dev.tessaline.core.node.identity.ClusterName;
+import dev.tessaline.core.node.identity.IdentityRecord;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.store.MetadataBatch;
+import dev.tessaline.core.wire.WireReader;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Keeps the cluster's name in the data directory, and compares it with {@code --cluster-name} at each start. A member
+ * without a name takes the given one, so a rolling restart names a cluster. Confined to the control loop.
+ */
+public final class ClusterNameCheck {
+    private static final String KEY = "node/cluster-name";
+    private static final int FORMAT_VERSION = 1;
+    private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+
+    private final ControlContext context;
+    private final ClusterName configuredName;
+    private final ClusterName storedName;
+
+    ClusterNameCheck(ControlContext context) {
+        this.context = context;
+        this.configuredName = context.settings().clusterName();
+        byte[] bytes = context.metadata().load(KEY).get(KEY);
+        this.storedName = bytes == null ? ClusterName.NONE : new WireReader(bytes).read(ClusterNameCheck::decodeRecord);
+    }
+
+    private static ClusterName decodeRecord(WireReader reader) {
+        reader.readFormatVersion(KEY, FORMAT_VERSION);
+        return ClusterName.decode(reader);
+    }
+
+    public ClusterName getName() {
+        return storedName.isSet() ? storedName : configuredName;
+    }
+
+    void addName(MetadataBatch batch) {
+        batch.put(KEY, writer -> {
+            writer.writeByte(FORMAT_VERSION);
+            getName().encode(writer);
+        });
+    }
+
+    /** Runs {@code onAccepted} unless the directory, or one of the stored {@code members}, has another name. */
+    public void checkName(List<Member> members, Runnable onAccepted, Consumer<String> onRejected) {
+        if (!configuredName.isSet()
+                || configuredName.equals(storedName)
+                || IdentityRecord.load(context.metadata()) == null) {
+            onAccepted.run();
+        } else if (storedName.isSet()) {
+            onRejected.accept("the data directory belongs to cluster %s, but --cluster-name is %s"
+                    .formatted(storedName, configuredName));
+        } else {
+            adoptName(
+                    members.stream()
+                            .filter(member -> !member.state().isDeparted())
+                            .toList(),
+                    onAccepted,
+                    onRejected);
+        }
+    }
+
+    private void adoptName(List<Member> members, Runnable onAccepted, Consumer<String> onRejected) {
+        context.createPoll(NodeMessages.HELLO, POLL_TIMEOUT)
+                .collectReplies(members, new Hello(null, configuredName), replies -> {
+                    for (Member member : members) {
+                        Hello reply = replies.get(member.id());
+                        if (reply != null
+                                && reply.clusterName().isSet()
+                                && !reply.clusterName().equals(configuredName)) {
+                            onRejected.accept("member %s has the cluster name %s, but --cluster-name is %s"
+                                    .formatted(member.name(), reply.clusterName(), configuredName));
+                            return;
+                        }
+                    }
+                    MetadataBatch batch = new MetadataBatch();
+                    addName(batch);
+                    context.persist(batch, onAccepted);
+                });
+    }
+}

@@ -1,0 +1,262 @@
+package dev.tessaline.core.node.discovery;
+
+import dev.tessaline.core.messaging.FeatureLevel;
+import dev.tessaline.core.messaging.ProcessStamp;
+import dev.tessaline.core.node.context.ControlContext;
+import dev.tessaline.core.node.context.NodeMessages;
+import dev.tessaline.core.node.context.NodeMessages.Description;
+import dev.tessaline.core.node.context.NodeMessages.Hello;
+import dev.tessaline.core.node.identity.Candidate;
+import dev.tessaline.core.node.identity.ClusterName;
+import dev.tessaline.core.node.identity.ClusterRoster;
+import dev.tessaline.core.node.identity.SeedSurvey;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeAddress;
+import dev.tessaline.core.wire.Empty;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a cluster for a blank process, and answers other blank processes. A {@link SeedSurvey} chooses the cluster.
+ * While no seed belongs to one, blank
+ * processes and their seeds collect each other as candidates for cluster creation. Confined to the control loop.
+ */
+public final class Discovery {
+    static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration HELLO_INTERVAL = Duration.ofMillis(500);
+    private static final Duration CANDIDATE_LIFETIME = Duration.ofSeconds(5);
+    private static final Duration FIRST_WARNING_DELAY = Duration.ofSeconds(10);
+    private static final Duration WARNING_INTERVAL = Duration.ofSeconds(60);
+
+    private final ControlContext context;
+    private final ClusterName clusterName;
+    private final SeedSurvey survey;
+    private final Listener listener;
+    private final Map<NodeAddress, Contact> contacts = new LinkedHashMap<>();
+    private final Set<NodeAddress> pendingFetches = new HashSet<>();
+    private final Set<NodeAddress> misnamedSeeds = new HashSet<>();
+    private boolean started;
+    private boolean blank;
+    private boolean seed;
+    private long warningDeadlineNanos;
+    private @Nullable String waitCause;
+
+    private record Contact(Candidate candidate, long timeNanos) {}
+
+    /** Supplies rosters, and receives the outcome of discovery. */
+    interface Listener {
+        /** Returns the roster to offer to the given process, or null while this node has none. */
+        @Nullable
+        ClusterRoster getRoster(long processId);
+
+        void enterCluster(ClusterRoster roster);
+
+        void rejectSettings(String message);
+    }
+
+    Discovery(ControlContext context, ClusterName clusterName, Listener listener) {
+        this.context = context;
+        this.clusterName = clusterName;
+        this.survey = new SeedSurvey(clusterName);
+        this.listener = listener;
+        context.rpc().register(NodeMessages.HELLO, (_, hello, reply) -> answerHello(hello, reply));
+        context.rpc()
+                .register(
+                        NodeMessages.DESCRIBE,
+                        (sender, _, reply) -> reply.accept(new Description(
+                                listener.getRoster(sender.getStamp().processId()),
+                                getCandidates(),
+                                context.localProcess().getFeatureLevel())));
+        context.rpc().register(NodeMessages.INVITE, (_, source, reply) -> {
+            fetchRoster(source);
+            reply.accept(Empty.INSTANCE);
+        });
+    }
+
+    /** Contacts the seeds until a roster arrives, which goes to the listener once. */
+    void start() {
+        started = true;
+        blank = true;
+        warningDeadlineNanos = context.getTimeNanos() + FIRST_WARNING_DELAY.toNanos();
+        contactSeeds();
+    }
+
+    public boolean isBlank() {
+        return blank;
+    }
+
+    /** Returns why this blank process does not join although a seed belongs to a cluster, or null. */
+    public @Nullable String getWaitCause() {
+        return waitCause;
+    }
+
+    /** Returns whether this process is blank, and no seed belongs to a cluster that it may be meant for. */
+    boolean canCreateCluster() {
+        return blank && survey.getPossibleClusterIds().isEmpty();
+    }
+
+    /** Ends discovery with {@code roster}, whose cluster is at {@code featureLevel}. */
+    void acceptRoster(ClusterRoster roster, FeatureLevel featureLevel) {
+        if (blank) {
+            context.localProcess().setFeatureLevel(featureLevel);
+            blank = false;
+            contacts.clear();
+            waitCause = null;
+            listener.enterCluster(roster);
+        }
+    }
+
+    /** Returns this process and the blank processes that it has heard from lately; nothing unless it is blank. */
+    public List<Candidate> getCandidates() {
+        long nowNanos = context.getTimeNanos();
+        contacts.values().removeIf(contact -> nowNanos - contact.timeNanos > CANDIDATE_LIFETIME.toNanos());
+        return Stream.concat(
+                        Stream.ofNullable(createHello().candidate()),
+                        contacts.values().stream().map(Contact::candidate))
+                .toList();
+    }
+
+    private Hello createHello() {
+        return new Hello(blank ? context.createCandidate(seed) : null, clusterName);
+    }
+
+    private void answerHello(Hello hello, Consumer<Hello> reply) {
+        // A restarting member whose stamp has no cluster yet would pass for a blank process.
+        if (started || context.localProcess().getClusterId() != ProcessStamp.NO_CLUSTER) {
+            seed |= hello.candidate() != null;
+            recordContact(hello);
+            reply.accept(hello.equals(Hello.PROBE) ? hello : createHello());
+        }
+    }
+
+    private void contactSeeds() {
+        List<NodeAddress> seeds = context.settings().seeds();
+        if (!blank || seeds.isEmpty()) {
+            return;
+        }
+        survey.startRound(seeds);
+        if (context.getTimeNanos() - warningDeadlineNanos > 0) {
+            warningDeadlineNanos += WARNING_INTERVAL.toNanos();
+            context.getLog()
+                    .warn(
+                            "no answer from seeds %s; check the addresses, the peer port (TCP and UDP) and the cluster secret"
+                                    .formatted(seeds));
+        }
+        for (NodeAddress address : seeds) {
+            context.rpc()
+                    .call(
+                            NodeMessages.HELLO,
+                            address,
+                            createHello(),
+                            CALL_TIMEOUT,
+                            (stamp, hello) -> handleSeedReply(address, stamp, hello),
+                            () -> {});
+        }
+        context.getLoop().schedule(HELLO_INTERVAL, this::contactSeeds);
+    }
+
+    private void handleSeedReply(NodeAddress address, ProcessStamp stamp, Hello hello) {
+        warningDeadlineNanos = context.getTimeNanos() + FIRST_WARNING_DELAY.toNanos();
+        recordContact(hello);
+        if (!blank) {
+            return;
+        }
+        survey.recordAnswer(new SeedSurvey.Answer(address, stamp.processId(), stamp.clusterId(), hello.clusterName()));
+        if (!hello.clusterName().equals(clusterName) && misnamedSeeds.add(address)) {
+            context.getLog()
+                    .warn("the cluster name of seed %s is %s, but --cluster-name is %s"
+                            .formatted(address, hello.clusterName(), clusterName));
+        }
+        String conflict = survey.findConflict();
+        if (survey.isNameRejected()) {
+            rejectSettings(Objects.requireNonNull(conflict));
+        } else if (conflict != null || canCreateCluster()) {
+            setWaitCause(conflict);
+        } else if (survey.isAgreed(stamp.clusterId())) {
+            fetchRoster(address);
+        }
+    }
+
+    private void setWaitCause(@Nullable String cause) {
+        if (cause != null && !cause.equals(waitCause)) {
+            context.getLog().warn("not joining: " + cause);
+        }
+        waitCause = cause;
+    }
+
+    private void recordContact(Hello hello) {
+        Candidate candidate = hello.candidate();
+        if (blank
+                && candidate != null
+                && hello.clusterName().equals(clusterName)
+                && candidate.processId() != context.localProcess().getProcessId()) {
+            contacts.put(candidate.address(), new Contact(candidate, context.getTimeNanos()));
+        }
+    }
+
+    /** Two fetches may overlap, so that one overloaded source does not delay the process. */
+    private void fetchRoster(NodeAddress source) {
+        if (blank && pendingFetches.size() < 2 && pendingFetches.add(source)) {
+            context.rpc()
+                    .call(
+                            NodeMessages.DESCRIBE,
+                            source,
+                            Empty.INSTANCE,
+                            CALL_TIMEOUT,
+                            (_, description) -> {
+                                pendingFetches.remove(source);
+                                handleDescription(source, description);
+                            },
+                            () -> pendingFetches.remove(source));
+        }
+    }
+
+    private void handleDescription(NodeAddress source, Description description) {
+        ClusterRoster roster = description.roster();
+        if (!blank || roster == null) {
+            return;
+        }
+
+        List<Member> members = roster.members();
+        boolean founder = members.stream()
+                .anyMatch(member -> member.processId() == context.localProcess().getProcessId());
+        if (founder && !roster.genesis()) {
+            // Only founders have the genesis record, and without it this process could not vote.
+            List<NodeAddress> seeds = context.settings().seeds();
+            NodeAddress other = members.get(context.environment().random().nextInt(members.size()))
+                    .address();
+            if (seeds.contains(source) && !seeds.contains(other)) {
+                fetchRoster(other);
+            }
+        } else if (founder || checkSeedsConfirm(roster)) {
+            OldClusterCheck.findRefusal(description)
+                    .ifPresentOrElse(this::rejectSettings, () -> acceptRoster(roster, description.featureLevel()));
+        }
+    }
+
+    private void rejectSettings(String message) {
+        blank = false;
+        listener.rejectSettings(message);
+    }
+
+    private boolean checkSeedsConfirm(ClusterRoster roster) {
+        if (!survey.isAgreed(roster.cluster().clusterId())) {
+            return false;
+        }
+        boolean confirmed = survey.isConfirmed(roster);
+        if (!confirmed) {
+            setWaitCause(
+                    "seeds %s do not answer, and are not members of the cluster of the only seed that does; waiting 30 s for them"
+                            .formatted(survey.listUnansweredSeeds()));
+        }
+        return confirmed;
+    }
+}

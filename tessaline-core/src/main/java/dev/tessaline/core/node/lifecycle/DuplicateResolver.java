@@ -1,0 +1,79 @@
+package dev.tessaline.core.node.lifecycle;
+
+import dev.tessaline.core.messaging.Lane;
+import dev.tessaline.core.messaging.RpcMethod;
+import dev.tessaline.core.node.context.ControlContext;
+import dev.tessaline.core.node.identity.ProcessRank;
+import dev.tessaline.core.node.identity.ProcessRank.Authority;
+import dev.tessaline.core.ownership.OwnershipService;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeAddress;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/**
+ * Stops one of two running processes of this node, such as an original and its clone after a partition heals. They exchange
+ * their {@link ProcessRank}s, and the lower one stops. It does so only on the reply to a call of its own, so a delayed
+ * message of a process that has ended stops nobody. Confined to the control loop.
+ */
+final class DuplicateResolver {
+    private static final RpcMethod<ProcessRank, ProcessRank> COMPARE_RANKS =
+            new RpcMethod<>(9, Lane.DATAGRAM, ProcessRank::decode, ProcessRank::decode);
+    private static final Duration CALL_TIMEOUT = Duration.ofMillis(500);
+
+    private final ControlContext context;
+    private final OwnershipService ownership;
+    private final Member local;
+    private final Consumer<String> onOutranked;
+
+    /**
+     * @param local the state with which this process started
+     * @param onOutranked stops this process with a message for the operator
+     */
+    DuplicateResolver(ControlContext context, OwnershipService ownership, Member local, Consumer<String> onOutranked) {
+        this.context = context;
+        this.ownership = ownership;
+        this.local = local;
+        this.onOutranked = onOutranked;
+        context.rpc().register(COMPARE_RANKS, (_, otherRank, reply) -> {
+            ProcessRank localRank = createRank();
+            reply.accept(localRank);
+            if (otherRank.isAbove(localRank)) {
+                compareRanks(otherRank.address(), () -> {});
+            }
+        });
+    }
+
+    /** Stops this process if the one at {@code address} outranks it, and otherwise runs {@code onStaying}. */
+    void compareRanks(NodeAddress address, Runnable onStaying) {
+        context.rpc()
+                .call(
+                        COMPARE_RANKS,
+                        address,
+                        createRank(),
+                        CALL_TIMEOUT,
+                        (stamp, otherRank) -> {
+                            boolean duplicate =
+                                    stamp.nodeId().equals(local.id()) && stamp.processId() != local.processId();
+                            if (duplicate && otherRank.isAbove(createRank())) {
+                                onOutranked.accept(
+                                        "node %s also runs at %s, and that process stays; do not start this copy of its data directory again"
+                                                .formatted(local.name(), address));
+                            } else {
+                                onStaying.run();
+                            }
+                        },
+                        onStaying);
+    }
+
+    private ProcessRank createRank() {
+        return new ProcessRank(getAuthority(), local.generation(), local.processId(), local.address());
+    }
+
+    private Authority getAuthority() {
+        if (!ownership.getStatus().votingRanges().isEmpty()) {
+            return Authority.VOTING_OWNER;
+        }
+        return ownership.ownsProvedRange() ? Authority.PROVED_OWNER : Authority.NONE;
+    }
+}

@@ -1,0 +1,177 @@
+package dev.tessaline.core.node.lifecycle;
+
+import dev.tessaline.core.messaging.LocalProcess;
+import dev.tessaline.core.node.context.ControlContext;
+import dev.tessaline.core.node.context.NodeMessages;
+import dev.tessaline.core.node.context.NodeMessages.Hello;
+import dev.tessaline.core.node.context.NodeMessages.ProgressReport;
+import dev.tessaline.core.node.identity.PeerProgressTable;
+import dev.tessaline.core.node.identity.Progress;
+import dev.tessaline.core.ring.ClusterView;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeAddress;
+import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.TokenMap;
+import dev.tessaline.core.wire.Empty;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks members what they have seen of this node's other processes, and answers that question for them, even while
+ * this process is still starting. Confined to the control loop.
+ */
+final class PredecessorCheck {
+    private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration HELLO_TIMEOUT = Duration.ofMillis(500);
+    private static final int HELLO_ATTEMPT_COUNT = 8;
+    private static final int MAX_REPLICA_COUNT = 8;
+    private static final int MAX_PEER_COUNT = 20;
+    private static final Comparator<Member> RECENCY = Comparator.comparing(
+                    (Member member) -> member.state().isDeparted())
+            .thenComparingLong(Member::generation)
+            .thenComparingLong(Member::version);
+
+    private final ControlContext context;
+    private final ClusterView view;
+
+    /**
+     * What the reachable members know.
+     *
+     * @param member the latest state of the node
+     * @param progress the highest progress of any of its processes
+     * @param departureKnown whether a peer knows that the node has departed
+     * @param formerAddresses the addresses, other than the local one, that this node or a peer holds for the node
+     */
+    record Findings(Member member, Progress progress, boolean departureKnown, List<NodeAddress> formerAddresses) {}
+
+    PredecessorCheck(ControlContext context, PeerProgressTable peerProgress, ClusterView view) {
+        this.context = context;
+        this.view = view;
+        context.rpc()
+                .register(
+                        NodeMessages.GET_PROGRESS,
+                        (sender, _, reply) -> reply.accept(new ProgressReport(
+                                peerProgress.getProgress(sender.getNodeId()), view.getMember(sender.getNodeId()))));
+    }
+
+    static Member selectLatest(Member member, @Nullable Member other) {
+        return other != null && RECENCY.compare(other, member) > 0 ? other : member;
+    }
+
+    /**
+     * Asks {@code members} about this node, whose latest known state is {@code known}. If another process answers as the
+     * node, its address goes to {@code onRunningElsewhere}; otherwise the findings go to {@code onComplete}.
+     */
+    void run(
+            List<Member> members,
+            Member known,
+            Consumer<Findings> onComplete,
+            Consumer<NodeAddress> onRunningElsewhere) {
+        List<Member> peers = selectPeers(members, known);
+        // Seeds are the only way to reach members whose addresses have changed.
+        List<ProgressReport> reports = new ArrayList<>();
+        for (NodeAddress seed : context.settings().seeds()) {
+            context.rpc()
+                    .call(
+                            NodeMessages.GET_PROGRESS,
+                            seed,
+                            Empty.INSTANCE,
+                            POLL_TIMEOUT,
+                            (stamp, report) -> {
+                                if (!stamp.nodeId().equals(known.id())) {
+                                    reports.add(report);
+                                }
+                            },
+                            () -> {});
+        }
+        context.createPoll(NodeMessages.GET_PROGRESS, POLL_TIMEOUT).collectReplies(peers, Empty.INSTANCE, replies -> {
+            reports.addAll(replies.values());
+            Findings findings = combineReports(known, reports);
+            probeAddresses(findings.formerAddresses(), () -> onComplete.accept(findings), onRunningElsewhere);
+        });
+    }
+
+    /**
+     * Selects the members that heard from {@code local} last: the other replicas of its ranges, and its successors in id order, among
+     * which are its observers. Asking all would take an exchange per pair when a whole cluster starts. A stale directory that none of
+     * them exposes is still unproved.
+     */
+    private List<Member> selectPeers(List<Member> members, Member local) {
+        TokenMap tokenMap = view.getTokenMap();
+        Set<NodeId> replicaIds = tokenMap.getTokenRanges(local.id()).getRanges().stream()
+                .flatMap(range -> IntStream.range(0, Member.RACK_COUNT)
+                        .filter(rack -> rack != local.rack() && tokenMap.getNodeCount(rack) > 0)
+                        .mapToObj(rack -> tokenMap.getTarget(range.last(), rack)))
+                .distinct()
+                .limit(MAX_REPLICA_COUNT)
+                .collect(Collectors.toSet());
+        return members.stream()
+                .filter(member -> !member.state().isDeparted() && !member.id().equals(local.id()))
+                .sorted(Comparator.comparingInt(member ->
+                        replicaIds.contains(member.id()) ? 0 : member.id().compareTo(local.id()) > 0 ? 1 : 2))
+                .limit(MAX_PEER_COUNT)
+                .toList();
+    }
+
+    private Findings combineReports(Member known, Collection<ProgressReport> reports) {
+        List<Member> reported = reports.stream()
+                .flatMap(report -> Stream.ofNullable(report.member()))
+                .toList();
+        Member latest = reported.stream().reduce(known, PredecessorCheck::selectLatest);
+        return new Findings(
+                latest,
+                reports.stream()
+                        .map(ProgressReport::progress)
+                        .reduce(new Progress(latest.generation(), 0), Progress::max),
+                reported.stream().anyMatch(member -> member.state().isDeparted()),
+                Stream.concat(Stream.of(latest), reported.stream())
+                        .map(Member::address)
+                        .filter(address -> !address.equals(context.settings().address()))
+                        .distinct()
+                        .toList());
+    }
+
+    private void probeAddresses(List<NodeAddress> addresses, Runnable onAbsent, Consumer<NodeAddress> onRunning) {
+        if (addresses.isEmpty()) {
+            onAbsent.run();
+        } else {
+            probeAddress(
+                    addresses.getFirst(),
+                    HELLO_ATTEMPT_COUNT,
+                    () -> probeAddresses(addresses.subList(1, addresses.size()), onAbsent, onRunning),
+                    onRunning);
+        }
+    }
+
+    private void probeAddress(
+            NodeAddress address, int attemptCount, Runnable onAbsent, Consumer<NodeAddress> onRunning) {
+        if (attemptCount == 0) {
+            onAbsent.run();
+            return;
+        }
+        LocalProcess local = context.localProcess();
+        context.rpc()
+                .call(
+                        NodeMessages.HELLO,
+                        address,
+                        Hello.PROBE,
+                        HELLO_TIMEOUT,
+                        (stamp, _) -> {
+                            if (stamp.nodeId().equals(local.getNodeId()) && stamp.processId() != local.getProcessId()) {
+                                onRunning.accept(address);
+                            } else {
+                                onAbsent.run();
+                            }
+                        },
+                        () -> probeAddress(address, attemptCount - 1, onAbsent, onRunning));
+    }
+}

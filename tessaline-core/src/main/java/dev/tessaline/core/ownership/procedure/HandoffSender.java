@@ -1,0 +1,150 @@
+package dev.tessaline.core.ownership.procedure;
+
+import dev.tessaline.core.ownership.descriptor.ProcessRef;
+import dev.tessaline.core.ownership.descriptor.Role;
+import dev.tessaline.core.ownership.message.RangeReport;
+import dev.tessaline.core.ownership.message.RangeRequest;
+import dev.tessaline.core.ownership.peer.OwnerLocator;
+import dev.tessaline.core.ownership.peer.RangeClient;
+import dev.tessaline.core.ownership.persistence.Stage;
+import dev.tessaline.core.ownership.state.LocalRange;
+import dev.tessaline.core.ownership.state.OwnershipContext;
+import dev.tessaline.core.ownership.state.RangeWork;
+import dev.tessaline.core.ownership.status.MoveKind;
+import dev.tessaline.core.ownership.status.OwnershipEvent;
+import dev.tessaline.core.ownership.status.WaitCause;
+import dev.tessaline.core.ring.Member;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The old owner's side of a handoff: steps 1 and 3, the abort, and the wait for the new owner's confirmation. */
+final class HandoffSender implements RangeProcedure {
+    private final OwnershipContext context;
+    private final RangeClient client;
+    private final OwnerLocator locator;
+    private int runningCount;
+    private boolean startingHandoffs;
+
+    HandoffSender(OwnershipContext context, RangeClient client, OwnerLocator locator) {
+        this.context = context;
+        this.client = client;
+        this.locator = locator;
+    }
+
+    /** Counts the running handoffs at the start of a cycle. */
+    void countRunningHandoffs(Collection<LocalRange> ranges) {
+        runningCount = (int) ranges.stream()
+                .filter(range -> range.isVoting() && range.getEntry().pending() != null)
+                .count();
+    }
+
+    /**
+     * Passes the {@code ranges} that wait for their turn to {@code reconciler}, while there is capacity. Each rack begins at
+     * another third of the ring: the writes of a range that moves in two racks at once must wait until a pending node takes them.
+     */
+    void startQueuedHandoffs(Collection<LocalRange> ranges, Consumer<LocalRange> reconciler) {
+        long rackOffset = Long.divideUnsigned(-1L, Member.RACK_COUNT) * context.rack();
+        startingHandoffs = true;
+        List<LocalRange> queued = ranges.stream()
+                .filter(range -> canStartHandoff() && isQueued(range))
+                .sorted(Comparator.comparingLong(range -> range.getTokens().first() - rackOffset))
+                .toList();
+        for (LocalRange range : queued) {
+            if (canStartHandoff()) {
+                reconciler.accept(range);
+            }
+        }
+        startingHandoffs = false;
+    }
+
+    private static boolean isQueued(LocalRange range) {
+        return !range.isIdle() && range.getWork().awaitsHandoffCapacity;
+    }
+
+    private boolean canStartHandoff() {
+        return startingHandoffs && runningCount < context.settings().maxConcurrentHandoffs();
+    }
+
+    @Override
+    public void reconcileRange(LocalRange range) {
+        ProcessRef pending = range.getEntry().pending();
+        if (range.getStage() == Stage.GRANTING) {
+            awaitConfirmation(range);
+        } else if (range.isVoting() && !range.needsRestartEntry) {
+            if (pending != null) {
+                continueHandoff(range, pending);
+            } else if (!range.isLocalTarget()) {
+                startHandoffIfPossible(range);
+            }
+        }
+    }
+
+    private void startHandoffIfPossible(LocalRange range) {
+        RangeWork work = range.getWork();
+        RangeReport report = client.askPeer(range, range.target, new RangeRequest.Poll());
+        boolean delayExpired = work.awaitTimeout(
+                RangeWork.Timeout.HANDOFF_DELAY, context.settings().handoffDelay());
+        if (report == null
+                || client.isSilent(range, range.target)
+                || !context.clusterView().isUp(range.target)) {
+            work.waitFor(MoveKind.HANDOFF_OUT, WaitCause.TARGET, range.target);
+        } else if (!report.storing()) {
+            work.resetTimeout(RangeWork.Timeout.HANDOFF_DELAY);
+            work.waitFor(MoveKind.HANDOFF_OUT, WaitCause.TARGET_DISK, range.target);
+        } else if (range.isFenced()) {
+            work.waitFor(MoveKind.HANDOFF_OUT, WaitCause.TAKEOVER, range.target);
+        } else if (!delayExpired || !canStartHandoff() || range.getStage() != Stage.RECORDED) {
+            work.awaitsHandoffCapacity = delayExpired && !canStartHandoff();
+            work.waitFor(MoveKind.HANDOFF_OUT, WaitCause.HANDOFF_QUEUE, range.target);
+        } else {
+            runningCount++;
+            range.advanceEntry(context.process().node(), report.process(), null);
+            context.events().recordEvent(OwnershipEvent.HANDOFF_STARTED, range.target);
+        }
+    }
+
+    private void continueHandoff(LocalRange range, ProcessRef pending) {
+        RangeWork work = range.getWork();
+        RangeReport report = client.askPeer(range, pending.node(), range.createShareRequest());
+        boolean obsolete = !pending.node().equals(range.target)
+                || (report != null && (!report.process().equals(pending) || !report.storing()));
+        Stage pendingStage = report != null && report.getEntry(context.rack()).equals(range.getEntry())
+                ? report.getStage()
+                : Stage.NONE;
+        boolean cooperating = pendingStage.getRole() == Role.PENDING && !client.isSilent(range, pending.node());
+        if (cooperating) {
+            work.resetTimeout(RangeWork.Timeout.PENDING_NODE);
+        }
+        boolean timedOut = work.awaitTimeout(
+                RangeWork.Timeout.PENDING_NODE, context.settings().pendingTimeout());
+        boolean recorded = range.getStage() == Stage.RECORDED;
+        if (recorded && (obsolete || timedOut)) {
+            runningCount--;
+            range.renewEntry();
+            work.recordAbortedHandoff();
+            context.events().recordEvent(OwnershipEvent.HANDOFF_ABORTED, pending.node());
+        } else if (recorded && pendingStage == Stage.RECEIVED) {
+            runningCount--;
+            range.advanceEntry(pending.node(), null, null);
+            context.events().recordEvent(OwnershipEvent.HANDOFF_SENT, pending.node());
+        } else {
+            work.waitFor(MoveKind.HANDOFF_OUT, cooperating ? WaitCause.SNAPSHOT : WaitCause.TARGET, pending.node());
+        }
+    }
+
+    /** Repeats step 3 until the new owner votes and is recorded, or until a reply supersedes the entry. */
+    private void awaitConfirmation(LocalRange range) {
+        RangeReport report = locator.askOwner(range, context.rack(), range.createShareRequest());
+        if (report != null && report.isVotingAndRecorded()) {
+            range.setStage(Stage.NONE);
+        } else {
+            range.getWork()
+                    .waitFor(
+                            MoveKind.HANDOFF_OUT,
+                            WaitCause.OWNER,
+                            range.getEntry().owner());
+        }
+    }
+}

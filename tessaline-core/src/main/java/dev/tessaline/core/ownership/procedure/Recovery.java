@@ -1,0 +1,139 @@
+package dev.tessaline.core.ownership.procedure;
+
+import dev.tessaline.core.ownership.descriptor.Claim;
+import dev.tessaline.core.ownership.message.RangeReport;
+import dev.tessaline.core.ownership.message.RangeRequest;
+import dev.tessaline.core.ownership.peer.OwnerLocator;
+import dev.tessaline.core.ownership.peer.RangeClient;
+import dev.tessaline.core.ownership.state.LocalRange;
+import dev.tessaline.core.ownership.state.OwnershipContext;
+import dev.tessaline.core.ownership.state.RangeWork;
+import dev.tessaline.core.ownership.state.SnapshotPull;
+import dev.tessaline.core.ownership.state.TakeoverState;
+import dev.tessaline.core.ownership.status.MoveKind;
+import dev.tessaline.core.ownership.status.OwnershipEvent;
+import dev.tessaline.core.ownership.status.WaitCause;
+import dev.tessaline.core.ownership.transfer.SnapshotPuller;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A takeover without two witnesses, for a range that lost two racks. Only an operator starts it, because writes that
+ * were on the lost replicas alone are gone, and an old copy can bring back deleted keys. The target keeps its own copy
+ * and merges every other that a live node retains, whatever that node's role.
+ */
+final class Recovery implements RangeProcedure {
+    /** The number of nodes per rack, clockwise, that are asked for copies. Former owners are the nearest ones. */
+    private static final int SEARCHED_NODES_PER_RACK = 16;
+
+    /** Puts the new term above those that only unreachable nodes remember. */
+    private static final long TERM_INCREMENT = 1000;
+
+    private final OwnershipContext context;
+    private final RangeClient client;
+    private final OwnerLocator locator;
+    private final SnapshotPuller puller;
+    private final Takeover takeover;
+
+    private record CopySearch(List<NodeId> copyHolders, List<NodeId> missingNodes) {}
+
+    Recovery(
+            OwnershipContext context,
+            RangeClient client,
+            OwnerLocator locator,
+            SnapshotPuller puller,
+            Takeover takeover) {
+        this.context = context;
+        this.client = client;
+        this.locator = locator;
+        this.puller = puller;
+        this.takeover = takeover;
+    }
+
+    @Override
+    public void reconcileRange(LocalRange range) {
+        RangeWork work = range.getWork();
+        if (work.takeover instanceof TakeoverState.Recovering(Claim claim)) {
+            mergeCopies(range, claim);
+        } else if (work.recoveryRequested) {
+            work.recoveryRequested = range.isLocalTarget() && !hasVotingOwner(range);
+            if (work.recoveryRequested) {
+                startRecoveryIfStuck(range);
+            }
+        }
+    }
+
+    private boolean hasVotingOwner(LocalRange range) {
+        RangeReport owner = locator.askOwner(range, context.rack(), new RangeRequest.Poll());
+        return !range.isFenced() && (range.isVoting() || (owner != null && owner.voting()));
+    }
+
+    /** Gives the procedures that lose nothing the time to start, and never interrupts their transfers. */
+    private void startRecoveryIfStuck(LocalRange range) {
+        RangeWork work = range.getWork();
+        searchForCopies(range, new RangeRequest.Poll());
+        Duration delay = context.settings().witnessTimeout().multipliedBy(2);
+        if (work.pulls.stream().anyMatch(puller::isProgressing)) {
+            work.resetTimeout(RangeWork.Timeout.RECOVERY_DELAY);
+        }
+        if (work.awaitTimeout(RangeWork.Timeout.RECOVERY_DELAY, delay)) {
+            context.events()
+                    .recordEvent(
+                            OwnershipEvent.RECOVERY_STARTED, range.getEntry().owner());
+            work.takeover = new TakeoverState.Recovering(takeover.makeClaim(range, TERM_INCREMENT));
+        }
+        work.waitFor(MoveKind.RECOVERY, WaitCause.COPY_SEARCH, NodeId.NONE);
+    }
+
+    private void mergeCopies(LocalRange range, Claim claim) {
+        RangeWork work = range.getWork();
+        CopySearch search = searchForCopies(range, new RangeRequest.RecordClaim(claim));
+        List<SnapshotPull> pulls = work.getPulls(MoveKind.RECOVERY);
+        if (!search.missingNodes().isEmpty()) {
+            work.waitFor(
+                    MoveKind.RECOVERY,
+                    WaitCause.RETAINED_COPY,
+                    search.missingNodes().getFirst());
+        } else if (pulls.stream()
+                .anyMatch(pull -> pull.outcome() == SnapshotPull.Outcome.REJECTED
+                        || !search.copyHolders().contains(pull.source()))) {
+            // The source died, or deleted its copy because its own rack has recovered and now holds the records.
+            work.resetPulls(MoveKind.RECOVERY);
+            range.dirty = true;
+        } else if (puller.awaitPulls(range, MoveKind.RECOVERY)) {
+            // One copy at a time: concurrent transfers from copies with different purged rounds would undo each other.
+            search.copyHolders().stream()
+                    .filter(holder ->
+                            pulls.stream().noneMatch(pull -> pull.source().equals(holder)))
+                    .findFirst()
+                    .ifPresentOrElse(holder -> puller.startPull(range, MoveKind.RECOVERY, holder, _ -> true), () -> {
+                        takeover.becomeOwner(range, claim);
+                        range.startVoting();
+                    });
+        }
+    }
+
+    private CopySearch searchForCopies(LocalRange range, RangeRequest request) {
+        CopySearch search = new CopySearch(new ArrayList<>(), new ArrayList<>());
+        for (int rack = 0; rack < Member.RACK_COUNT; rack++) {
+            for (NodeId node : locator.listCandidates(range, rack, SEARCHED_NODES_PER_RACK)) {
+                RangeReport report = client.askPeer(range, node, rack, request);
+                if (report != null && report.record().holdsData()) {
+                    // Voting copies go first, since merging a copy with a higher purged round erases what was merged
+                    // before.
+                    search.copyHolders()
+                            .add(report.voting() ? 0 : search.copyHolders().size(), node);
+                } else if (report == null
+                        && !context.isLocal(node)
+                        && !context.isInOtherRack(node, rack)
+                        && context.clusterView().isUp(node)) {
+                    search.missingNodes().add(node);
+                }
+            }
+        }
+        return search;
+    }
+}

@@ -1,0 +1,179 @@
+package dev.tessaline.core.ownership.state;
+
+import dev.tessaline.core.ownership.status.MoveKind;
+import dev.tessaline.core.ownership.status.WaitCause;
+import dev.tessaline.core.ring.NodeId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The volatile progress of the procedures that run on one range. It exists only while the range waits for something. */
+public final class RangeWork {
+    /** The timeouts of a range. */
+    public enum Timeout {
+        SECOND_WITNESS,
+        PREDECESSOR,
+        HANDOFF_DELAY,
+        PENDING_NODE,
+        UNKNOWN_OWNER,
+        NON_VOTING_OWNER,
+        SILENT_OWNER,
+        BLOCKED_CLAIM,
+        RECOVERY_DELAY
+    }
+
+    /** What the range waits for, and the uptimes at which {@code kind} and {@code cause} took their values. */
+    public record Wait(MoveKind kind, WaitCause cause, NodeId peer, long kindStartNanos, long causeStartNanos) {}
+
+    public final List<Probe> probes = new ArrayList<>();
+    public final List<SnapshotPull> pulls = new ArrayList<>();
+
+    public TakeoverState takeover = TakeoverState.Unclaimed.IDLE;
+
+    /** Whether the snapshots of the running restart were requested after its entry was fully recorded. */
+    public boolean restartFullyRecorded;
+
+    /** Whether {@link RestartAdmission} has let the restart begin. */
+    public boolean restartAdmitted;
+
+    /** Whether a handoff would start as soon as another one ends. */
+    public boolean awaitsHandoffCapacity;
+
+    /** Whether the store is ready for a handoff under the present entry, once the range is no longer discarding. */
+    public boolean copyPrepared;
+
+    public boolean recoveryRequested;
+
+    /** The handoffs of the range that were aborted since it was last idle, and the uptimes at the first and the latest. */
+    public int abortedHandoffCount;
+
+    public long firstAbortNanos;
+    public long lastAbortNanos;
+
+    private final Map<Timeout, Long> deadlinesNanos = new EnumMap<>(Timeout.class);
+    private @Nullable Wait previousWait;
+    private @Nullable Wait wait;
+    private long nowNanos;
+    private long wakeNanos;
+
+    RangeWork() {}
+
+    RangeWork(RangeWork other) {
+        other.probes.forEach(probe -> probes.add(new Probe(probe)));
+        pulls.addAll(other.pulls);
+        takeover = other.takeover;
+        restartFullyRecorded = other.restartFullyRecorded;
+        restartAdmitted = other.restartAdmitted;
+        awaitsHandoffCapacity = other.awaitsHandoffCapacity;
+        copyPrepared = other.copyPrepared;
+        recoveryRequested = other.recoveryRequested;
+        abortedHandoffCount = other.abortedHandoffCount;
+        firstAbortNanos = other.firstAbortNanos;
+        lastAbortNanos = other.lastAbortNanos;
+        deadlinesNanos.putAll(other.deadlinesNanos);
+        wait = other.wait;
+        wakeNanos = other.wakeNanos;
+    }
+
+    /** Begins a run of the procedures, which state again every probe that they need and what they wait for. */
+    public void beginRun(long uptimeNanos, Duration maxSleep) {
+        nowNanos = uptimeNanos;
+        wakeNanos = uptimeNanos + maxSleep.toNanos();
+        if (wait != null) {
+            previousWait = wait;
+        }
+        wait = null;
+        awaitsHandoffCapacity = false;
+        probes.forEach(probe -> probe.setInUse(false));
+    }
+
+    /** Keeps the range active. The first call of a run gives its status. */
+    public void waitFor(MoveKind kind, WaitCause cause, NodeId peer) {
+        if (wait != null) {
+            return;
+        }
+        if (previousWait == null || previousWait.kind != kind) {
+            wait = new Wait(kind, cause, peer, nowNanos, nowNanos);
+        } else {
+            long causeStartNanos = previousWait.cause == cause ? previousWait.causeStartNanos : nowNanos;
+            wait = new Wait(kind, cause, peer, previousWait.kindStartNanos, causeStartNanos);
+        }
+    }
+
+    public void recordAbortedHandoff() {
+        if (abortedHandoffCount++ == 0) {
+            firstAbortNanos = nowNanos;
+        }
+        lastAbortNanos = nowNanos;
+    }
+
+    public @Nullable Wait getWait() {
+        return wait;
+    }
+
+    /** Returns how long the range had waited for one cause when this run began. */
+    public Duration getWaitDuration() {
+        return Duration.ofNanos(previousWait == null ? 0 : nowNanos - previousWait.causeStartNanos);
+    }
+
+    /** Starts {@code timeout} unless it runs already, and returns whether it has expired. */
+    public boolean awaitTimeout(Timeout timeout, Duration duration) {
+        long deadlineNanos = deadlinesNanos.computeIfAbsent(timeout, _ -> nowNanos + duration.toNanos());
+        if (nowNanos >= deadlineNanos) {
+            return true;
+        }
+        wakeBy(deadlineNanos);
+        return false;
+    }
+
+    public boolean isTimeoutStarted(Timeout timeout) {
+        return deadlinesNanos.containsKey(timeout);
+    }
+
+    public void resetTimeout(Timeout timeout) {
+        deadlinesNanos.remove(timeout);
+    }
+
+    public void wakeBy(long uptimeNanos) {
+        wakeNanos = Math.min(wakeNanos, uptimeNanos);
+    }
+
+    public long getWakeNanos() {
+        return wakeNanos;
+    }
+
+    public List<SnapshotPull> getPulls(MoveKind purpose) {
+        return pulls.stream().filter(pull -> pull.purpose() == purpose).toList();
+    }
+
+    /** Drops the snapshots of {@code purpose} and the replies that led to them, so that the procedure asks again. */
+    public void resetPulls(MoveKind purpose) {
+        pulls.removeIf(pull -> pull.purpose() == purpose);
+        probes.clear();
+    }
+
+    /** Drops everything that was asked, transferred or timed under the previous entry of the local rack. */
+    void resetForNewEntry() {
+        copyPrepared = false;
+        if (takeover == TakeoverState.Unclaimed.FINISHING) {
+            takeover = TakeoverState.Unclaimed.IDLE;
+        }
+        resetPulls(MoveKind.RESTART);
+        resetPulls(MoveKind.HANDOFF_IN);
+        deadlinesNanos.keySet().removeIf(timeout -> timeout != Timeout.RECOVERY_DELAY);
+    }
+
+    public boolean hasClaim() {
+        return takeover instanceof TakeoverState.Claimed;
+    }
+
+    /** Ends the running takeover or recovery, if any, and continues in {@code state}. */
+    public void resetTakeover(TakeoverState state) {
+        takeover = state;
+        resetPulls(MoveKind.TAKEOVER);
+        resetPulls(MoveKind.RECOVERY);
+    }
+}
