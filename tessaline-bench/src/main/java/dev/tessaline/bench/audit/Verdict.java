@@ -9,7 +9,7 @@ import java.util.stream.Collectors;
 /** Checks a finished {@link Recording}, prints its counts, and adds the violations to it. */
 final class Verdict {
     private static final int MAX_PRINTED_VIOLATIONS = 10;
-    private static final int KEYS_PER_FORGERY = 200;
+    private static final int KEYS_PER_MUTATION = 200;
 
     private Verdict() {}
 
@@ -34,15 +34,15 @@ final class Verdict {
         unexplained.stream()
                 .limit(MAX_PRINTED_VIOLATIONS)
                 .forEach(call -> recording.addViolation("no order explains " + call));
-        for (Forgery forgery : Forgery.values()) {
-            List<List<Call>> doctored = histories.stream()
-                    .flatMap(history -> forgery.applyTo(history).stream())
-                    .limit(KEYS_PER_FORGERY)
+        for (HistoryMutation mutation : HistoryMutation.values()) {
+            List<List<Call>> mutated = histories.stream()
+                    .flatMap(history -> mutation.applyTo(history).stream())
+                    .limit(KEYS_PER_MUTATION)
                     .toList();
-            int detectedCount = findViolations(doctored, maxSkewMillis).size();
-            System.out.printf("Doctored with %s: %d of %d keys detected%n", forgery, detectedCount, doctored.size());
-            if (detectedCount < doctored.size()) {
-                recording.addViolation("the checker accepted a record that was doctored with " + forgery);
+            int detectedCount = findViolations(mutated, maxSkewMillis).size();
+            System.out.printf("Mutated with %s: %d of %d keys detected%n", mutation, detectedCount, mutated.size());
+            if (detectedCount < mutated.size()) {
+                recording.addViolation("the checker accepted a record that was mutated with " + mutation);
             }
         }
     }

@@ -2,7 +2,7 @@ package dev.tessaline.bench.scale;
 
 import dev.tessaline.bench.cluster.ClusterStatus;
 import dev.tessaline.bench.cluster.NodeHttp;
-import dev.tessaline.bench.scale.HostReport.NodeReport;
+import dev.tessaline.bench.scale.HostReport.NodeMetrics;
 import dev.tessaline.bench.scale.HostReport.Occurrences;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -40,7 +40,7 @@ final class HostCollector {
         for (int node : run.listLocalMembers()) {
             finalSamples.put(node, sampleNode(node));
         }
-        List<NodeReport> nodes = new ArrayList<>();
+        List<NodeMetrics> nodes = new ArrayList<>();
         for (Map.Entry<Integer, NodeSample> entry : finalSamples.entrySet()) {
             nodes.add(reportNode(entry.getKey(), entry.getValue()));
         }
@@ -54,7 +54,7 @@ final class HostCollector {
                 run.getHostIndex() == 0 ? fetchOwnershipRatio() : 0);
     }
 
-    private NodeReport reportNode(int node, NodeSample sample) throws IOException {
+    private NodeMetrics reportNode(int node, NodeSample sample) throws IOException {
         List<String> lines = Files.readAllLines(run.getProcesses().getLogFile(node), StandardCharsets.ISO_8859_1);
         String digest = lines.reversed().stream()
                 .filter(line -> line.contains(DIGEST_TEXT))
@@ -62,7 +62,7 @@ final class HostCollector {
                 .map(line -> line.substring(line.lastIndexOf(' ') + 1))
                 .orElse("none");
         NodeSample initial = initialSamples.getOrDefault(node, NodeSample.createStopped(run.getStartMillis()));
-        NodeReport report = sample.createReport(HostLayout.getName(node), initial, run.isFaulty(node), digest);
+        NodeMetrics report = sample.createReport(HostLayout.getName(node), initial, run.isFaulty(node), digest);
         if (report.steady()) {
             recordEvents(lines);
         }

@@ -17,7 +17,7 @@ record HostReport(
         int memberCount,
         Map<String, Long> marks,
         Map<String, Occurrences> events,
-        List<NodeReport> nodes,
+        List<NodeMetrics> nodes,
         double ownershipRatio) {
     static final String LAUNCHED = "launched";
     static final String KILLED = "killed";
@@ -42,7 +42,7 @@ record HostReport(
      * @param values the metrics at the end
      * @param increases how much each grew during {@code elapsedSeconds}
      */
-    record NodeReport(
+    record NodeMetrics(
             String name,
             boolean steady,
             String tokenMapDigest,

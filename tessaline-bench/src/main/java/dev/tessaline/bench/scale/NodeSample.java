@@ -1,7 +1,7 @@
 package dev.tessaline.bench.scale;
 
 import dev.tessaline.bench.cluster.NodeHttp;
-import dev.tessaline.bench.scale.HostReport.NodeReport;
+import dev.tessaline.bench.scale.HostReport.NodeMetrics;
 import dev.tessaline.core.ring.NodeAddress;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,13 +29,13 @@ record NodeSample(long pid, long timeMillis, Map<Metric, Double> values) {
         return new NodeSample(process.pid(), System.currentTimeMillis(), values);
     }
 
-    NodeReport createReport(String name, NodeSample earlier, boolean faulty, String tokenMapDigest) {
+    NodeMetrics createReport(String name, NodeSample earlier, boolean faulty, String tokenMapDigest) {
         boolean sameProcess = pid != 0 && pid == earlier.pid;
         Map<Metric, Double> increases = new HashMap<>(values);
         if (sameProcess) {
             earlier.values.forEach((metric, value) -> increases.merge(metric, -value, Double::sum));
         }
-        return new NodeReport(
+        return new NodeMetrics(
                 name,
                 sameProcess && !faulty,
                 tokenMapDigest,

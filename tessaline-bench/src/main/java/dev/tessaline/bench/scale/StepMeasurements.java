@@ -1,6 +1,6 @@
 package dev.tessaline.bench.scale;
 
-import dev.tessaline.bench.scale.HostReport.NodeReport;
+import dev.tessaline.bench.scale.HostReport.NodeMetrics;
 import dev.tessaline.bench.scale.HostReport.Occurrences;
 import dev.tessaline.core.ring.Member;
 import java.util.HashMap;
@@ -21,7 +21,7 @@ final class StepMeasurements {
     private static final String STATE_TEXT = " in generation ";
 
     private final List<HostReport> reports;
-    private final List<NodeReport> nodes;
+    private final List<NodeMetrics> nodes;
     private final Set<String> steadyNames;
     private final Map<String, Occurrences> events = new HashMap<>();
     private final Map<String, Double> measurements = new LinkedHashMap<>();
@@ -29,8 +29,10 @@ final class StepMeasurements {
     private StepMeasurements(List<HostReport> reports) {
         this.reports = reports;
         this.nodes = reports.stream().flatMap(report -> report.nodes().stream()).toList();
-        this.steadyNames =
-                nodes.stream().filter(NodeReport::steady).map(NodeReport::name).collect(Collectors.toSet());
+        this.steadyNames = nodes.stream()
+                .filter(NodeMetrics::steady)
+                .map(NodeMetrics::name)
+                .collect(Collectors.toSet());
         reports.forEach(
                 report -> report.events().forEach((text, seen) -> events.merge(text, seen, Occurrences::merge)));
     }
@@ -132,7 +134,7 @@ final class StepMeasurements {
                 "isolated_nodes",
                 selectEvents(ISOLATION_TEXT).mapToDouble(Occurrences::count).sum());
         measurements.put("final_token_maps", (double)
-                nodes.stream().map(NodeReport::tokenMapDigest).distinct().count());
+                nodes.stream().map(NodeMetrics::tokenMapDigest).distinct().count());
         measurements.put(
                 "final_unready_nodes",
                 reports.getFirst().memberCount()
@@ -176,7 +178,7 @@ final class StepMeasurements {
                         / 1000);
     }
 
-    private void addMeanAndMax(String name, ToDoubleFunction<NodeReport> value) {
+    private void addMeanAndMax(String name, ToDoubleFunction<NodeMetrics> value) {
         measurements.put("mean_" + name, mapNodes(value).average().orElseThrow());
         measurements.put("max_" + name, mapNodes(value).max().orElseThrow());
     }
@@ -197,7 +199,7 @@ final class StepMeasurements {
         return mapNodes(node -> node.getIncrease(metric)).sum();
     }
 
-    private DoubleStream mapNodes(ToDoubleFunction<NodeReport> value) {
+    private DoubleStream mapNodes(ToDoubleFunction<NodeMetrics> value) {
         return nodes.stream().mapToDouble(value);
     }
 }

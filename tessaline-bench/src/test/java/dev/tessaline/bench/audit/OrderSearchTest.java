@@ -55,13 +55,13 @@ class OrderSearchTest {
 
     @ParameterizedTest
     @EnumSource
-    void detectsForgery(Forgery forgery) {
+    void detectsMutation(HistoryMutation mutation) {
         List<Call> calls = parseHistory(
-                forgery == Forgery.RESURRECTED_KEY
+                mutation == HistoryMutation.RESURRECTED_KEY
                         ? "1 2 SET 7 OK; 3 4 SET 0 OK; 5 6 GET 0 OK"
                         : "1 2 SET 7 OK; 3 4 SET 8 OK; 3 4 SET 9 OK; 5 6 GET 9 OK");
         assertThat(OrderSearch.findViolation(calls, 0)).isEmpty();
-        assertThat(OrderSearch.findViolation(forgery.applyTo(calls).orElseThrow(), 0))
+        assertThat(OrderSearch.findViolation(mutation.applyTo(calls).orElseThrow(), 0))
                 .isPresent();
     }
 

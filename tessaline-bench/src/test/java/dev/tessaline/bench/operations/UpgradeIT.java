@@ -45,7 +45,7 @@ class UpgradeIT {
     void rollingUpgradeOfIndependentTokensAndRebalanceUnderLoadFailNoRequest() throws Exception {
         runUpgrade("kill-node", "rebalance", "--launcher", release3Launcher, "--upgrade-through", release4Launcher);
 
-        assertThat(listLogFiles()).allSatisfy(file -> assertThat(file).content().contains("claimed token sets"));
+        assertThat(listLogFiles()).allSatisfy(file -> assertThat(file).content().contains("selected token sets"));
     }
 
     @Test

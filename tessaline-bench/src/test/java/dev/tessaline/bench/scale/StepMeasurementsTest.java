@@ -3,7 +3,7 @@ package dev.tessaline.bench.scale;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tessaline.bench.scale.HostReport.NodeReport;
+import dev.tessaline.bench.scale.HostReport.NodeMetrics;
 import dev.tessaline.bench.scale.HostReport.Occurrences;
 import java.util.HashMap;
 import java.util.List;
@@ -74,7 +74,7 @@ class StepMeasurementsTest {
             String step, String name, String digest, Map<String, Long> marks, Map<String, Long> eventTimes) {
         Map<String, Occurrences> events = new HashMap<>();
         eventTimes.forEach((text, timeMillis) -> events.put(text, new Occurrences(timeMillis, timeMillis, 1)));
-        NodeReport node = new NodeReport(name, true, digest, 1, Map.of(Metric.READY, 1.0), Map.of());
+        NodeMetrics node = new NodeMetrics(name, true, digest, 1, Map.of(Metric.READY, 1.0), Map.of());
         HostReport report = new HostReport(step, 0, 2, marks, events, List.of(node), 0);
         return HostReport.GSON.fromJson(HostReport.GSON.toJson(report), HostReport.class);
     }

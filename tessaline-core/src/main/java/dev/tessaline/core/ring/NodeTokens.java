@@ -13,9 +13,6 @@ public sealed interface NodeTokens extends Encodable permits TokenChoices, Token
         return header == TokenSets.FORMAT_TAG ? TokenSets.decodeBody(reader) : TokenChoices.decodeBody(reader, header);
     }
 
-    /** Returns the length of {@link #computeTokens}. */
-    int getTokenCount();
-
     /** Returns the size of the node's fair share, relative to the other nodes of its rack. */
     int getWeight();
 

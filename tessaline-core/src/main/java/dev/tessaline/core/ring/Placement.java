@@ -7,7 +7,7 @@ import java.util.Comparator;
 
 /** The part of a {@link Member} that the token map depends on. A restart does not change it. */
 record Placement(NodeId id, NodeState state, NodeTokens tokens) implements Encodable {
-    /** Of the nodes that claim one token, the first in this order gets it: incumbents, then the lowest id. */
+    /** Of the nodes that select one token, the first in this order gets it: incumbents, then the lowest id. */
     static final Comparator<Placement> PRECEDENCE =
             Comparator.comparing(Placement::isJoining).thenComparing(Placement::id);
 

@@ -46,11 +46,6 @@ public final class TokenChoices implements NodeTokens {
     }
 
     @Override
-    public int getTokenCount() {
-        return tokenCount;
-    }
-
-    @Override
     public int getWeight() {
         return 1;
     }

@@ -37,25 +37,25 @@ final class TokenLayout {
 
     private static final Map<Integer, TokenLayout> INSTANCES = new ConcurrentHashMap<>();
 
-    private static final Comparator<Share> FULLEST_FIRST =
-            Comparator.<Share>comparingInt(share -> -share.slotCount).thenComparingLong(Share::computeTieBreaker);
+    private static final Comparator<SetArcs> FULLEST_FIRST =
+            Comparator.<SetArcs>comparingInt(set -> -set.slotCount).thenComparingLong(SetArcs::computeTieBreaker);
 
     private final int arcCount;
-    private final List<Share> shares = new ArrayList<>();
-    private final Queue<Share> fullestShares = new PriorityQueue<>(FULLEST_FIRST);
+    private final List<SetArcs> sets = new ArrayList<>();
+    private final Queue<SetArcs> fullestSets = new PriorityQueue<>(FULLEST_FIRST);
 
     /** Element [a][b] is the number of slots that pass to set b if set a is vacant. */
     private final short[][] inheritedSlotCounts = new short[TRACKED_SET_COUNT][TRACKED_SET_COUNT];
 
     private TokenLayout(int arcCount) {
         this.arcCount = arcCount;
-        Share first = new Share(0);
+        SetArcs first = new SetArcs(0);
         for (int arcIndex = 1; arcIndex <= arcCount; arcIndex++) {
             int endSlot = arcIndex * KeyTokens.SLOT_COUNT / arcCount;
             first.addArc(endSlot - 1, endSlot - first.slotCount).insertBefore(first.arcs.getFirst());
         }
         first.arcs.forEach(arc -> countInheritance(arc, 1));
-        addShare(first);
+        addSet(first);
     }
 
     static TokenLayout getInstance(int tokenLimit) {
@@ -64,35 +64,35 @@ final class TokenLayout {
 
     /** Returns the tokens of a set. Where several sets have a token in one slot, the highest index comes first. */
     synchronized long[] computeTokens(int setIndex) {
-        while (shares.size() <= setIndex) {
-            addShare(takeNextShare());
+        while (sets.size() <= setIndex) {
+            addSet(takeNextSet());
         }
         long offset = (long) setIndex * TokenChoices.MAX_TOKEN_COUNT;
-        return shares.get(setIndex).arcs.stream()
+        return sets.get(setIndex).arcs.stream()
                 .mapToLong(arc -> KeyTokens.getSlotRange(arc.lastSlot).last() - offset)
                 .toArray();
     }
 
-    private Share takeNextShare() {
-        Share share = new Share(shares.size());
-        Queue<Share> donors = new PriorityQueue<>(FULLEST_FIRST);
-        while (donors.size() < MAX_DONOR_COUNT && !fullestShares.isEmpty()) {
-            donors.add(fullestShares.remove());
+    private SetArcs takeNextSet() {
+        SetArcs set = new SetArcs(sets.size());
+        Queue<SetArcs> donors = new PriorityQueue<>(FULLEST_FIRST);
+        while (donors.size() < MAX_DONOR_COUNT && !fullestSets.isEmpty()) {
+            donors.add(fullestSets.remove());
         }
-        int fairSlotCount = KeyTokens.SLOT_COUNT / (shares.size() + 1);
-        while (share.arcs.size() < arcCount && share.slotCount < fairSlotCount) {
-            Share donor = donors.remove();
-            int slotCount = Math.ceilDiv(fairSlotCount - share.slotCount, arcCount - share.arcs.size());
-            Arc arc = chooseArc(donor, share.setIndex, slotCount);
-            moveSlots(arc, Math.min(arc.slotCount, slotCount), donor, share);
+        int fairSlotCount = KeyTokens.SLOT_COUNT / (sets.size() + 1);
+        while (set.arcs.size() < arcCount && set.slotCount < fairSlotCount) {
+            SetArcs donor = donors.remove();
+            int slotCount = Math.ceilDiv(fairSlotCount - set.slotCount, arcCount - set.arcs.size());
+            Arc arc = chooseArc(donor, set.setIndex, slotCount);
+            moveSlots(arc, Math.min(arc.slotCount, slotCount), donor, set);
             donors.add(donor);
         }
-        fullestShares.addAll(donors);
-        return share;
+        fullestSets.addAll(donors);
+        return set;
     }
 
     /** Returns the donor's arc with the lowest cost, among those that can give the most of {@code slotCount} slots. */
-    private Arc chooseArc(Share donor, int newSetIndex, int slotCount) {
+    private Arc chooseArc(SetArcs donor, int newSetIndex, int slotCount) {
         return Collections.min(
                 donor.arcs,
                 Comparator.<Arc>comparingInt(arc -> -Math.min(arc.slotCount, slotCount))
@@ -115,7 +115,7 @@ final class TokenLayout {
                         * (inheritedSlotCounts[arc.setIndex][arc.next.setIndex] + ARC_LENGTH_WEIGHT * arc.slotCount);
     }
 
-    private void moveSlots(Arc arc, int slotCount, Share donor, Share recipient) {
+    private void moveSlots(Arc arc, int slotCount, SetArcs donor, SetArcs recipient) {
         Arc previous = arc.previous;
         Stream.of(previous, arc).distinct().forEach(changed -> countInheritance(changed, -1));
         arc.slotCount -= slotCount;
@@ -125,14 +125,14 @@ final class TokenLayout {
     }
 
     private void countInheritance(Arc arc, int sign) {
-        if (shares.size() < TRACKED_SET_COUNT) {
+        if (sets.size() < TRACKED_SET_COUNT) {
             inheritedSlotCounts[arc.setIndex][arc.next.setIndex] += (short) (sign * arc.slotCount);
         }
     }
 
-    private void addShare(Share share) {
-        shares.add(share);
-        fullestShares.add(share);
+    private void addSet(SetArcs set) {
+        sets.add(set);
+        fullestSets.add(set);
     }
 
     /** XXH3 of 8 bytes is a bijection, so different arguments never tie. */
@@ -165,12 +165,12 @@ final class TokenLayout {
     }
 
     /** The arcs of one set. */
-    private static final class Share {
+    private static final class SetArcs {
         final int setIndex;
         final List<Arc> arcs = new ArrayList<>();
         int slotCount;
 
-        Share(int setIndex) {
+        SetArcs(int setIndex) {
             this.setIndex = setIndex;
         }
 

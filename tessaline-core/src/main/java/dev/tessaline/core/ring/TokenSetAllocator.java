@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 
 /**
  * Decides which token sets the nodes of one rack should hold, from one node's view of the members. Nodes with equal views
- * compute equal results, so several can claim at once without a conflict. The sets of a LEAVING node are free, which lets
+ * compute equal results, so several can select at once without a conflict. The sets of a LEAVING node are free, which lets
  * its ranges move straight to a joiner.
  */
 public final class TokenSetAllocator {
@@ -82,7 +82,7 @@ public final class TokenSetAllocator {
     }
 
     /**
-     * Returns new sets for each member that has none, or that claims a set of a member with precedence.
+     * Returns new sets for each member that has none, or that selects a set of a member with precedence.
      *
      * @param weights gives the number of sets that a member should hold
      */

@@ -8,7 +8,7 @@ import java.util.Collections;
 import java.util.List;
 
 /**
- * The sets of the {@link TokenLayout} that a node claims, one per unit of weight. The holders of one index, one in each
+ * The sets of the {@link TokenLayout} that a node selects, one per unit of weight. The holders of one index, one in each
  * rack, are a replica group.
  *
  * @param tokenLimit the cluster's {@code --tokens}. A set has at most that many tokens, and never more than {@link
@@ -48,11 +48,6 @@ public record TokenSets(int tokenLimit, List<Integer> indexes) implements NodeTo
     @Override
     public int getWeight() {
         return indexes.size();
-    }
-
-    @Override
-    public int getTokenCount() {
-        return computeTokens(NodeId.NONE).length;
     }
 
     @Override

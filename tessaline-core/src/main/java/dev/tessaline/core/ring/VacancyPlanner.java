@@ -25,24 +25,24 @@ public final class VacancyPlanner {
     private final NavigableMap<Integer, NodeId> holdersByIndex = new TreeMap<>();
     private final Map<Integer, Set<Integer>> otherRacksByIndex = new HashMap<>();
     private final Set<Integer> leavingIndexes = new HashSet<>();
-    private boolean claimPending;
+    private boolean selectionPending;
 
     private VacancyPlanner() {}
 
-    /** Returns the new sets of the members of {@code rack} that should move. It is empty while a member has yet to claim sets. */
+    /** Returns the new sets of the members of {@code rack} that should move. It is empty while a member has yet to select sets. */
     public static Map<NodeId, TokenSets> planMoves(Collection<Member> members, int rack) {
         VacancyPlanner planner = new VacancyPlanner();
         members.forEach(member -> planner.addMember(member, rack));
-        return planner.claimPending || planner.setsById.isEmpty() ? Map.of() : planner.fillVacancies();
+        return planner.selectionPending || planner.setsById.isEmpty() ? Map.of() : planner.fillVacancies();
     }
 
     private void addMember(Member member, int rack) {
         boolean staying = member.state().isStaying();
         if (!(member.tokens() instanceof TokenSets sets)) {
-            claimPending |= staying && member.rack() == rack;
+            selectionPending |= staying && member.rack() == rack;
         } else if (staying && member.rack() == rack) {
             setsById.put(member.id(), sets);
-            sets.indexes().forEach(index -> claimPending |= holdersByIndex.put(index, member.id()) != null);
+            sets.indexes().forEach(index -> selectionPending |= holdersByIndex.put(index, member.id()) != null);
         } else if (staying) {
             sets.indexes()
                     .forEach(index -> otherRacksByIndex

@@ -69,7 +69,7 @@ final class RandomValues {
     RangeRequest nextRequest() {
         return switch (nextElement(RangeRequest.Kind.values())) {
             case POLL -> new RangeRequest.Poll();
-            case SHARE -> new RangeRequest.Share(nextReport());
+            case EXCHANGE -> new RangeRequest.Exchange(nextReport());
             case RECORD_ENTRY -> new RangeRequest.RecordEntry(nextInt(Member.RACK_COUNT), nextEntry());
             case RECORD_CLAIM -> new RangeRequest.RecordClaim(nextClaim());
         };

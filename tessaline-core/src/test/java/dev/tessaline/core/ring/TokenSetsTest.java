@@ -19,10 +19,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TokenSetsTest {
     @Test
     void tokenCountIsTheNumberOfTokensOnTheRing() {
-        assertThat(new TokenSets(16, List.of(0, 1)).getTokenCount()).isEqualTo(32);
-        assertThat(new TokenSets(256, List.of(0)).getTokenCount()).isEqualTo(80);
+        assertThat(new TokenSets(16, List.of(0, 1)).computeTokens(NodeId.NONE)).hasSize(32);
+        assertThat(new TokenSets(256, List.of(0)).computeTokens(NodeId.NONE)).hasSize(80);
         // The share of the 333rd set is 16,384 / 333 slots.
-        assertThat(new TokenSets(256, List.of(332)).getTokenCount()).isEqualTo(49);
+        assertThat(new TokenSets(256, List.of(332)).computeTokens(NodeId.NONE)).hasSize(49);
     }
 
     @Test

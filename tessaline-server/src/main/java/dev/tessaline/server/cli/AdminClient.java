@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tessaline.core.node.status.InitProgress;
 import dev.tessaline.core.node.status.PlannedMove;
-import dev.tessaline.core.node.status.RebalanceShare;
+import dev.tessaline.core.node.status.RebalanceEstimate;
 import dev.tessaline.server.admin.AdminOperation;
 import dev.tessaline.server.admin.Json;
 import dev.tessaline.server.admin.StatusDocument;
@@ -45,8 +45,8 @@ record AdminClient(NodeClient client) {
         return Json.decodeDocument(executeOperation(operation, expectedCount), InitProgress.class);
     }
 
-    List<RebalanceShare> fetchRebalancePlan() {
-        return List.of(Json.decodeDocument(executeOperation(AdminOperation.PLAN_REBALANCE), RebalanceShare[].class));
+    List<RebalanceEstimate> fetchRebalancePlan() {
+        return List.of(Json.decodeDocument(executeOperation(AdminOperation.PLAN_REBALANCE), RebalanceEstimate[].class));
     }
 
     List<PlannedMove> fetchPlan(AdminOperation operation, Object... arguments) {

@@ -1,7 +1,7 @@
 package dev.tessaline.server.cli;
 
 import dev.tessaline.core.health.OperatorText;
-import dev.tessaline.core.node.status.RebalanceShare;
+import dev.tessaline.core.node.status.RebalanceEstimate;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.server.admin.AdminOperation;
 import dev.tessaline.server.admin.StatusDocument;
@@ -43,11 +43,11 @@ final class RebalanceCommand extends ClientCommand {
     /** Starts the next rack once nothing moves, and describes the remaining work. */
     private Optional<String> advanceRebalance(AdminClient admin) {
         // The status must be the newer of the two, or it could miss the moves of a rack that the plan no longer lists.
-        List<RebalanceShare> plan = admin.fetchRebalancePlan();
+        List<RebalanceEstimate> plan = admin.fetchRebalancePlan();
         Optional<String> unfinishedMoves = describeUnsettledNodes(admin.fetchStatus());
         if (unfinishedMoves.isPresent() || plan.isEmpty()) {
             long rackCount =
-                    plan.stream().map(RebalanceShare::rackName).distinct().count();
+                    plan.stream().map(RebalanceEstimate::rackName).distinct().count();
             return unfinishedMoves.map(moves -> "racks not started: %d; %s".formatted(rackCount, moves));
         }
         List<String> fullNames = listNodesWithoutSpace(plan);
@@ -68,14 +68,14 @@ final class RebalanceCommand extends ClientCommand {
                 .or(() -> StatusFormatter.describeUnreadyNodes(status, _ -> true));
     }
 
-    private static List<String> listNodesWithoutSpace(List<RebalanceShare> plan) {
+    private static List<String> listNodesWithoutSpace(List<RebalanceEstimate> plan) {
         return plan.stream()
-                .filter(RebalanceShare::exceedsFreeSpace)
-                .map(RebalanceShare::name)
+                .filter(RebalanceEstimate::exceedsFreeSpace)
+                .map(RebalanceEstimate::name)
                 .toList();
     }
 
-    private static String formatPlan(List<RebalanceShare> plan) {
+    private static String formatPlan(List<RebalanceEstimate> plan) {
         if (plan.isEmpty()) {
             return "Dry run: every node has its final tokens. Nothing was changed.";
         }

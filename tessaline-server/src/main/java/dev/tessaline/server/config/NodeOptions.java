@@ -78,7 +78,7 @@ public final class NodeOptions {
             defaultValue = "" + TokenChoices.MAX_TOKEN_COUNT,
             description = "Ring tokens of this node, if they are independent. Replica groups use at most "
                     + TokenSets.MAX_TOKENS_PER_SET + " per unit of weight. Default: ${DEFAULT-VALUE}.")
-    private int tokenCount;
+    private int tokenLimit;
 
     @Option(
             names = "--weight",
@@ -123,7 +123,7 @@ public final class NodeOptions {
     /** Checks the settings and loads the secrets, which may be in {@code environment}. */
     public void validateSettings(Map<String, String> environment) {
         addressOptions.validateSettings();
-        checkRange("--tokens", tokenCount, 1, TokenChoices.MAX_TOKEN_COUNT);
+        checkRange("--tokens", tokenLimit, 1, TokenChoices.MAX_TOKEN_COUNT);
         checkRange("--weight", weight, 1, TokenSets.MAX_WEIGHT);
         checkRange("--data-loops", getDataLoopCount(), 1, MAX_DATA_LOOP_COUNT);
         checkRange("--max-warm-up-ms", getMaxWarmUpDuration().toMillis(), 0, MAX_WARM_UP_MILLIS);
@@ -230,8 +230,8 @@ public final class NodeOptions {
         return weight;
     }
 
-    public int getTokenCount() {
-        return tokenCount;
+    public int getTokenLimit() {
+        return tokenLimit;
     }
 
     public Reloadable<Credentials> getCredentials() {

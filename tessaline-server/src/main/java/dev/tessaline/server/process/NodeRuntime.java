@@ -219,7 +219,7 @@ final class NodeRuntime {
                 options.getClusterName(),
                 options.getAddressOptions().getAdvertisedAddress(),
                 network.createSeedSource(options.getAddressOptions().getSeeds()),
-                options.getTokenCount(),
+                options.getTokenLimit(),
                 options.getWeight(),
                 options.getReplacedName(),
                 options.getTuningOptions().createProtocolSettings(options.getMemoryBytes()));

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 record Databases(
         MetadataDatabase metadata,
         RecordDatabase records,
-        EpochHistory epochs,
+        LogEpochHistory epochs,
         DiskCondition condition,
         RangeSet salvagedRanges)
         implements Closeable {
@@ -84,7 +84,7 @@ record Databases(
                         "the tables hold %d loaded ranges, but %d were durable"
                                 .formatted(records.cold().getLoadCount(), metadata.getRequiredLoadCount()));
             }
-            EpochHistory epochs = EpochHistory.startEpoch(metadata, records, proof, false);
+            LogEpochHistory epochs = LogEpochHistory.startEpoch(metadata, records, proof, false);
             RangeSet salvagedRanges =
                     marker.condition() == DiskCondition.CORRUPT ? OccupiedRanges.findRanges(records) : RangeSet.EMPTY;
             resources.release();
@@ -106,7 +106,7 @@ record Databases(
         try (var resources = new ResourceScope()) {
             MetadataDatabase metadata = resources.add(salvageMetadata(directory));
             RecordDatabase records = resources.add(RecordDatabase.openResized(directory, settings));
-            EpochHistory epochs = EpochHistory.startEpoch(metadata, records, proof, true);
+            LogEpochHistory epochs = LogEpochHistory.startEpoch(metadata, records, proof, true);
             RangeSet salvagedRanges = OccupiedRanges.findRanges(records);
             resources.release();
             return new Databases(metadata, records, epochs, DiskCondition.CORRUPT, salvagedRanges);

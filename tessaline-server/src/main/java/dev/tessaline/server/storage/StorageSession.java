@@ -163,7 +163,7 @@ final class StorageSession implements RecordStore, MetadataStore {
     @Override
     public void readChanges(
             ChangeCursor cursor, RangeSet ranges, int maxCount, Callback<@Nullable ChangePage> callback) {
-        EpochHistory epochs = backend.databases().epochs();
+        LogEpochHistory epochs = backend.databases().epochs();
         var start = new ChangeCursor(epochs.epochId(), cursor.position());
         if (!epochs.contains(cursor)) {
             loop.execute(() -> callback.onSuccess(null));

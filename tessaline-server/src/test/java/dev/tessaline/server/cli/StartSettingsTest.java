@@ -37,7 +37,7 @@ class StartSettingsTest {
         assertThat(options.getAddressOptions().resolveListenAddress().isLoopbackAddress())
                 .isTrue();
         assertThat(options.getAddressOptions().getAdvertisedAddress()).hasToString("127.0.0.1:7379");
-        assertThat(options.getTokenCount()).isEqualTo(256);
+        assertThat(options.getTokenLimit()).isEqualTo(256);
         assertThat(options.getCredentials().get()).isEqualTo(Credentials.NONE);
     }
 
@@ -89,7 +89,7 @@ class StartSettingsTest {
         assertThat(options.getName()).isEqualTo("n1");
         assertThat(options.getAddressOptions().getSeeds())
                 .containsExactly(new NodeAddress("b", 2), new NodeAddress("c", 3));
-        assertThat(options.getTokenCount()).isEqualTo(8);
+        assertThat(options.getTokenLimit()).isEqualTo(8);
     }
 
     @ParameterizedTest

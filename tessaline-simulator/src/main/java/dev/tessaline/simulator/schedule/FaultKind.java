@@ -49,7 +49,7 @@ public enum FaultKind {
     JOIN_ALL_RACKS(1),
     /** Joins two nodes with one name to different racks, on the two sides of a partition. */
     JOIN_NAME_TWICE(2),
-    /** Joins two nodes to one rack at once, so that their claims of token sets conflict. */
+    /** Joins two nodes to one rack at once, so that their selections of token sets conflict. */
     JOIN_RACK_TWICE(2),
     LEAVE(4),
     CANCEL_MOVE(2),

@@ -143,7 +143,7 @@ class HandoffScenarioTest {
 
     @Test
     void receiverThatLearnedTheEntryByPollingCompletesTheHandoff() {
-        NetworkRule delayed = network.hold(matchRequests(owner, RangeRequest.Kind.SHARE));
+        NetworkRule delayed = network.hold(matchRequests(owner, RangeRequest.Kind.EXCHANGE));
         scenario.awaitStage(receiver, Stage.RECEIVING);
 
         delayed.release();

@@ -111,23 +111,23 @@ class ReplacementTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void cancelledLeaveGetsItsSetBack(boolean claimantIsNormal) {
+    void cancelledLeaveGetsItsSetBack(boolean joinerIsNormal) {
         for (int seed = 1; seed <= 10; seed++) {
             cluster = SimulatedCluster.create(seed, 6);
-            SimulatedNode claimant = cluster.getNodes().addNode("a3");
-            if (claimantIsNormal) {
-                claimant.start();
+            SimulatedNode joiner = cluster.getNodes().addNode("a3");
+            if (joinerIsNormal) {
+                joiner.start();
                 cluster.awaitSettled();
             }
             NetworkRule blockedStreams = cluster.getNetwork().drop(packet -> packet.lane() == Lane.BULK);
             cluster.leave("a2");
             cluster.runFor(Duration.ofSeconds(1));
-            if (!claimantIsNormal) {
-                claimant.start();
+            if (!joinerIsNormal) {
+                joiner.start();
             }
             cluster.runUntil(
-                    "a3 claims set 1",
-                    () -> claimant.isMember() && listSets("a3").contains(1));
+                    "a3 selects set 1",
+                    () -> joiner.isMember() && listSets("a3").contains(1));
 
             cluster.runCommand(
                     "cancel", callback -> cluster.getNode("a2").getAdmin().cancelMove(_ -> callback.onSuccess(true)));

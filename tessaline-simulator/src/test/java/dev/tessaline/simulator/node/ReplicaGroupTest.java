@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessaline.core.node.context.AdminException;
 import dev.tessaline.core.node.status.InitProgress;
-import dev.tessaline.core.node.status.RebalanceShare;
+import dev.tessaline.core.node.status.RebalanceEstimate;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.TokenChoices;
 import dev.tessaline.core.ring.TokenScheme;
@@ -119,8 +119,8 @@ class ReplicaGroupTest {
     }
 
     private List<String> listUnbalancedRacks() {
-        List<RebalanceShare> plan = cluster.runCommand(
+        List<RebalanceEstimate> plan = cluster.runCommand(
                 "plan", callback -> cluster.getNode("b1").getAdmin().planRebalance(callback::onSuccess));
-        return plan.stream().map(RebalanceShare::rackName).distinct().toList();
+        return plan.stream().map(RebalanceEstimate::rackName).distinct().toList();
     }
 }

@@ -16,7 +16,7 @@ import dev.tessaline.core.node.status.InitProgress;
 import dev.tessaline.core.node.status.KeyLocation;
 import dev.tessaline.core.node.status.KeyLocation.ReplicaLocation;
 import dev.tessaline.core.node.status.PlannedMove;
-import dev.tessaline.core.node.status.RebalanceShare;
+import dev.tessaline.core.node.status.RebalanceEstimate;
 import dev.tessaline.core.node.status.StopCheck;
 import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.Member;
@@ -172,7 +172,7 @@ public final class NodeAdmin {
     }
 
     /** Reports what a rebalance would move, or nothing if every node has its final tokens. */
-    public void planRebalance(Consumer<List<RebalanceShare>> callback) throws AdminException {
+    public void planRebalance(Consumer<List<RebalanceEstimate>> callback) throws AdminException {
         checkStarted();
         getStatus(status -> callback.accept(rebalancer.planRebalance(status)));
     }

@@ -5,7 +5,7 @@ import dev.tessaline.core.node.context.ControlContext;
 import dev.tessaline.core.node.context.NodeMessages;
 import dev.tessaline.core.node.status.ClusterStatus;
 import dev.tessaline.core.node.status.ClusterStatus.MemberStatus;
-import dev.tessaline.core.node.status.RebalanceShare;
+import dev.tessaline.core.node.status.RebalanceEstimate;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
@@ -34,10 +34,10 @@ final class Rebalancer {
     }
 
     /** Returns the nodes of each rack that a rebalance would change, by rack and name. */
-    List<RebalanceShare> planRebalance(ClusterStatus status) {
+    List<RebalanceEstimate> planRebalance(ClusterStatus status) {
         List<Member> members = status.nodes().stream().map(MemberStatus::member).toList();
         TokenMap currentMap = TokenMap.of(members);
-        List<RebalanceShare> shares = new ArrayList<>();
+        List<RebalanceEstimate> shares = new ArrayList<>();
         for (int rack = 0; rack < Member.RACK_COUNT; rack++) {
             List<Member> changedMembers = listChangedMembers(members, rack);
             if (!changedMembers.isEmpty()) {
@@ -47,7 +47,7 @@ final class Rebalancer {
         return shares;
     }
 
-    /** Asks the nodes of {@code rack} to claim their new sets. Requests can be lost, so the caller repeats the call. */
+    /** Asks the nodes of {@code rack} to select their new sets. Requests can be lost, so the caller repeats the call. */
     void startRebalance(List<Member> members, int rack) {
         context.createPoll(NodeMessages.REBALANCE, REQUEST_TIMEOUT)
                 .collectReplies(listChangedMembers(members, rack), Empty.INSTANCE, _ -> {});
@@ -55,25 +55,25 @@ final class Rebalancer {
 
     private List<Member> listChangedMembers(List<Member> members, int rack) {
         Map<NodeId, TokenSets> newSets = new TokenSetAllocator(
-                        members, rack, context.settings().tokenCount())
+                        members, rack, context.settings().tokenLimit())
                 .fillVacancies(member -> member.tokens().getWeight());
         return members.stream()
                 .flatMap(member -> Stream.ofNullable(newSets.get(member.id())).map(member::withTokens))
                 .toList();
     }
 
-    private static List<RebalanceShare> planRack(
+    private static List<RebalanceEstimate> planRack(
             ClusterStatus status, int rack, TokenMap currentMap, TokenMap nextMap) {
         List<MemberStatus> nodes = status.nodes().stream()
                 .filter(node -> node.member().rack() == rack)
                 .toList();
         double ringBytes = estimateRingBytes(nodes);
-        List<RebalanceShare> shares = new ArrayList<>();
+        List<RebalanceEstimate> shares = new ArrayList<>();
         for (MemberStatus node : nodes) {
             RangeSet currentRanges = currentMap.getTargetRanges(node.member().id());
             RangeSet nextRanges = nextMap.getTargetRanges(node.member().id());
             double receivedFraction = nextRanges.subtract(currentRanges).getRingFraction();
-            shares.add(new RebalanceShare(
+            shares.add(new RebalanceEstimate(
                     node.member().name(),
                     node.rackName(),
                     currentRanges.subtract(nextRanges).getRingFraction(),

@@ -35,7 +35,7 @@ public record ControlContext(
                 settings.rackName(),
                 settings.address(),
                 localProcess.getProcessId(),
-                settings.tokenCount(),
+                settings.tokenLimit(),
                 settings.weight(),
                 seed);
     }

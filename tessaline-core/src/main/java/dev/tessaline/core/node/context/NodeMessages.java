@@ -38,8 +38,8 @@ public final class NodeMessages {
             new RpcMethod<>(3, Lane.DATAGRAM, NodeAddress::decode, Empty::decode);
 
     /** Asks what the receiver has seen of the sender's earlier processes. */
-    public static final RpcMethod<Empty, ProgressReport> GET_PROGRESS =
-            new RpcMethod<>(4, Lane.DATAGRAM, Empty::decode, ProgressReport::decode);
+    public static final RpcMethod<Empty, ProgressReply> GET_PROGRESS =
+            new RpcMethod<>(4, Lane.DATAGRAM, Empty::decode, ProgressReply::decode);
 
     public static final RpcMethod<Empty, OwnershipStatus> GET_OWNERSHIP =
             new RpcMethod<>(6, Lane.CONTROL, Empty::decode, OwnershipStatus::decode);
@@ -51,7 +51,7 @@ public final class NodeMessages {
     public static final RpcMethod<HealthRequest, HealthReply> GET_HEALTH =
             new RpcMethod<>(160, Lane.DATAGRAM, HealthRequest::decode, HealthReply::decode);
 
-    /** Asks a member to claim the token sets that it should hold if its rack has no vacancy. */
+    /** Asks a member to select the token sets that it should hold if its rack has no vacancy. */
     public static final RpcMethod<Empty, Empty> REBALANCE =
             new RpcMethod<>(170, Lane.DATAGRAM, Empty::decode, Empty::decode);
 
@@ -128,10 +128,9 @@ public final class NodeMessages {
     }
 
     /** The highest progress, and the gossip state, that a peer holds for a node. */
-    public record ProgressReport(
-            Progress progress, @Nullable Member member) implements Encodable {
-        static ProgressReport decode(WireReader reader) {
-            return new ProgressReport(Progress.decode(reader), reader.readNullable(Member::decode));
+    public record ProgressReply(Progress progress, @Nullable Member member) implements Encodable {
+        static ProgressReply decode(WireReader reader) {
+            return new ProgressReply(Progress.decode(reader), reader.readNullable(Member::decode));
         }
 
         @Override

@@ -21,12 +21,12 @@ public record NodeSettings(
         ClusterName clusterName,
         NodeAddress address,
         Supplier<List<NodeAddress>> seedSource,
-        int tokenCount,
+        int tokenLimit,
         int weight,
         @Nullable String replacedName,
         ProtocolSettings protocol) {
     public NodeSettings {
-        Candidate.checkArguments(name, rackName, tokenCount, weight);
+        Candidate.checkArguments(name, rackName, tokenLimit, weight);
     }
 
     /** Returns the present seeds. One of them may be this node under another address. */

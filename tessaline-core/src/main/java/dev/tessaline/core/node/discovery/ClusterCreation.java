@@ -143,7 +143,7 @@ public final class ClusterCreation {
         List<Member> founders = new ArrayList<>();
         TokenMap map = TokenMap.EMPTY;
         int tokenLimit =
-                candidates.stream().mapToInt(Candidate::tokenCount).max().orElseThrow();
+                candidates.stream().mapToInt(Candidate::tokenLimit).max().orElseThrow();
         for (Candidate candidate : candidates) {
             int rack = cluster.rackNames().indexOf(candidate.rackName());
             TokenMap previousMap = map;
@@ -153,7 +153,7 @@ public final class ClusterCreation {
                     NodeState.NORMAL,
                     id -> scheme == TokenScheme.GROUPED
                             ? new TokenSetAllocator(founders, rack, tokenLimit).chooseSets(candidate.weight())
-                            : TokenAllocator.chooseTokens(previousMap, id, rack, candidate.tokenCount())));
+                            : TokenAllocator.chooseTokens(previousMap, id, rack, candidate.tokenLimit())));
             if (scheme == TokenScheme.INDEPENDENT) {
                 map = map.withMember(founders.getLast());
             }

@@ -20,10 +20,10 @@ final class JoinTokens {
 
     static Function<NodeId, NodeTokens> createChooser(NodeSettings settings, List<Member> members, int rack)
             throws AdminException {
-        TokenSetAllocator allocator = new TokenSetAllocator(members, rack, settings.tokenCount());
+        TokenSetAllocator allocator = new TokenSetAllocator(members, rack, settings.tokenLimit());
         if (!allocator.isRackGrouped()) {
             checkIndependentSettings(settings);
-            return id -> TokenAllocator.chooseTokens(TokenMap.of(members), id, rack, settings.tokenCount());
+            return id -> TokenAllocator.chooseTokens(TokenMap.of(members), id, rack, settings.tokenLimit());
         }
         Member predecessor = findPredecessor(settings, members, rack);
         int addedWeight = settings.weight()

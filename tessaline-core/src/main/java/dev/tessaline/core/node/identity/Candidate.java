@@ -21,19 +21,19 @@ import java.util.function.Function;
  * @param seed whether other blank processes contact this one, so that it knows further candidates
  */
 public record Candidate(
-        String name, String rackName, NodeAddress address, long processId, int tokenCount, int weight, boolean seed)
+        String name, String rackName, NodeAddress address, long processId, int tokenLimit, int weight, boolean seed)
         implements Encodable {
     /** Precedes a weight other than 1. It is not a valid token count, which would otherwise follow. */
     private static final int WEIGHT_TAG = 0;
 
     public Candidate {
-        checkArguments(name, rackName, tokenCount, weight);
+        checkArguments(name, rackName, tokenLimit, weight);
     }
 
-    public static void checkArguments(String name, String rackName, int tokenCount, int weight) {
+    public static void checkArguments(String name, String rackName, int tokenLimit, int weight) {
         Member.checkName("name", name);
         Member.checkName("rack", rackName);
-        Arguments.checkRange("tokens", tokenCount, 1, TokenChoices.MAX_TOKEN_COUNT);
+        Arguments.checkRange("tokens", tokenLimit, 1, TokenChoices.MAX_TOKEN_COUNT);
         Arguments.checkRange("weight", weight, 1, TokenSets.MAX_WEIGHT);
     }
 
@@ -44,8 +44,8 @@ public record Candidate(
         long processId = reader.readLong();
         int header = reader.readVarInt();
         int weight = header == WEIGHT_TAG ? reader.readVarInt() : 1;
-        int tokenCount = header == WEIGHT_TAG ? reader.readVarInt() : header;
-        return new Candidate(name, rackName, address, processId, tokenCount, weight, reader.readBoolean());
+        int tokenLimit = header == WEIGHT_TAG ? reader.readVarInt() : header;
+        return new Candidate(name, rackName, address, processId, tokenLimit, weight, reader.readBoolean());
     }
 
     /**
@@ -77,7 +77,7 @@ public record Candidate(
             writer.writeVarInt(WEIGHT_TAG);
             writer.writeVarInt(weight);
         }
-        writer.writeVarInt(tokenCount);
+        writer.writeVarInt(tokenLimit);
         writer.writeBoolean(seed);
     }
 }

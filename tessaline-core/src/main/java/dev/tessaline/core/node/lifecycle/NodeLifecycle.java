@@ -231,7 +231,7 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
             membership.addListener(this::stopIfDeparted);
             new FeatureLevelTracker(context, membership).start();
             new NameConflictResolver(context, membership).start();
-            new TokenSetClaimer(context, membership).start();
+            new TokenSetSelector(context, membership).start();
             context.getLoop()
                     .scheduleRepeatedly(PROGRESS_PERSIST_INTERVAL, () -> peerProgress.persistChanges(membership));
             started = true;

@@ -61,7 +61,7 @@ final class NodeReplacement {
                 });
     }
 
-    /** Returns whether this node must keep its claim although the predecessor may still have precedence. */
+    /** Returns whether this node must keep its sets although the predecessor may still have precedence. */
     boolean isPending() {
         return pending;
     }

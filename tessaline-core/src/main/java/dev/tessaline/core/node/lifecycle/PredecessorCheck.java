@@ -4,7 +4,7 @@ import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.node.context.ControlContext;
 import dev.tessaline.core.node.context.NodeMessages;
 import dev.tessaline.core.node.context.NodeMessages.Hello;
-import dev.tessaline.core.node.context.NodeMessages.ProgressReport;
+import dev.tessaline.core.node.context.NodeMessages.ProgressReply;
 import dev.tessaline.core.node.identity.PeerProgressTable;
 import dev.tessaline.core.node.identity.Progress;
 import dev.tessaline.core.ring.ClusterView;
@@ -59,7 +59,7 @@ final class PredecessorCheck {
         context.rpc()
                 .register(
                         NodeMessages.GET_PROGRESS,
-                        (sender, _, reply) -> reply.accept(new ProgressReport(
+                        (sender, _, reply) -> reply.accept(new ProgressReply(
                                 peerProgress.getProgress(sender.getNodeId()), view.getMember(sender.getNodeId()))));
     }
 
@@ -78,7 +78,7 @@ final class PredecessorCheck {
             Consumer<NodeAddress> onRunningElsewhere) {
         List<Member> peers = selectPeers(members, known);
         // Seeds are the only way to reach members whose addresses have changed.
-        List<ProgressReport> reports = new ArrayList<>();
+        List<ProgressReply> reports = new ArrayList<>();
         for (NodeAddress seed : context.settings().seeds()) {
             context.rpc()
                     .call(
@@ -122,7 +122,7 @@ final class PredecessorCheck {
                 .toList();
     }
 
-    private Findings combineReports(Member known, Collection<ProgressReport> reports) {
+    private Findings combineReports(Member known, Collection<ProgressReply> reports) {
         List<Member> reported = reports.stream()
                 .flatMap(report -> Stream.ofNullable(report.member()))
                 .toList();
@@ -130,7 +130,7 @@ final class PredecessorCheck {
         return new Findings(
                 latest,
                 reports.stream()
-                        .map(ProgressReport::progress)
+                        .map(ProgressReply::progress)
                         .reduce(new Progress(latest.generation(), 0), Progress::max),
                 reported.stream().anyMatch(member -> member.state().isDeparted()),
                 Stream.concat(Stream.of(latest), reported.stream())

@@ -13,7 +13,7 @@ public sealed interface RangeRequest extends Encodable {
     /** The first byte of an encoded request. */
     enum Kind {
         POLL,
-        SHARE,
+        EXCHANGE,
         RECORD_ENTRY,
         RECORD_CLAIM
     }
@@ -23,7 +23,7 @@ public sealed interface RangeRequest extends Encodable {
     static RangeRequest decode(WireReader reader) {
         return switch (reader.readEnum(Kind.values())) {
             case POLL -> new Poll();
-            case SHARE -> new Share(RangeReport.decode(reader));
+            case EXCHANGE -> new Exchange(RangeReport.decode(reader));
             case RECORD_ENTRY -> new RecordEntry(reader.readVarInt(Member.RACK_COUNT - 1), Entry.decode(reader));
             case RECORD_CLAIM -> new RecordClaim(Claim.decode(reader));
         };
@@ -34,7 +34,7 @@ public sealed interface RangeRequest extends Encodable {
         writer.writeEnum(getKind());
         switch (this) {
             case Poll _ -> {}
-            case Share(RangeReport report) -> report.encode(writer);
+            case Exchange(RangeReport report) -> report.encode(writer);
             case RecordEntry(int rack, Entry entry) -> {
                 writer.writeVarInt(rack);
                 entry.encode(writer);
@@ -52,10 +52,10 @@ public sealed interface RangeRequest extends Encodable {
     }
 
     /** Gives the receiver the sender's state to merge. The two sides of a handoff drive it with this request alone. */
-    record Share(RangeReport report) implements RangeRequest {
+    record Exchange(RangeReport report) implements RangeRequest {
         @Override
         public Kind getKind() {
-            return Kind.SHARE;
+            return Kind.EXCHANGE;
         }
     }
 

@@ -7,7 +7,7 @@ import dev.tessaline.core.ownership.message.RangeReport;
 import dev.tessaline.core.ownership.message.RangeRequest;
 import dev.tessaline.core.ownership.state.LocalRange;
 import dev.tessaline.core.ownership.state.OwnershipContext;
-import dev.tessaline.core.ownership.state.Probe;
+import dev.tessaline.core.ownership.state.RangeCall;
 import dev.tessaline.core.ownership.state.RangeCommitter;
 import dev.tessaline.core.ownership.state.RangeTable;
 import dev.tessaline.core.ownership.state.RangeWork;
@@ -28,16 +28,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RangeClient {
     private static final int MAX_BATCH_SIZE = 1024;
-    private static final long NO_PROBE = 0;
+    private static final long NO_CALL = 0;
 
     private final OwnershipContext context;
     private final RangeTable table;
     private final RangeCommitter committer;
     private final Rpc rpc;
     private final Map<NodeId, List<QueuedRequest>> queuedRequests = new LinkedHashMap<>();
-    private long lastProbeId = NO_PROBE;
+    private long lastCallId = NO_CALL;
 
-    private record QueuedRequest(Interval<RangeRequest> item, long probeId) {}
+    private record QueuedRequest(Interval<RangeRequest> item, long callId) {}
 
     public RangeClient(OwnershipContext context, RangeTable table, RangeCommitter committer, Rpc rpc) {
         this.context = context;
@@ -56,34 +56,34 @@ public final class RangeClient {
         if (context.findPeer(peer) == null || context.isInOtherRack(peer, rack)) {
             return null;
         }
-        Probe probe = getOrCreateProbe(range.getWork().probes, peer, request);
-        probe.setRequest(request);
-        probe.setInUse(true);
-        return probe.getReply();
+        RangeCall call = getOrCreateCall(range.getWork().calls, peer, request);
+        call.setRequest(request);
+        call.setInUse(true);
+        return call.getReply();
     }
 
     /** Returns whether {@code peer} has left requests about {@code range} unanswered for a maximal retry interval. */
     public boolean isSilent(LocalRange range, NodeId peer) {
-        return range.getWork().probes.stream()
-                .anyMatch(probe -> probe.getPeer().equals(peer) && probe.isSilent(context.settings()));
+        return range.getWork().calls.stream()
+                .anyMatch(call -> call.getPeer().equals(peer) && call.isSilent(context.settings()));
     }
 
-    /** Drops the probes that the last run did not ask for, and queues those that are due. */
-    public void queueDueProbes(LocalRange range, long nowNanos) {
+    /** Drops the calls that the last run did not ask for, and queues those that are due. */
+    public void queueDueCalls(LocalRange range, long nowNanos) {
         RangeWork work = range.getWork();
-        work.probes.removeIf(probe -> !probe.isInUse());
-        for (Probe probe : work.probes) {
-            if (nowNanos >= probe.getSendNanos(context.settings())) {
-                probe.markSent(nowNanos, context.settings());
-                queueRequest(probe.getPeer(), range, probe.getRequest(), probe.getId());
+        work.calls.removeIf(call -> !call.isInUse());
+        for (RangeCall call : work.calls) {
+            if (nowNanos >= call.getSendNanos(context.settings())) {
+                call.markSent(nowNanos, context.settings());
+                queueRequest(call.getPeer(), range, call.getRequest(), call.getId());
             }
-            work.wakeBy(probe.getSendNanos(context.settings()));
+            work.wakeBy(call.getSendNanos(context.settings()));
         }
     }
 
     /** Exchanges the descriptor of {@code range} with {@code peer}, without retries. */
     void shareOnce(LocalRange range, NodeId peer) {
-        queueRequest(peer, range, range.createShareRequest(), NO_PROBE);
+        queueRequest(peer, range, range.createExchangeRequest(), NO_CALL);
         committer.requestCycle();
     }
 
@@ -98,23 +98,24 @@ public final class RangeClient {
         queuedRequests.clear();
     }
 
-    private Probe getOrCreateProbe(List<Probe> probes, NodeId peer, RangeRequest request) {
-        for (Probe probe : probes) {
-            // The reply to a Record is a verdict on that very request; the reply to a Share is only the peer's state.
+    private RangeCall getOrCreateCall(List<RangeCall> calls, NodeId peer, RangeRequest request) {
+        for (RangeCall call : calls) {
+            // The reply to a Record is a verdict on that very request; the reply to an Exchange is only the peer's
+            // state.
             boolean bothShare =
-                    request instanceof RangeRequest.Share && probe.getRequest() instanceof RangeRequest.Share;
-            if (probe.getPeer().equals(peer) && (bothShare || probe.getRequest().equals(request))) {
-                return probe;
+                    request instanceof RangeRequest.Exchange && call.getRequest() instanceof RangeRequest.Exchange;
+            if (call.getPeer().equals(peer) && (bothShare || call.getRequest().equals(request))) {
+                return call;
             }
         }
-        probes.add(new Probe(++lastProbeId, peer, request));
-        return probes.getLast();
+        calls.add(new RangeCall(++lastCallId, peer, request));
+        return calls.getLast();
     }
 
-    private void queueRequest(NodeId peer, LocalRange range, RangeRequest request, long probeId) {
+    private void queueRequest(NodeId peer, LocalRange range, RangeRequest request, long callId) {
         queuedRequests
                 .computeIfAbsent(peer, _ -> new ArrayList<>())
-                .add(new QueuedRequest(new Interval<>(range.getTokens(), request), probeId));
+                .add(new QueuedRequest(new Interval<>(range.getTokens(), request), callId));
     }
 
     private void sendBatch(NodeId peer, List<QueuedRequest> batch) {
@@ -137,24 +138,24 @@ public final class RangeClient {
 
     private void applyReplies(List<QueuedRequest> batch, OwnershipRpc.Replies replies) {
         for (int index = 0; index < batch.size(); index++) {
-            long probeId = batch.get(index).probeId();
+            long callId = batch.get(index).callId();
             for (Interval<RangeReport> part : replies.reports().get(index).items()) {
                 table.splitRanges(part.range())
-                        .forEach(range -> applyReport(range, part.value(), probe -> probe.getId() == probeId));
+                        .forEach(range -> applyReport(range, part.value(), call -> call.getId() == callId));
             }
         }
         committer.requestCycle();
     }
 
-    /** Merges the descriptor of {@code report}, and makes the report the reply of each probe that it answers. */
-    static void applyReport(LocalRange range, RangeReport report, Predicate<Probe> isAnswered) {
+    /** Merges the descriptor of {@code report}, and makes the report the reply of each call that it answers. */
+    static void applyReport(LocalRange range, RangeReport report, Predicate<RangeCall> isAnswered) {
         range.mergeDescriptor(report.record().descriptor());
         if (range.isIdle()) {
             return;
         }
-        for (Probe probe : range.getWork().probes) {
-            if (isAnswered.test(probe)) {
-                probe.setReply(report);
+        for (RangeCall call : range.getWork().calls) {
+            if (isAnswered.test(call)) {
+                call.setReply(report);
                 range.dirty = true;
             }
         }

@@ -52,7 +52,7 @@ public final class RangeServer implements Rpc.Server<RangeBatch<RangeRequest>, O
     private boolean applyRequest(LocalRange range, RangeRequest request) {
         return switch (request) {
             case RangeRequest.Poll _ -> false;
-            case RangeRequest.Share(RangeReport report) -> {
+            case RangeRequest.Exchange(RangeReport report) -> {
                 applySharedReport(range, report);
                 yield false;
             }
@@ -61,15 +61,15 @@ public final class RangeServer implements Rpc.Server<RangeBatch<RangeRequest>, O
         };
     }
 
-    /** Treats a peer's Share as the reply to this node's own, which saves a round trip in each step of a handoff. */
+    /** Treats a peer's Exchange as the reply to this node's own, which saves a round trip in each step of a handoff. */
     private void applySharedReport(LocalRange range, RangeReport report) {
         boolean current = !range.getEntry().supersedes(report.getEntry(context.rack()));
         RangeClient.applyReport(
                 range,
                 report,
-                probe -> current
-                        && probe.getRequest() instanceof RangeRequest.Share
-                        && probe.getPeer().equals(report.process().node()));
+                call -> current
+                        && call.getRequest() instanceof RangeRequest.Exchange
+                        && call.getPeer().equals(report.process().node()));
     }
 
     private static boolean recordEntry(LocalRange range, int rack, Entry entry) {

@@ -85,7 +85,7 @@ final class ClaimWithdrawal implements RangeProcedure {
             return context.process();
         }
         Entry entry = range.getEntry();
-        RangeReport report = client.askPeer(range, entry.owner(), range.createShareRequest());
+        RangeReport report = client.askPeer(range, entry.owner(), range.createExchangeRequest());
         // An owner that knows itself fenced starts no handoff, whose grant the withdrawal would supersede.
         return report != null
                         && report.voting()

@@ -75,7 +75,7 @@ final class HandoffReceiver implements RangeProcedure {
 
     private void followOwner(LocalRange range) {
         NodeId owner = range.getEntry().owner();
-        RangeReport report = client.askPeer(range, owner, range.createShareRequest());
+        RangeReport report = client.askPeer(range, owner, range.createExchangeRequest());
         if (report == null && !range.awaitOwnerDeparture()) {
             range.getWork().waitFor(MoveKind.HANDOFF_IN, WaitCause.OWNER, owner);
         } else if (report != null && report.getRole() == Role.OWNER) {

@@ -107,7 +107,7 @@ final class HandoffSender implements RangeProcedure {
 
     private void continueHandoff(LocalRange range, ProcessRef pending) {
         RangeWork work = range.getWork();
-        RangeReport report = client.askPeer(range, pending.node(), range.createShareRequest());
+        RangeReport report = client.askPeer(range, pending.node(), range.createExchangeRequest());
         boolean obsolete = !pending.node().equals(range.target)
                 || (report != null && (!report.process().equals(pending) || !report.storing()));
         Stage pendingStage = report != null && report.getEntry(context.rack()).equals(range.getEntry())
@@ -136,7 +136,7 @@ final class HandoffSender implements RangeProcedure {
 
     /** Repeats step 3 until the new owner votes and is recorded, or until a reply supersedes the entry. */
     private void awaitConfirmation(LocalRange range) {
-        RangeReport report = locator.askOwner(range, context.rack(), range.createShareRequest());
+        RangeReport report = locator.askOwner(range, context.rack(), range.createExchangeRequest());
         if (report != null && report.isVotingAndRecorded()) {
             range.setStage(Stage.NONE);
         } else {

@@ -39,7 +39,7 @@ final class RangeCleanup implements RangeProcedure {
     /** Only a takeover by the target closes a claim, and the target starts one when it sees the owner fenced. */
     private void shareAbandonedClaims(LocalRange range) {
         for (int rack = 0; rack < Member.RACK_COUNT; rack++) {
-            locator.askOwner(range, rack, range.createShareRequest());
+            locator.askOwner(range, rack, range.createExchangeRequest());
         }
         range.getWork().waitFor(MoveKind.CLEANUP, WaitCause.TAKEOVER, range.target);
     }

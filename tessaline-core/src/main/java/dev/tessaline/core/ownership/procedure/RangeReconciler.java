@@ -126,7 +126,7 @@ public final class RangeReconciler {
         if (work.getWait() == null) {
             range.becomeIdle();
         } else {
-            client.queueDueProbes(range, nowNanos);
+            client.queueDueCalls(range, nowNanos);
         }
     }
 

@@ -67,7 +67,7 @@ final class TakeoverTrigger implements RangeProcedure {
         if (entry.isVoid() || context.isLocal(entry.owner()) || range.awaitOwnerDeparture()) {
             return true;
         }
-        // A reply with a higher entry is not seen here: merging it has replaced the entry and dropped the probe.
+        // A reply with a higher entry is not seen here: merging it has replaced the entry and dropped the call.
         RangeReport report = client.askPeer(range, entry.owner(), new RangeRequest.Poll());
         if ((report != null && report.getRole() == Role.NONE) || awaitNonVotingOwner(range, report)) {
             return true;

@@ -192,8 +192,8 @@ public final class LocalRange {
         return new RangeReport(context.process(), record, voting, accepted, storing);
     }
 
-    public RangeRequest createShareRequest() {
-        return new RangeRequest.Share(createReport(false));
+    public RangeRequest createExchangeRequest() {
+        return new RangeRequest.Exchange(createReport(false));
     }
 
     public void setRecord(RangeRecord newRecord) {

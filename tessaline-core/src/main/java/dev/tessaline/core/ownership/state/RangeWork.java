@@ -28,7 +28,7 @@ public final class RangeWork {
     /** What the range waits for, and the uptimes at which {@code kind} and {@code cause} took their values. */
     public record Wait(MoveKind kind, WaitCause cause, NodeId peer, long kindStartNanos, long causeStartNanos) {}
 
-    public final List<Probe> probes = new ArrayList<>();
+    public final List<RangeCall> calls = new ArrayList<>();
     public final List<SnapshotPull> pulls = new ArrayList<>();
 
     public TakeoverState takeover = TakeoverState.Unclaimed.IDLE;
@@ -62,7 +62,7 @@ public final class RangeWork {
     RangeWork() {}
 
     RangeWork(RangeWork other) {
-        other.probes.forEach(probe -> probes.add(new Probe(probe)));
+        other.calls.forEach(call -> calls.add(new RangeCall(call)));
         pulls.addAll(other.pulls);
         takeover = other.takeover;
         restartFullyRecorded = other.restartFullyRecorded;
@@ -78,7 +78,7 @@ public final class RangeWork {
         wakeNanos = other.wakeNanos;
     }
 
-    /** Begins a run of the procedures, which state again every probe that they need and what they wait for. */
+    /** Begins a run of the procedures, which state again every call that they need and what they wait for. */
     public void beginRun(long uptimeNanos, Duration maxSleep) {
         nowNanos = uptimeNanos;
         wakeNanos = uptimeNanos + maxSleep.toNanos();
@@ -87,7 +87,7 @@ public final class RangeWork {
         }
         wait = null;
         awaitsHandoffCapacity = false;
-        probes.forEach(probe -> probe.setInUse(false));
+        calls.forEach(call -> call.setInUse(false));
     }
 
     /** Keeps the range active. The first call of a run gives its status. */
@@ -152,7 +152,7 @@ public final class RangeWork {
     /** Drops the snapshots of {@code purpose} and the replies that led to them, so that the procedure asks again. */
     public void resetPulls(MoveKind purpose) {
         pulls.removeIf(pull -> pull.purpose() == purpose);
-        probes.clear();
+        calls.clear();
     }
 
     /** Drops everything that was asked, transferred or timed under the previous entry of the local rack. */

@@ -1,8 +1,8 @@
 package dev.tessaline.core.repair.continuous;
 
 import dev.tessaline.core.repair.protocol.CopyProtocol;
-import dev.tessaline.core.repair.protocol.CopyProtocol.Probe;
-import dev.tessaline.core.repair.protocol.CopyProtocol.ProbeReply;
+import dev.tessaline.core.repair.protocol.CopyProtocol.ChangeCheck;
+import dev.tessaline.core.repair.protocol.CopyProtocol.ChangeCheckReply;
 import dev.tessaline.core.repair.protocol.CopyState;
 import dev.tessaline.core.repair.protocol.Fingerprints;
 import dev.tessaline.core.repair.protocol.Priority;
@@ -21,7 +21,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings the ranges shared with one peer up to date, by the cheapest means that works: a datagram probe, then the change
+ * Brings the ranges shared with one peer up to date, by the cheapest means that works: a datagram check, then the change
  * log, then a full comparison. The peer's role is irrelevant, because merging a record that the purged round admits is always
  * safe, and a cursor only speaks of what the peer holds. A peer that has lost its purge bounds sends no records until it votes.
  */
@@ -72,18 +72,18 @@ final class PeerFollower {
         comparing = false;
         pollStartNanos = context.getTimeNanos();
         List<RangeCursor> segments = context.copy().getCursors().getSegments(peer, ranges);
-        // After a failure the probe is skipped, in case only datagrams are lost.
+        // After a failure the check is skipped, in case only datagrams are lost.
         if (failureCount > 0
                 || segments.stream().anyMatch(segment -> !segment.ranges().equals(ranges))) {
             pullChanges(session);
             return;
         }
-        Probe probe =
-                new Probe(segments.isEmpty() ? null : segments.getFirst().cursor(), Fingerprints.hashEncoding(ranges));
-        session.call(CopyProtocol.PROBE, probe, reply -> handleProbeReply(session, reply));
+        ChangeCheck check = new ChangeCheck(
+                segments.isEmpty() ? null : segments.getFirst().cursor(), Fingerprints.hashEncoding(ranges));
+        session.call(CopyProtocol.CHECK_CHANGES, check, reply -> handleCheckReply(session, reply));
     }
 
-    private void handleProbeReply(PeerSession session, ProbeReply reply) {
+    private void handleCheckReply(PeerSession session, ChangeCheckReply reply) {
         if (reply.next() == null
                 || !reply.fingerprints().stream()
                         .allMatch(context.copy().getFeed().getLocalWrites(session.getRanges())::contains)) {

@@ -2,9 +2,9 @@ package dev.tessaline.core.repair.copy;
 
 import dev.tessaline.core.repair.persistence.ChangeLogGaps;
 import dev.tessaline.core.repair.protocol.ChangeList;
+import dev.tessaline.core.repair.protocol.CopyProtocol.ChangeCheckReply;
 import dev.tessaline.core.repair.protocol.CopyProtocol.ChangesReply;
 import dev.tessaline.core.repair.protocol.CopyProtocol.ChangesRequest;
-import dev.tessaline.core.repair.protocol.CopyProtocol.ProbeReply;
 import dev.tessaline.core.repair.protocol.CopyProtocol.ResolveRequest;
 import dev.tessaline.core.repair.protocol.FingerprintCache;
 import dev.tessaline.core.repair.settings.RepairSettings;
@@ -156,20 +156,20 @@ public final class ChangeFeed {
         }
     }
 
-    public ProbeReply answerProbe(@Nullable ChangeCursor peerCursor, RangeSet ranges) {
+    public ChangeCheckReply answerChangeCheck(@Nullable ChangeCursor peerCursor, RangeSet ranges) {
         ChangeCursor cursor = peerCursor != null ? peerCursor : emptyStoreCursor;
         if (cursor == null || gaps.hasGapAfter(cursor, ranges)) {
-            return ProbeReply.UNKNOWN;
+            return ChangeCheckReply.UNKNOWN;
         }
-        ChangesReply reply = listFingerprints(cursor, ranges, ProbeReply.MAX_FINGERPRINT_COUNT);
+        ChangesReply reply = listFingerprints(cursor, ranges, ChangeCheckReply.MAX_FINGERPRINT_COUNT);
         if (reply == null) {
-            return ProbeReply.UNKNOWN;
+            return ChangeCheckReply.UNKNOWN;
         }
         long[] fingerprints = reply.changes().getFingerprints();
-        return reply.complete() && fingerprints.length <= ProbeReply.MAX_FINGERPRINT_COUNT
-                ? new ProbeReply(
+        return reply.complete() && fingerprints.length <= ChangeCheckReply.MAX_FINGERPRINT_COUNT
+                ? new ChangeCheckReply(
                         reply.next(), true, Arrays.stream(fingerprints).boxed().toList())
-                : new ProbeReply(cursor, false, List.of());
+                : new ChangeCheckReply(cursor, false, List.of());
     }
 
     /** Reads the headers of the requested writes, or none if one of them is no longer known. */

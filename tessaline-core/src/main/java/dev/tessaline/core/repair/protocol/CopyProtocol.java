@@ -35,8 +35,8 @@ public final class CopyProtocol {
             Lane.BULK,
             ThrottledRequest.createDecoder(FetchRequest::decode),
             ThrottledReply.createDecoder(FetchReply::decode));
-    public static final RpcMethod<Probe, ProbeReply> PROBE =
-            new RpcMethod<>(117, Lane.DATAGRAM, Probe::decode, ProbeReply::decode);
+    public static final RpcMethod<ChangeCheck, ChangeCheckReply> CHECK_CHANGES =
+            new RpcMethod<>(117, Lane.DATAGRAM, ChangeCheck::decode, ChangeCheckReply::decode);
 
     /** Since level 3. The reply is empty if the source no longer knows all of the writes. */
     public static final RpcMethod<ResolveRequest, ChangeList> RESOLVE =
@@ -208,9 +208,9 @@ public final class CopyProtocol {
     }
 
     /** Asks without a connection for the changes to all ranges that the two nodes share, which have the given hash. */
-    public record Probe(@Nullable ChangeCursor cursor, long rangesHash) implements Encodable {
-        static Probe decode(WireReader reader) {
-            return new Probe(reader.readNullable(ChangeCursor::decode), reader.readLong());
+    public record ChangeCheck(@Nullable ChangeCursor cursor, long rangesHash) implements Encodable {
+        static ChangeCheck decode(WireReader reader) {
+            return new ChangeCheck(reader.readNullable(ChangeCursor::decode), reader.readLong());
         }
 
         @Override
@@ -221,13 +221,13 @@ public final class CopyProtocol {
     }
 
     /** The fingerprints of the changes up to {@code next}. Unless {@code complete}, the receiver must ask for the rest. */
-    public record ProbeReply(@Nullable ChangeCursor next, boolean complete, List<Long> fingerprints)
+    public record ChangeCheckReply(@Nullable ChangeCursor next, boolean complete, List<Long> fingerprints)
             implements Encodable {
-        public static final ProbeReply UNKNOWN = new ProbeReply(null, false, List.of());
+        public static final ChangeCheckReply UNKNOWN = new ChangeCheckReply(null, false, List.of());
         public static final int MAX_FINGERPRINT_COUNT = (Transport.MAX_DATAGRAM_PAYLOAD_BYTES - 64) / Long.BYTES;
 
-        static ProbeReply decode(WireReader reader) {
-            return new ProbeReply(
+        static ChangeCheckReply decode(WireReader reader) {
+            return new ChangeCheckReply(
                     reader.readNullable(ChangeCursor::decode),
                     reader.readBoolean(),
                     reader.readList(WireReader::readLong));

@@ -14,6 +14,8 @@ import dev.tessaline.core.repair.pacing.StreamingRate;
 import dev.tessaline.core.repair.pacing.Throttle;
 import dev.tessaline.core.repair.protocol.BlockHashes;
 import dev.tessaline.core.repair.protocol.CopyProtocol;
+import dev.tessaline.core.repair.protocol.CopyProtocol.ChangeCheck;
+import dev.tessaline.core.repair.protocol.CopyProtocol.ChangeCheckReply;
 import dev.tessaline.core.repair.protocol.CopyProtocol.ChangesReply;
 import dev.tessaline.core.repair.protocol.CopyProtocol.Chunk;
 import dev.tessaline.core.repair.protocol.CopyProtocol.ChunkRequest;
@@ -21,8 +23,6 @@ import dev.tessaline.core.repair.protocol.CopyProtocol.CompareReply;
 import dev.tessaline.core.repair.protocol.CopyProtocol.Description;
 import dev.tessaline.core.repair.protocol.CopyProtocol.FetchReply;
 import dev.tessaline.core.repair.protocol.CopyProtocol.FetchRequest;
-import dev.tessaline.core.repair.protocol.CopyProtocol.Probe;
-import dev.tessaline.core.repair.protocol.CopyProtocol.ProbeReply;
 import dev.tessaline.core.repair.protocol.CopyState;
 import dev.tessaline.core.repair.protocol.Fingerprints;
 import dev.tessaline.core.repair.protocol.Intervals;
@@ -90,7 +90,8 @@ public final class RecordSource {
     public void registerHandlers() {
         rpc.register(CopyProtocol.DESCRIBE, (_, ranges, reply) -> reply.accept(describeCopy(ranges)));
         rpc.register(
-                CopyProtocol.PROBE, (sender, probe, reply) -> reply.accept(answerProbe(sender.getNodeId(), probe)));
+                CopyProtocol.CHECK_CHANGES,
+                (sender, check, reply) -> reply.accept(answerChangeCheck(sender.getNodeId(), check)));
         rpc.register(
                 CopyProtocol.READ_CHANGES,
                 (_, request, reply) -> copy.getFeed()
@@ -130,11 +131,11 @@ public final class RecordSource {
                 : new ChangesReply(page.next(), page.complete(), page.changes().unpack());
     }
 
-    private ProbeReply answerProbe(NodeId peer, Probe probe) {
+    private ChangeCheckReply answerChangeCheck(NodeId peer, ChangeCheck check) {
         RangeSet ranges = sharedRanges.getRanges(peer);
-        return Fingerprints.hashEncoding(ranges) == probe.rangesHash()
-                ? copy.getFeed().answerProbe(probe.cursor(), ranges)
-                : ProbeReply.UNKNOWN;
+        return Fingerprints.hashEncoding(ranges) == check.rangesHash()
+                ? copy.getFeed().answerChangeCheck(check.cursor(), ranges)
+                : ChangeCheckReply.UNKNOWN;
     }
 
     private <Q extends Encodable, R extends Encodable> void registerThrottled(

@@ -68,8 +68,10 @@ class RepairCodecsTest {
                     CopyProtocol.ResolveRequest::decode),
             new Sample(new CopyProtocol.FetchRequest(List.of(KEY), 99), CopyProtocol.FetchRequest::decode),
             new Sample(new CopyProtocol.FetchReply(2, createBatch(VALUE)), CopyProtocol.FetchReply::decode),
-            new Sample(new CopyProtocol.Probe(CURSOR, 77), CopyProtocol.Probe::decode),
-            new Sample(new CopyProtocol.ProbeReply(CURSOR, true, List.of(1L, -2L)), CopyProtocol.ProbeReply::decode),
+            new Sample(new CopyProtocol.ChangeCheck(CURSOR, 77), CopyProtocol.ChangeCheck::decode),
+            new Sample(
+                    new CopyProtocol.ChangeCheckReply(CURSOR, true, List.of(1L, -2L)),
+                    CopyProtocol.ChangeCheckReply::decode),
             new Sample(
                     new PurgeProtocol.Request(PurgeProtocol.Step.PURGE, 8, RangeSet.ALL, 3, createBatch(TOMBSTONE)),
                     PurgeProtocol.Request::decode),

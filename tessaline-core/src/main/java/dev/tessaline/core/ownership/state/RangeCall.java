@@ -7,11 +7,11 @@ import dev.tessaline.core.ring.NodeId;
 import org.jspecify.annotations.Nullable;
 
 /** A request about one range that is repeated to one peer with backoff, and the latest reply. */
-public final class Probe {
+public final class RangeCall {
     /** The number of maximal retry intervals without a reply after which the latest reply is dropped. */
     private static final int REPLY_LIFETIME_INTERVALS = 2;
 
-    /** Shared with the copies that splitting a range makes. A reply counts only for the probe that asked. */
+    /** Shared with the copies that splitting a range makes. A reply counts only for the call that asked. */
     private final long id;
 
     private final NodeId peer;
@@ -24,16 +24,16 @@ public final class Probe {
     /** The sum of the retry intervals that passed without a reply, so a local pause counts as one interval. */
     private long silenceNanos;
 
-    /** Whether the current reconciliation of the range has asked for this probe. */
+    /** Whether the current reconciliation of the range has asked for this call. */
     private boolean inUse;
 
-    public Probe(long id, NodeId peer, RangeRequest request) {
+    public RangeCall(long id, NodeId peer, RangeRequest request) {
         this.id = id;
         this.peer = peer;
         this.request = request;
     }
 
-    Probe(Probe other) {
+    RangeCall(RangeCall other) {
         this(other.id, other.peer, other.request);
         reply = other.reply;
         sendNanos = other.sendNanos;

@@ -17,15 +17,15 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Claims other token sets for this node when a member with precedence claims one of its own, and replaces its independent
+ * Selects other token sets for this node when a member with precedence selects one of its own, and replaces its independent
  * tokens once any node of its rack has token sets, so a rack finishes its conversion without the {@link Rebalancer}. It also
- * follows the {@link VacancyPlanner}. The token map only says who should own a range, so a wrong claim costs streaming and never a write.
+ * follows the {@link VacancyPlanner}. The token map only says who should own a range, so a wrong selection costs streaming and never a write.
  * Confined to the control loop.
  */
-final class TokenSetClaimer {
+final class TokenSetSelector {
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
-    /** A member that missed a cancelled leave ranks the claims differently, so the preference must end. */
+    /** A member that missed a cancelled leave ranks the selections differently, so the preference must end. */
     private static final Duration CANCELLED_LEAVE_PREFERENCE = Duration.ofSeconds(10);
 
     private final ControlContext context;
@@ -38,9 +38,9 @@ final class TokenSetClaimer {
     private final Set<NodeId> returnedIds = new HashSet<>();
 
     private long checkedMapDigest;
-    private boolean claiming;
+    private boolean publishing;
 
-    TokenSetClaimer(ControlContext context, MembershipService membership) {
+    TokenSetSelector(ControlContext context, MembershipService membership) {
         this.context = context;
         this.membership = membership;
         this.localId = context.localProcess().getNodeId();
@@ -49,7 +49,7 @@ final class TokenSetClaimer {
 
     void start() {
         int weight = getLocalMember().tokens().getWeight();
-        replacement.start(this::updateClaim);
+        replacement.start(this::updateSelection);
         if (weight != context.settings().weight() && context.settings().replacedName() == null) {
             context.getLog()
                     .warn(
@@ -57,18 +57,18 @@ final class TokenSetClaimer {
                                     .formatted(context.settings().weight(), weight));
         }
         context.rpc().register(NodeMessages.REBALANCE, (_, _, reply) -> {
-            claimSets(createAllocator().fillVacancies(this::getWeight).get(localId));
+            publishSets(createAllocator().fillVacancies(this::getWeight).get(localId));
             reply.accept(Empty.INSTANCE);
         });
         membership.addListener(() -> {
             if (membership.getTokenMap().getDigest() != checkedMapDigest) {
-                updateClaim();
+                updateSelection();
             }
         });
-        updateClaim();
+        updateSelection();
     }
 
-    private void updateClaim() {
+    private void updateSelection() {
         checkedMapDigest = membership.getTokenMap().getDigest();
         membership.getMembers().forEach(this::trackLeave);
         TokenSetAllocator allocator = createAllocator();
@@ -76,9 +76,9 @@ final class TokenSetClaimer {
             return;
         }
         Member local = getLocalMember();
-        claimSets(allocator.resolveConflicts(this::getWeight).get(localId));
+        publishSets(allocator.resolveConflicts(this::getWeight).get(localId));
         if (allocator.isAboveVacancies(local)) {
-            claimSets(VacancyPlanner.planMoves(membership.getMembers(), local.rack())
+            publishSets(VacancyPlanner.planMoves(membership.getMembers(), local.rack())
                     .get(localId));
         }
     }
@@ -90,19 +90,19 @@ final class TokenSetClaimer {
             returnedIds.add(member.id());
             context.getLoop().schedule(CANCELLED_LEAVE_PREFERENCE, () -> {
                 returnedIds.remove(member.id());
-                updateClaim();
+                updateSelection();
             });
         }
     }
 
-    private void claimSets(@Nullable TokenSets sets) {
-        if (sets == null || claiming) {
+    private void publishSets(@Nullable TokenSets sets) {
+        if (sets == null || publishing) {
             return;
         }
-        claiming = true;
+        publishing = true;
         membership.publishTokens(sets, failure -> {
             if (failure == null) {
-                context.getLog().info("claimed " + sets);
+                context.getLog().info("selected " + sets);
             }
             scheduleNextCheck();
         });
@@ -110,12 +110,12 @@ final class TokenSetClaimer {
 
     private void scheduleNextCheck() {
         context.getLoop().schedule(RETRY_DELAY, () -> {
-            claiming = false;
-            updateClaim();
+            publishing = false;
+            updateSelection();
         });
     }
 
-    /** Gossip has no weight for a member with independent tokens, so a conversion may take a second claim. */
+    /** Gossip has no weight for a member with independent tokens, so a conversion may take a second selection. */
     private int getWeight(Member member) {
         return member.id().equals(localId) && !(member.tokens() instanceof TokenSets)
                 ? context.settings().weight()
@@ -126,7 +126,7 @@ final class TokenSetClaimer {
         return new TokenSetAllocator(
                 membership.getMembers(),
                 getLocalMember().rack(),
-                context.settings().tokenCount(),
+                context.settings().tokenLimit(),
                 returnedIds);
     }
 

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param receivedBytes an estimate, and the extra disk space that the node needs if it receives all before it sends any
  * @param freeDiskBytes null if the node did not report it
  */
-public record RebalanceShare(
+public record RebalanceEstimate(
         String name,
         String rackName,
         double sentFraction,

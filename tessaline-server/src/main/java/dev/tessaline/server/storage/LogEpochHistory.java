@@ -17,7 +17,7 @@ import java.util.List;
  *
  * @param ends the last cursor of each earlier epoch, oldest first
  */
-record EpochHistory(long epochId, List<ChangeCursor> ends) implements Encodable {
+record LogEpochHistory(long epochId, List<ChangeCursor> ends) implements Encodable {
     private static final String METADATA_KEY = "storage/epochs";
     private static final int MAX_EPOCH_COUNT = 64;
     private static final long NO_EPOCH_ID = 0;
@@ -27,7 +27,7 @@ record EpochHistory(long epochId, List<ChangeCursor> ends) implements Encodable 
      *
      * @param historyLost whether the records were discarded, which invalidates every earlier cursor
      */
-    static EpochHistory startEpoch(
+    static LogEpochHistory startEpoch(
             MetadataDatabase metadata, RecordDatabase records, DiskProof proof, boolean historyLost)
             throws IOException {
         List<ChangeCursor> ends = new ArrayList<>();
@@ -39,7 +39,7 @@ record EpochHistory(long epochId, List<ChangeCursor> ends) implements Encodable 
             lastEnd = new ChangeCursor(reader.readLong(), records.getPosition());
             ends.add(lastEnd);
         }
-        var history = new EpochHistory(
+        var history = new LogEpochHistory(
                 new SecureRandom().nextLong(),
                 List.copyOf(ends.subList(Math.max(0, ends.size() - MAX_EPOCH_COUNT), ends.size())));
         var batch = new MetadataBatch();

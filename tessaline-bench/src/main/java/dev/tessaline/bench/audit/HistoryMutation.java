@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Ways to alter the valid calls of a key, which end with the read-back, so that they are certain to be invalid. */
-enum Forgery {
+enum HistoryMutation {
     /** The last read finds nothing, although nothing could have removed the value. */
     LOST_WRITE,
     /** The last read returns a value that was overwritten. */
@@ -17,7 +17,7 @@ enum Forgery {
     /** The last read returns the first of two writes of one pipeline. */
     REORDERED_PIPELINE;
 
-    /** Returns the doctored calls, or empty if {@code calls} lack what this forgery needs. */
+    /** Returns the mutated calls, or empty if {@code calls} lack what this mutation needs. */
     Optional<List<Call>> applyTo(List<Call> calls) {
         Call lastRead = calls.getLast();
         List<Call> writes = calls.stream()
@@ -79,8 +79,8 @@ enum Forgery {
     }
 
     private static List<Call> replaceCall(List<Call> calls, Call original, Call replacement) {
-        List<Call> doctored = new ArrayList<>(calls);
-        doctored.set(calls.indexOf(original), replacement);
-        return doctored;
+        List<Call> mutated = new ArrayList<>(calls);
+        mutated.set(calls.indexOf(original), replacement);
+        return mutated;
     }
 }
