@@ -92,6 +92,33 @@ class ConcurrentReadTest {
         }
     }
 
+    /** A reply keeps the record until its client reads it. The sizes are those of a reused array and of a shared one. */
+    @ParameterizedTest
+    @ValueSource(ints = {VALUE_BYTES, 50_000})
+    void recordThatWasCopiedFromTheLogSurvivesAWrap(int valueBytes) throws IOException {
+        Key key = keys.getFirst();
+        try (DataDirectory files = DataDirectory.open(directory)) {
+            RocksDatabase.loadNativeLibrary(files.getRoot());
+            try (RecordDatabase records = RecordDatabase.open(files, TestStore.SMALL)) {
+                var writer = new LogWriter(records, files, Runnable::run, Runnable::run);
+                TestStore.appendRecord(writer, key, TestStore.createValue(0, valueBytes));
+                RecordBuffer reply = RecordBuffer.of(key, null);
+                RecordBuffer header = RecordBuffer.of(key, null);
+                long address = records.hot().readHeader(header, header);
+                assertThat(records.tryRead(reply, valueBytes)).isTrue();
+
+                for (int timestamp = 1; timestamp <= 30; timestamp++) {
+                    TestStore.appendRecord(writer, key, TestStore.createValue(timestamp, 50_000));
+                }
+
+                try (LogReader reader = records.hot().getLog().openReader(0)) {
+                    assertThat(records.hot().loadValue(address, header, reader)).isFalse();
+                }
+                assertThat(reply.toRecord()).isEqualTo(TestStore.createValue(0, valueBytes));
+            }
+        }
+    }
+
     private void writeBatches(TestStore store) {
         var random = new SplittableRandom(1);
         for (int timestamp = 1; timestamp < Integer.getInteger("tessaline.storage.batches", 200); timestamp++) {
