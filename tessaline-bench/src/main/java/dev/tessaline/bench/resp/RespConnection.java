@@ -11,6 +11,8 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -157,12 +159,22 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf> {
         channel = connecting.channel();
         connecting.addListener(result -> {
             if (result.isSuccess()) {
+                addTlsHandler(connecting.channel(), address);
                 watchChannel(connecting.channel());
                 sendHandshake();
             } else {
                 close("DISCONNECTED " + result.cause().getMessage());
             }
         });
+    }
+
+    private void addTlsHandler(Channel connected, NodeAddress address) {
+        SslContext sslContext = settings.sslContext();
+        if (sslContext != null) {
+            SslHandler handler = sslContext.newHandler(connected.alloc(), address.host(), address.port());
+            handler.setHandshakeTimeoutMillis(settings.timeout().toMillis());
+            connected.pipeline().addFirst(handler);
+        }
     }
 
     private void watchChannel(Channel connected) {

@@ -1,6 +1,10 @@
 package dev.tessaline.bench.resp;
 
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.nio.file.Path;
 import java.time.Duration;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -43,6 +47,13 @@ public final class RespOptions {
             description = "Write with SETNEWER and this time to live, which must outlast the run; 0 writes with SET.")
     long reportTimeToLiveSeconds;
 
+    @Option(
+            names = "--tls-ca-file",
+            paramLabel = "FILE",
+            description = "Connect with TLS, and trust these PEM certificates.")
+    @Nullable
+    Path authorityFile;
+
     public RespOptions(RespSettings defaults) {
         routing = defaults.routing();
         connectionsPerThread = defaults.connectionsPerThread();
@@ -58,6 +69,18 @@ public final class RespOptions {
                 Duration.ofSeconds(timeoutSeconds),
                 password,
                 splitsMgets,
-                Duration.ofSeconds(reportTimeToLiveSeconds));
+                Duration.ofSeconds(reportTimeToLiveSeconds),
+                authorityFile == null ? null : createSslContext(authorityFile));
+    }
+
+    private static SslContext createSslContext(Path authorityFile) {
+        try {
+            return SslContextBuilder.forClient()
+                    .trustManager(authorityFile.toFile())
+                    .build();
+        } catch (SSLException | IllegalArgumentException exception) {
+            throw new IllegalArgumentException(
+                    "--tls-ca-file must contain a PEM certificate, got " + authorityFile, exception);
+        }
     }
 }

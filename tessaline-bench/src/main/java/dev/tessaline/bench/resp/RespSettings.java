@@ -1,6 +1,7 @@
 package dev.tessaline.bench.resp;
 
 import dev.tessaline.core.runtime.Arguments;
+import io.netty.handler.ssl.SslContext;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeout the longest wait for a connection or a reply
  * @param splitsMgets whether an MGET becomes one per node; otherwise the node of its first key gets all of it
  * @param reportTimeToLive if not zero, each write is a SETNEWER with this expiry instead of a SET
+ * @param sslContext null for plain text
  */
 public record RespSettings(
         Routing routing,
@@ -20,7 +22,8 @@ public record RespSettings(
         Duration timeout,
         @Nullable String password,
         boolean splitsMgets,
-        Duration reportTimeToLive) {
+        Duration reportTimeToLive,
+        @Nullable SslContext sslContext) {
     public static final RespSettings DEFAULT = new RespSettings(Routing.SLOTS, 1, 4096, Duration.ofSeconds(10), null);
 
     /** Which node receives a request. */
@@ -42,7 +45,7 @@ public record RespSettings(
 
     public RespSettings(
             Routing routing, int connectionsPerThread, int pipelineDepth, Duration timeout, @Nullable String password) {
-        this(routing, connectionsPerThread, pipelineDepth, timeout, password, false, Duration.ZERO);
+        this(routing, connectionsPerThread, pipelineDepth, timeout, password, false, Duration.ZERO, null);
     }
 
     boolean followsRedirects() {
@@ -51,6 +54,13 @@ public record RespSettings(
 
     public RespSettings withRouting(Routing newRouting) {
         return new RespSettings(
-                newRouting, connectionsPerThread, pipelineDepth, timeout, password, splitsMgets, reportTimeToLive);
+                newRouting,
+                connectionsPerThread,
+                pipelineDepth,
+                timeout,
+                password,
+                splitsMgets,
+                reportTimeToLive,
+                sslContext);
     }
 }

@@ -62,6 +62,17 @@ class SecurityIT {
                     .isEqualTo("value");
             runTessaline("set", "key", "other", host, tls, "--password=reader").assertFailure(1, "NOPERM");
             runTessaline("status", host, tls, "--password=reader").assertFailure(1, "NOPERM");
+            assertThat(runTessaline(
+                                    "bench",
+                                    host,
+                                    tls,
+                                    "--password=client",
+                                    "--keys=100",
+                                    "--warm-up=0",
+                                    "--duration=1",
+                                    "--concurrency=4")
+                            .assertSuccess())
+                    .contains(" 0 violations");
 
             runTessaline("top", host, tls, "--password=client").assertFailure(1, "NOPERM");
             assertThat(runTessaline("top", "--seconds=1", host, tls, "--admin-password=admin")
