@@ -15,7 +15,11 @@ import java.util.List;
 
 /** Scenarios that compare the rate that a cluster serves with its closed-loop peak. */
 final class CapacityScenarios {
-    private static final List<Integer> CONCURRENCIES_PER_NODE = List.of(256, 1024);
+    /** On a limited link or disk, batches and the rate keep growing with the concurrency. */
+    private static final List<Integer> CONCURRENCIES_PER_NODE = List.of(256, 1024, 4096, 16_384);
+    /** Beyond this median latency, a higher concurrency only lengthens the queues. */
+    private static final double SATURATED_LATENCY_MILLIS = 250;
+
     private static final int OVERLOAD_FACTOR = 3;
     private static final LatencyTarget RECOVERY = new LatencyTarget(3, 1, 2);
     private static final int SAMPLED_KEY_COUNT = 1000;
@@ -39,28 +43,35 @@ final class CapacityScenarios {
         this.load = load;
     }
 
-    /** Offers three times the peak. The overload ends when its last request that the generator had accepted has a reply. */
+    /**
+     * Offers three times the peak. The time to recover includes the requests that are outstanding when the offer ends. The peak is
+     * measured again afterwards, since the nodes may have become faster, and the higher one counts.
+     */
     void offerOverload() throws IOException, InterruptedException {
         load.stop();
-        double peakRate = measurePeakRate();
+        double earlierPeakRate = measurePeakRate();
         long residentBytes = readMaxResidentBytes();
-        generator.startLoad(new Pacing.OpenLoop(OVERLOAD_FACTOR * peakRate));
+        generator.startLoad(new Pacing.OpenLoop(OVERLOAD_FACTOR * earlierPeakRate));
         load.hold();
         PhaseResult overload = generator.endPhase("overload");
+        load.beginEvent("after overload", RECOVERY);
         PhaseResult drain = generator.stopLoad("overload drains");
         load.start();
-        load.beginEvent("after overload", RECOVERY);
+        load.hold();
+        load.expectNoFailures("after overload");
+        load.endEvent();
+        load.stop();
+        double peakRate = Math.max(earlierPeakRate, measurePeakRate());
+        load.start();
         System.out.printf(
-                "RESULT overload: served %.0f%% of the peak of %.0f/s, failed %d, drained in %.1f s; highest resident memory %d MiB, %d before%n",
+                "RESULT overload: offered %.0f%% and served %.0f%% of the peak of %.0f/s, failed %d, drained in %.1f s; highest resident memory %d MiB, %d before%n",
+                100 * OVERLOAD_FACTOR * earlierPeakRate / peakRate,
                 100 * overload.requestsPerSecond() / peakRate,
                 peakRate,
                 overload.failureCount(),
                 drain.durationSeconds(),
                 readMaxResidentBytes() >> 20,
                 residentBytes >> 20);
-        load.hold();
-        load.expectNoFailures("after overload");
-        load.endEvent();
     }
 
     /** A node of the first rack leaves and one joins the second, which makes one group incomplete and the joiner groupless. */
@@ -89,8 +100,11 @@ final class CapacityScenarios {
             Pacing pacing =
                     new Pacing.ClosedLoop(concurrency * cluster.getNodes().size());
             PhaseResult phase = generator.runPhase(
-                    pacing.getDescription(), pacing, settings.holdDuration().dividedBy(CONCURRENCIES_PER_NODE.size()));
+                    pacing.getDescription(), pacing, settings.holdDuration().dividedBy(2));
             peakRate = Math.max(peakRate, phase.requestsPerSecond());
+            if (phase.all().p50Millis() > SATURATED_LATENCY_MILLIS) {
+                break;
+            }
         }
         return peakRate;
     }
