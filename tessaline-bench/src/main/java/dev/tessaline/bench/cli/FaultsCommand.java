@@ -44,7 +44,8 @@ final class FaultsCommand extends FaultTestCommand {
             /* coldKeyCount= */ 50_000,
             /* coldValueSizeBytes= */ 1024,
             /* unconfirmedReadFraction= */ 0.4,
-            /* firstKeyNumber= */ 0);
+            /* firstKeyNumber= */ 0,
+            /* mgetFraction= */ 0);
 
     /** Many short pipelines keep replies from waiting for each other: a longer operation permits more histories. */
     private static final RespSettings RESP_SETTINGS =

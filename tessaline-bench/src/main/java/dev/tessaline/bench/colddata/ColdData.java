@@ -30,8 +30,7 @@ final class ColdData implements AutoCloseable {
         for (SizeClass sizeClass : totalBytes == 0 ? List.<SizeClass>of() : SIZE_CLASSES) {
             int valueBytes = sizeClass.valueBytes();
             int keyCount = Math.toIntExact((long) Math.ceil(totalBytes * sizeClass.byteFraction() / valueBytes));
-            var workload =
-                    new Workload(keyCount, 1.0 / 3, 0, 0, valueBytes, 0, 1, 0, 1, 0, valueBytes, 0, nextKeyNumber);
+            var workload = Workload.createUniform(keyCount, 1.0 / 3, valueBytes, nextKeyNumber);
             var settings = new LoadSettings(
                     1,
                     seed + valueBytes,

@@ -55,41 +55,15 @@ public record Workload(
                 "coldValueSizeBytes", coldValueSizeBytes, ValueCodec.MIN_SIZE_BYTES, ValueCodec.MAX_SIZE_BYTES);
     }
 
-    /** Creates a workload whose reads all have {@code keysPerRead} keys. */
-    public Workload(
-            int keyCount,
-            double writeFraction,
-            double deleteFraction,
-            double zipfExponent,
-            int valueSizeBytes,
-            double valueSizeSigma,
-            int keysPerRead,
-            double hotKeyFraction,
-            int hotKeyCount,
-            int coldKeyCount,
-            int coldValueSizeBytes,
-            double unconfirmedReadFraction,
-            int firstKeyNumber) {
-        this(
-                keyCount,
-                writeFraction,
-                deleteFraction,
-                zipfExponent,
-                valueSizeBytes,
-                valueSizeSigma,
-                keysPerRead,
-                hotKeyFraction,
-                hotKeyCount,
-                coldKeyCount,
-                coldValueSizeBytes,
-                unconfirmedReadFraction,
-                firstKeyNumber,
-                0);
+    /** Returns a workload of single keys that are equally likely, with values of one size. */
+    public static Workload createUniform(int keyCount, double writeFraction, int valueSizeBytes, int firstKeyNumber) {
+        return new Workload(
+                keyCount, writeFraction, 0, 0, valueSizeBytes, 0, 1, 0, 1, 0, valueSizeBytes, 0, firstKeyNumber, 0);
     }
 
     /** Returns the {@code fleet} workload: 1 write to 2 reads, Zipf 0.99, values of about 512 bytes. */
     public static Workload createFleet(int keyCount) {
-        return new Workload(keyCount, 1.0 / 3, 0, 0.99, 512, 0.3, 1, 0, 1, 0, 16_384, 0, 0);
+        return new Workload(keyCount, 1.0 / 3, 0, 0.99, 512, 0.3, 1, 0, 1, 0, 16_384, 0, 0, 0);
     }
 
     public int getTotalKeyCount() {

@@ -50,7 +50,7 @@ public final class CatchUpCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Workload workload = new Workload(keyCount, 1, 0, 0, valueSizeBytes, 0, 1, 0, 1, 0, valueSizeBytes, 0, 0);
+        Workload workload = Workload.createUniform(keyCount, 1, valueSizeBytes, 0);
         return ClusterRun.runScript(cluster, links, run, workload, 0, (nodes, generator) -> {
             for (int trial = 0; trial < trialCount; trial++) {
                 measureOutage(nodes, generator);

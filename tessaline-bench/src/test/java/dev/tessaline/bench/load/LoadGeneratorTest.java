@@ -17,8 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LoadGeneratorTest {
-    private static final Workload MIXED = new Workload(200, 0.5, 0.2, 0.99, 100, 0.5, 3, 0.3, 2, 50, 1000, 0.2, 0);
-    private static final Workload WRITES_ONLY = new Workload(200, 1, 0, 0, 100, 0, 1, 0, 1, 0, 1000, 0, 0);
+    private static final Workload MIXED = new Workload(200, 0.5, 0.2, 0.99, 100, 0.5, 3, 0.3, 2, 50, 1000, 0.2, 0, 0);
+    private static final Workload WRITES_ONLY = Workload.createUniform(200, 1, 100, 0);
     private static final Duration DURATION = Duration.ofMillis(300);
 
     private final MemoryDriver driver = new MemoryDriver();

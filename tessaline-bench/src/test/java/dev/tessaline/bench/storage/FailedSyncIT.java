@@ -27,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("external")
 class FailedSyncIT {
     /** Only writes, of more than the log of a 64m node holds, so that checkpoints run. */
-    private static final Workload WORKLOAD = new Workload(20_000, 1, 0, 0, 2000, 0, 1, 0, 1, 0, 2000, 0, 0);
+    private static final Workload WORKLOAD = Workload.createUniform(20_000, 1, 2000, 0);
 
     private static final Pacing PACING = new Pacing.ClosedLoop(64);
     private static final Duration PHASE_DURATION = Duration.ofSeconds(1);
