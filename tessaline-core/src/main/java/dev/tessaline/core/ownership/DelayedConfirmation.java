@@ -57,7 +57,7 @@ final class DelayedConfirmation {
 
     private RangeSet findUnprovedRanges() {
         return RangeSet.of(table.getRanges().stream()
-                .filter(range -> range.getRecord().unproved())
+                .filter(range -> range.getRecord().isUnproved())
                 .map(LocalRange::getTokens)
                 .toList());
     }

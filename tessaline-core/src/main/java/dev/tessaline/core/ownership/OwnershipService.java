@@ -12,6 +12,7 @@ import dev.tessaline.core.ownership.message.OwnershipRpc;
 import dev.tessaline.core.ownership.peer.DescriptorExchange;
 import dev.tessaline.core.ownership.peer.RangeClient;
 import dev.tessaline.core.ownership.peer.RangeServer;
+import dev.tessaline.core.ownership.persistence.RangeProof;
 import dev.tessaline.core.ownership.persistence.RangeRecord;
 import dev.tessaline.core.ownership.persistence.RangeRecordCodec;
 import dev.tessaline.core.ownership.persistence.Stage;
@@ -41,6 +42,7 @@ import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.store.DataPlaneBarrier;
 import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.core.store.MetadataStore;
+import dev.tessaline.core.time.BootClockCheck;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -113,7 +115,7 @@ public final class OwnershipService {
                 RangeRecordCodec.addRecord(
                         batch,
                         interval.range(),
-                        new RangeRecord(Stage.RECORDED, interval.value(), List.of(), true, false));
+                        new RangeRecord(Stage.RECORDED, interval.value(), List.of(), true, RangeProof.PROVED));
             }
         }
     }
@@ -125,7 +127,13 @@ public final class OwnershipService {
      * @param salvagedRanges where the store may have records, whatever the metadata says
      * @param onDurable runs once the consequences of {@code mode} are on disk, before any message is sent
      */
-    public void start(Member local, StartMode mode, boolean relocated, RangeSet salvagedRanges, Runnable onDurable) {
+    public void start(
+            Member local,
+            StartMode mode,
+            boolean relocated,
+            RangeSet salvagedRanges,
+            BootClockCheck bootClock,
+            Runnable onDurable) {
         OwnershipContext context = new OwnershipContext(
                 settings,
                 environment,
@@ -152,6 +160,7 @@ public final class OwnershipService {
                 new RangeReconciler(context, table, committer, client, rangeTransfer, membershipControl)
                         ::reconcileRanges);
         committer.runAfterCommit(onDurable);
+        new DisputedProof(context, table, committer).startVerification(bootClock);
         if (settings.diskTrust() == DiskTrust.ALWAYS) {
             confirmation.confirmDisk();
         }
@@ -205,7 +214,7 @@ public final class OwnershipService {
         return components != null
                 && components.table().getRanges().stream()
                         .anyMatch(range -> range.getRole() == Role.OWNER
-                                && !range.getRecord().unproved());
+                                && !range.getRecord().isUnproved());
     }
 
     /**

@@ -11,21 +11,32 @@ import java.util.OptionalLong;
 
 /**
  * A node's clocks at one instant. Layout: {@code wallTimeMicros:8 hasClusterTime:1 clusterTimeMicros:8?
- * rememberedTimesMicros:list?}.
+ * (rememberedTimesMicros:list bootTimeMicros:8)?}.
  *
  * @param clusterTimeMicros empty if the process has never had an exact cluster time
- * @param rememberedTimesMicros the {@link RememberedTime}. It is omitted if empty, as it is below level 3.
+ * @param rememberedTimesMicros the {@link RememberedTime}
+ * @param bootTimeMicros empty below level 3, where the last two fields are omitted
  */
-record ClockReading(long wallTimeMicros, OptionalLong clusterTimeMicros, List<Long> rememberedTimesMicros)
+record ClockReading(
+        long wallTimeMicros,
+        OptionalLong clusterTimeMicros,
+        List<Long> rememberedTimesMicros,
+        OptionalLong bootTimeMicros)
         implements Encodable {
     static final RpcMethod<Empty, ClockReading> READ_CLOCKS =
             new RpcMethod<>(33, Lane.DATAGRAM, Empty::decode, ClockReading::decode);
 
     static ClockReading decode(WireReader reader) {
-        return new ClockReading(
-                readTime(reader),
-                reader.readBoolean() ? OptionalLong.of(readTime(reader)) : OptionalLong.empty(),
-                reader.getRemainingBytes() == 0 ? List.of() : reader.readList(ClockReading::readTime));
+        long wallTimeMicros = readTime(reader);
+        OptionalLong clusterTimeMicros =
+                reader.readBoolean() ? OptionalLong.of(readTime(reader)) : OptionalLong.empty();
+        return reader.getRemainingBytes() == 0
+                ? new ClockReading(wallTimeMicros, clusterTimeMicros, List.of(), OptionalLong.empty())
+                : new ClockReading(
+                        wallTimeMicros,
+                        clusterTimeMicros,
+                        reader.readList(ClockReading::readTime),
+                        OptionalLong.of(readTime(reader)));
     }
 
     private static long readTime(WireReader reader) {
@@ -37,9 +48,10 @@ record ClockReading(long wallTimeMicros, OptionalLong clusterTimeMicros, List<Lo
         writer.writeLong(wallTimeMicros);
         writer.writeBoolean(clusterTimeMicros.isPresent());
         clusterTimeMicros.ifPresent(writer::writeLong);
-        if (!rememberedTimesMicros.isEmpty()) {
+        if (bootTimeMicros.isPresent()) {
             writer.writeVarInt(rememberedTimesMicros.size());
             rememberedTimesMicros.forEach(writer::writeLong);
+            writer.writeLong(bootTimeMicros.getAsLong());
         }
     }
 }

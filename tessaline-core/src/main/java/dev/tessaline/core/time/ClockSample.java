@@ -1,13 +1,14 @@
 package dev.tessaline.core.time;
 
+import dev.tessaline.core.ring.NodeId;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A reading that a node of {@code rack} took between two readings of the local monotonic clock. Its offsets are relative to
+ * A reading that {@code node} of {@code rack} took between two readings of the local monotonic clock. Its offsets are relative to
  * that clock, and a delay only widens them.
  */
-record ClockSample(int rack, long requestMicros, ClockReading reading, long replyMicros) {
+record ClockSample(NodeId node, int rack, long requestMicros, ClockReading reading, long replyMicros) {
     TimeBounds getWallOffset() {
         return getOffset(reading.wallTimeMicros());
     }

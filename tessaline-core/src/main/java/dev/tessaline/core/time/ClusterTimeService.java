@@ -44,6 +44,7 @@ public final class ClusterTimeService implements ClusterClock {
     private final LocalProcess localProcess;
     private final ClusterView cluster;
     private final RememberedTime rememberedTime;
+    private final BootClockCheck bootClockCheck;
 
     /** True while a round is running or has been requested, and before the start. */
     private final AtomicBoolean roundPending = new AtomicBoolean(true);
@@ -77,7 +78,8 @@ public final class ClusterTimeService implements ClusterClock {
         this.rpc = rpc;
         this.localProcess = localProcess;
         this.cluster = cluster;
-        this.rememberedTime = new RememberedTime(metadata);
+        this.rememberedTime = new RememberedTime(metadata, clock);
+        this.bootClockCheck = new BootClockCheck(environment, rpc, cluster, metadata);
         new ClockMonitor(this::getWallClockError).register(environment.metrics(), health);
         rpc.register(ClockReading.READ_CLOCKS, (_, _, reply) -> reply.accept(readClocks()));
     }
@@ -86,6 +88,10 @@ public final class ClusterTimeService implements ClusterClock {
     public void start() {
         cluster.addListener(candidatesByRack::clear);
         startRound();
+    }
+
+    public BootClockCheck getBootClockCheck() {
+        return bootClockCheck;
     }
 
     @Override
@@ -183,7 +189,10 @@ public final class ClusterTimeService implements ClusterClock {
         return new ClockReading(
                 wallTimeMicros,
                 offsetMicros.isPresent() ? OptionalLong.of(monotonicMicros + offsetMicros.getAsLong()) : offsetMicros,
-                offsetMicros.isPresent() ? List.of() : rememberedTime.getTimesMicros(monotonicMicros, wallTimeMicros));
+                offsetMicros.isPresent() ? List.of() : rememberedTime.getTimesMicros(),
+                localProcess.isActive(FeatureLevel.LEVEL_3)
+                        ? OptionalLong.of(clock.getBootTimeMicros())
+                        : OptionalLong.empty());
     }
 
     private long getMonotonicMicros() {
@@ -195,7 +204,7 @@ public final class ClusterTimeService implements ClusterClock {
         private final int nodesPerRack;
         private final Member local = Objects.requireNonNull(cluster.getMember(localProcess.getNodeId()));
         private final ClockSample localSample =
-                new ClockSample(local.rack(), getMonotonicMicros(), readClocks(), getMonotonicMicros());
+                new ClockSample(local.id(), local.rack(), getMonotonicMicros(), readClocks(), getMonotonicMicros());
         private final long wallOffsetMicros = localSample.getWallOffset().latestMicros();
         private final long checkedPeerOffsetMicros;
 
@@ -205,7 +214,7 @@ public final class ClusterTimeService implements ClusterClock {
         }
 
         void start() {
-            new SamplingRound(environment, rpc, choosePeers(local, nodesPerRack), this).start(localSample);
+            new SamplingRound(environment, rpc, choosePeers(local, nodesPerRack), this).start(List.of(localSample));
         }
 
         @Override
@@ -225,16 +234,24 @@ public final class ClusterTimeService implements ClusterClock {
                 }
                 logLargeStep(state.estimate.bounds(), estimate.bounds());
                 state = new State(estimate, wallOffsetMicros, checkedPeerOffsetMicros);
-                if (estimate.bounds().isExact() && localProcess.isActive(FeatureLevel.LEVEL_3)) {
-                    rememberedTime.update(estimate.bounds().earliestMicros(), wallOffsetMicros);
-                }
+            }
+            if (localProcess.isActive(FeatureLevel.LEVEL_3)) {
+                saveOffsets(samples, estimate);
             }
             Duration delay = getTime().isExact() ? ROUND_INTERVAL : UNKNOWN_TIME_RETRY_DELAY;
             roundTimer = environment.loop().schedule(delay, ClusterTimeService.this::requestRound);
             roundPending.set(false);
         }
 
-        /** Below level 2, peers may run a release that does not answer, so a node cannot wait for their agreement. */
+        private void saveOffsets(List<ClockSample> samples, TimeEstimate estimate) {
+            bootClockCheck.updateReferences(samples, local.rack());
+            // The time is unknown if the machine was suspended during the round.
+            TimeBounds now = getTime();
+            if (estimate.bounds().isExact() && now.isExact()) {
+                rememberedTime.update(now.earliestMicros());
+            }
+        }
+
         private TimeEstimate computeEstimate(List<ClockSample> samples) {
             TimeEstimate estimate = state.estimate.applySamples(samples, wallOffsetMicros);
             if (!estimate.bounds().isExact()) {

@@ -1,5 +1,6 @@
 package dev.tessaline.core.time;
 
+import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.core.store.MetadataStore;
 import dev.tessaline.core.wire.Encodable;
@@ -9,7 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The last exact cluster time, relative to each local clock. It outlives a jump of the wall clock and a restart, after which
+ * The last exact cluster time, relative to the boot clock and the wall clock. It outlives a jump, a suspend and a restart, after which
  * either clock may be the wrong one. So it never sets the time, and only corroborates one that another rack has kept. Confined
  * to the control loop.
  */
@@ -20,30 +21,32 @@ final class RememberedTime {
     private static final long MAX_UNSAVED_CHANGE_MICROS = 250_000;
 
     private final MetadataStore metadata;
+    private final Clock clock;
     private @Nullable Offsets offsets;
     private @Nullable Offsets savedOffsets;
     private boolean saving;
 
-    /** Cluster time minus each clock. Layout: {@code monotonicMicros:8 wallMicros:8}. */
-    private record Offsets(long monotonicMicros, long wallMicros) implements Encodable {
+    /** Cluster time minus each clock. Layout: {@code bootMicros:8 wallMicros:8}. */
+    private record Offsets(long bootMicros, long wallMicros) implements Encodable {
         static Offsets decode(WireReader reader) {
             return new Offsets(reader.readLong(), reader.readLong());
         }
 
         boolean isCloseTo(@Nullable Offsets other) {
             return other != null
-                    && Math.abs(monotonicMicros - other.monotonicMicros) <= MAX_UNSAVED_CHANGE_MICROS
+                    && Math.abs(bootMicros - other.bootMicros) <= MAX_UNSAVED_CHANGE_MICROS
                     && Math.abs(wallMicros - other.wallMicros) <= MAX_UNSAVED_CHANGE_MICROS;
         }
 
         @Override
         public void encode(WireWriter writer) {
-            writer.writeLong(monotonicMicros);
+            writer.writeLong(bootMicros);
             writer.writeLong(wallMicros);
         }
     }
 
-    RememberedTime(MetadataStore metadata) {
+    RememberedTime(MetadataStore metadata, Clock clock) {
+        this.clock = clock;
         this.metadata = metadata;
         byte[] entry = metadata.load(KEY).get(KEY);
         this.offsets = entry == null ? null : Offsets.decode(new WireReader(entry));
@@ -51,15 +54,16 @@ final class RememberedTime {
     }
 
     /** Returns the present time by each clock, or nothing if this node has never had an exact time. */
-    List<Long> getTimesMicros(long monotonicMicros, long wallTimeMicros) {
+    List<Long> getTimesMicros() {
         return offsets == null
                 ? List.of()
-                : List.of(monotonicMicros + offsets.monotonicMicros, wallTimeMicros + offsets.wallMicros);
+                : List.of(
+                        clock.getBootTimeMicros() + offsets.bootMicros, clock.getWallTimeMicros() + offsets.wallMicros);
     }
 
-    /** Takes the offsets of an exact cluster time and of the wall clock from the monotonic clock. */
-    void update(long clusterOffsetMicros, long wallOffsetMicros) {
-        Offsets current = new Offsets(clusterOffsetMicros, clusterOffsetMicros - wallOffsetMicros);
+    /** Takes the present cluster time, which must be exact. */
+    void update(long timeMicros) {
+        Offsets current = new Offsets(timeMicros - clock.getBootTimeMicros(), timeMicros - clock.getWallTimeMicros());
         offsets = current;
         if (saving || current.isCloseTo(savedOffsets) || !metadata.isDiskWritable()) {
             return;

@@ -40,8 +40,8 @@ final class SamplingRound {
         this.silentPeers = new ArrayList<>(peers);
     }
 
-    void start(ClockSample localSample) {
-        samples.add(localSample);
+    void start(List<ClockSample> initialSamples) {
+        samples.addAll(initialSamples);
         sendRequests(FIRST_RETRY_DELAY);
     }
 
@@ -75,7 +75,7 @@ final class SamplingRound {
         long replyNanos = environment.clock().getTimeNanos();
         // After a pause of this loop, a reply can be handled before its overdue timeout.
         if (replyNanos - requestNanos <= MAX_ROUND_TRIP.toNanos() && silentPeers.remove(peer)) {
-            samples.add(new ClockSample(peer.rack(), requestNanos / 1000, reading, replyNanos / 1000));
+            samples.add(new ClockSample(peer.id(), peer.rack(), requestNanos / 1000, reading, replyNanos / 1000));
             if (silentPeers.isEmpty()) {
                 finish();
             }

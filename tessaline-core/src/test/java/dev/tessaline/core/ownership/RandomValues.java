@@ -8,6 +8,7 @@ import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.ownership.descriptor.Term;
 import dev.tessaline.core.ownership.message.RangeReport;
 import dev.tessaline.core.ownership.message.RangeRequest;
+import dev.tessaline.core.ownership.persistence.RangeProof;
 import dev.tessaline.core.ownership.persistence.RangeRecord;
 import dev.tessaline.core.ownership.persistence.Stage;
 import dev.tessaline.core.ring.Member;
@@ -58,7 +59,7 @@ final class RandomValues {
                 descriptor,
                 random.nextBoolean() ? descriptor.claims() : List.of(),
                 random.nextBoolean(),
-                random.nextBoolean());
+                nextElement(RangeProof.values()));
     }
 
     RangeReport nextReport() {

@@ -90,7 +90,8 @@ class DiskProofTest {
         "30000, 30000, PROVED",
         "1000, -3600000, PROVED",
         "30001, 0, UNPROVED",
-        "0, 30001, UNPROVED",
+        "0, 30001, DISPUTED",
+        "30001, 30001, UNPROVED",
         "-1, 0, UNPROVED"
     })
     void proofLapsesByEitherClock(long bootMillis, long wallMillis, DiskFreshness expected) throws IOException {

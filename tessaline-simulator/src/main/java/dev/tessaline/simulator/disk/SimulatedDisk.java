@@ -11,6 +11,7 @@ import dev.tessaline.core.store.StorageException;
 import dev.tessaline.simulator.time.Scheduler;
 import dev.tessaline.simulator.time.VirtualEventLoop;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,11 +29,13 @@ public final class SimulatedDisk {
 
     private final Scheduler scheduler;
     private final RandomGenerator random;
+    private final LongSupplier bootClockMicros;
+    private final LongSupplier wallClockMicros;
     private final List<DiskSession> sessions = new ArrayList<>();
     private DiskImage image = new DiskImage();
     private DiskCondition condition = DiskCondition.INTACT;
     private DiskFreshness freshness = DiskFreshness.UNPROVED;
-    private Duration proofRenewalTime = Duration.ZERO;
+    private ProofTime proofRenewalTime = new ProofTime(Duration.ZERO, Duration.ZERO);
     private boolean restored;
     private Consumer<KeyedValue> writeListener = _ -> {};
     private Runnable erasureListener = () -> {};
@@ -45,18 +48,22 @@ public final class SimulatedDisk {
     private double errorProbability;
     private long readRecordCount;
 
-    public SimulatedDisk(Scheduler scheduler, RandomGenerator random) {
+    private record ProofTime(Duration bootTime, Duration wallTime) {}
+
+    public SimulatedDisk(
+            Scheduler scheduler, RandomGenerator random, LongSupplier bootClockMicros, LongSupplier wallClockMicros) {
         this.scheduler = scheduler;
         this.random = random;
+        this.bootClockMicros = bootClockMicros;
+        this.wallClockMicros = wallClockMicros;
     }
 
     /** Opens the stores of one event loop. The first session after a crash starts a change log epoch. */
     public DiskSession openSession(VirtualEventLoop loop, LongSupplier nanoClock) {
         if (sessions.isEmpty()) {
-            if (freshness == DiskFreshness.PROVED
-                    && scheduler.getTime().minus(proofRenewalTime).compareTo(DiskFreshness.PROOF_LIFETIME) > 0) {
-                discardProof();
-            }
+            ProofTime now = readProofTime();
+            freshness = freshness.applyAge(
+                    now.bootTime.minus(proofRenewalTime.bootTime), now.wallTime.minus(proofRenewalTime.wallTime));
             image.getChangeLog().startEpoch(random.nextLong());
         }
         sessions.add(new DiskSession(this, loop, new MutationQueue(this, scheduler, loop, nanoClock, random), random));
@@ -66,7 +73,7 @@ public final class SimulatedDisk {
     /** Ends all sessions as a power loss does. */
     public void losePower() {
         if (!sessions.isEmpty()) {
-            proofRenewalTime = scheduler.getTime();
+            proofRenewalTime = readProofTime();
         }
         List<DiskSession> openSessions = List.copyOf(sessions);
         sessions.clear();
@@ -93,7 +100,7 @@ public final class SimulatedDisk {
     public Runnable moveToOtherMachine() {
         DiskImage snapshot = image.copy();
         DiskFreshness firstFreshness = freshness;
-        Duration firstRenewalTime = proofRenewalTime;
+        ProofTime firstRenewalTime = proofRenewalTime;
         discardProof();
         return () -> {
             rollBack(snapshot);
@@ -273,6 +280,12 @@ public final class SimulatedDisk {
 
     Duration drawLatency() {
         return Duration.ofNanos((long) (meanLatencyNanos * random.nextExponential()));
+    }
+
+    private ProofTime readProofTime() {
+        return new ProofTime(
+                Duration.of(bootClockMicros.getAsLong(), ChronoUnit.MICROS),
+                Duration.of(wallClockMicros.getAsLong(), ChronoUnit.MICROS));
     }
 
     private void replaceImage(DiskImage newImage, DiskCondition newCondition) {

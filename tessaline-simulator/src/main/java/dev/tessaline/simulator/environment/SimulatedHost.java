@@ -8,7 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A machine with an address, a disk and a wall clock. It runs at most one process at a time. */
+/** A machine with an address, a disk, a wall clock and a boot clock. It runs at most one process at a time. */
 public final class SimulatedHost {
     /** The true wall time at the start of every simulation: 2026-01-01T00:00:00Z. */
     public static final long START_WALL_TIME_MICROS = 1_767_225_600_000_000L;
@@ -22,12 +22,15 @@ public final class SimulatedHost {
     private final TrafficCounter sentTraffic = new TrafficCounter();
     private @Nullable SimulatedProcess process;
     private long clockSkewNanos;
+    private long bootClockOriginNanos;
     private FeatureLevel supportedLevel = FeatureLevel.LATEST;
 
     SimulatedHost(Simulation simulation, String name) {
         this.simulation = simulation;
         this.address = new NodeAddress(name, CLIENT_PORT);
-        this.disk = new SimulatedDisk(simulation.getScheduler(), simulation.createRandom());
+        this.disk = new SimulatedDisk(
+                simulation.getScheduler(), simulation.createRandom(), this::getBootTimeMicros, this::getWallTimeMicros);
+        restartBootClock();
     }
 
     /** Starts a process with a control loop and {@code dataLoopCount} data loops, on which nothing runs yet. */
@@ -48,27 +51,51 @@ public final class SimulatedHost {
         }
     }
 
+    /** Ends the process, if any, together with the machine's memory. */
+    public void reboot() {
+        crash();
+        disk.discardProof();
+        restartBootClock();
+    }
+
+    private void restartBootClock() {
+        bootClockOriginNanos = simulation.getScheduler().getTimeNanos();
+    }
+
     /** Freezes every event loop of the process for {@code duration}. Its clocks keep running. */
     public void pause(Duration duration) {
         getProcess().getLoops().forEach(loop -> loop.eventLoop().pause(duration));
     }
 
-    /** Stops the process and its monotonic clock, but not the wall clock, until the result is run. */
+    /** Stops the process and its monotonic clock until the result is run. The wall clock and the boot clock keep running. */
     public Runnable suspend() {
         List<SimulatedLoop> loops = getProcess().getLoops();
         loops.forEach(loop -> loop.eventLoop().suspend());
         return () -> loops.forEach(loop -> loop.eventLoop().endSuspension());
     }
 
-    /** Like {@link #suspend}, but the wall clock stays behind by the duration, as after a pause of a virtual machine. */
+    /** Like {@link #suspend}, but all clocks stay behind by the duration, as after a pause of a virtual machine. */
     public Runnable suspendWithWallClock() {
         long startNanos = simulation.getScheduler().getTimeNanos();
+        SimulatedProcess suspendedProcess = getProcess();
         Runnable resume = suspend();
         return () -> {
-            setClockSkew(
-                    Duration.ofNanos(clockSkewNanos - (simulation.getScheduler().getTimeNanos() - startNanos)));
+            Duration duration = Duration.ofNanos(simulation.getScheduler().getTimeNanos() - startNanos);
+            setClockSkew(Duration.ofNanos(clockSkewNanos).minus(duration));
+            if (suspendedProcess.equals(process)) {
+                delayBootClock(duration);
+            }
             resume.run();
         };
+    }
+
+    /** Leaves the boot clock as if it had stopped for {@code duration}. */
+    public void delayBootClock(Duration duration) {
+        bootClockOriginNanos += duration.toNanos();
+    }
+
+    long getBootTimeMicros() {
+        return (simulation.getScheduler().getTimeNanos() - bootClockOriginNanos) / 1000;
     }
 
     /** Steps the wall clock to the true time plus {@code skew}. */

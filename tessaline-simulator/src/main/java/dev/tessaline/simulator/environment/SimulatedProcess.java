@@ -80,6 +80,11 @@ public final class SimulatedProcess implements Clock, EventLog {
     }
 
     @Override
+    public long getBootTimeMicros() {
+        return host.getBootTimeMicros();
+    }
+
+    @Override
     public void info(String message) {
         simulation.log(host.getName(), message);
     }

@@ -121,7 +121,7 @@ public final class SimulatedNode {
     /** Ends the process, if any, together with the host's memory. */
     public void losePower() {
         crash();
-        getDisk().discardProof();
+        host.reboot();
     }
 
     /** Ends the process after it has told its peers. */

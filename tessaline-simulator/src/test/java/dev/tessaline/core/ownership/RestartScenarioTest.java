@@ -87,7 +87,7 @@ class RestartScenarioTest {
         scenario.ownerB.restart();
         scenario.cluster.runFor(LONG_WAIT);
 
-        assertThat(getRecord(scenario.ownerB).unproved()).isTrue();
+        assertThat(getRecord(scenario.ownerB).isUnproved()).isTrue();
         scenario.assertKeyIsRefused(scenario.ownerC);
         scenario.ownerA.start();
         scenario.healAndVerify();

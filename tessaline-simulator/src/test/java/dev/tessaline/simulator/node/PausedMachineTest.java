@@ -19,6 +19,7 @@ import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.simulator.client.SimulatedCall;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -119,6 +120,23 @@ class PausedMachineTest {
             cluster.runFor(Duration.ofSeconds(11));
             resume.run();
         });
+
+        assertTimeIsBoundedUntilTheThirdRackReturns();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theTimeIsOnlyBoundedIfTheOnlyOtherRackIsSuspendedForTheSameDuration(boolean restarts) {
+        cluster.getNode("c1").crash();
+        List<Runnable> resumeActions = new ArrayList<>();
+
+        pauseRack(
+                Duration.ofSeconds(31),
+                () -> resumeActions.add(cluster.getNode("b1").getHost().suspend()));
+        resumeActions.forEach(Runnable::run);
+        if (restarts) {
+            cluster.getNode("b1").restart();
+        }
 
         assertTimeIsBoundedUntilTheThirdRackReturns();
     }

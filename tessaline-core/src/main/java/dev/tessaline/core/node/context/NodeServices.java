@@ -138,7 +138,7 @@ public final class NodeServices {
         membership.start(local, seedSource);
         clusterTime.start();
         repair.start();
-        ownership.start(local, mode, relocated, salvagedRanges, onDurable);
+        ownership.start(local, mode, relocated, salvagedRanges, clusterTime.getBootClockCheck(), onDurable);
         readiness.start(local);
     }
 

@@ -1,5 +1,7 @@
 package dev.tessaline.core.node.lifecycle;
 
+import dev.tessaline.core.messaging.FeatureLevel;
+import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.node.identity.IdentityRecord;
 import dev.tessaline.core.node.identity.Progress;
 import dev.tessaline.core.ownership.persistence.StartMode;
@@ -21,7 +23,7 @@ record DiskAssessment(@Nullable IdentityRecord identity, long durablePosition, D
     }
 
     /** Returns the start mode, given the highest progress that reachable peers have {@code seen} from this node. */
-    StartMode chooseStartMode(Progress seen) {
+    StartMode chooseStartMode(Progress seen, LocalProcess process) {
         if (identity == null || identity.startMode() == StartMode.STALE || disk.condition() == DiskCondition.CORRUPT) {
             return StartMode.STALE;
         }
@@ -31,9 +33,8 @@ record DiskAssessment(@Nullable IdentityRecord identity, long durablePosition, D
         }
         Progress local = getProgress();
         boolean proved = disk.freshness() == DiskFreshness.PROVED;
-        // A later generation than that of a proved directory belongs to a clone. If the clone has voted on a range,
-        // both
-        // witnesses hold its entry, and either deposes this process there.
+        // A later generation than that of a proved directory belongs to a clone. If the clone has voted on a
+        // range, both witnesses hold its entry, and either deposes this process there.
         boolean seenFromClone = proved && seen.generation() > local.generation();
         if (seen.isAheadOf(local) && !seenFromClone) {
             log.warn(
@@ -44,6 +45,9 @@ record DiskAssessment(@Nullable IdentityRecord identity, long durablePosition, D
                                     seen.generation(),
                                     seen.durablePosition()));
             return StartMode.STALE;
+        }
+        if (disk.freshness() == DiskFreshness.DISPUTED && process.isActive(FeatureLevel.LEVEL_3)) {
+            return StartMode.DISPUTED;
         }
         return proved ? StartMode.INTACT : StartMode.UNPROVED;
     }

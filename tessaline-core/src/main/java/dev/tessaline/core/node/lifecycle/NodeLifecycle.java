@@ -151,7 +151,7 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
             persistAndStart(
                     roster,
                     createLocalState(findings.member(), generation),
-                    assessment.chooseStartMode(findings.progress()),
+                    assessment.chooseStartMode(findings.progress(), context.localProcess()),
                     !findings.formerAddresses().isEmpty());
         }
     }

@@ -14,14 +14,12 @@ import java.util.List;
  *
  * @param ownClaims the claims of {@code descriptor} that this node made and still answers for
  * @param holdsData whether the node's store may have records of the range
- * @param unproved whether the range was loaded from an unproved directory, and has neither caught up from both
- *     witnesses nor been confirmed by an operator since
  */
 public record RangeRecord(
-        Stage stage, RangeDescriptor descriptor, List<Claim> ownClaims, boolean holdsData, boolean unproved)
+        Stage stage, RangeDescriptor descriptor, List<Claim> ownClaims, boolean holdsData, RangeProof proof)
         implements Encodable {
     public static final RangeRecord EMPTY =
-            new RangeRecord(Stage.NONE, RangeDescriptor.UNKNOWN, List.of(), false, false);
+            new RangeRecord(Stage.NONE, RangeDescriptor.UNKNOWN, List.of(), false, RangeProof.PROVED);
 
     public RangeRecord {
         ownClaims = ownClaims.isEmpty()
@@ -35,37 +33,46 @@ public record RangeRecord(
                 RangeDescriptor.decode(reader),
                 reader.readList(Claim::decode),
                 reader.readBoolean(),
-                reader.readBoolean());
+                reader.readEnum(RangeProof.values()));
     }
 
     public RangeRecord withStage(Stage newStage) {
-        return new RangeRecord(newStage, descriptor, ownClaims, holdsData, unproved);
+        return new RangeRecord(newStage, descriptor, ownClaims, holdsData, proof);
     }
 
     public RangeRecord withDescriptor(RangeDescriptor newDescriptor) {
-        return new RangeRecord(stage, newDescriptor, ownClaims, holdsData, unproved);
+        return new RangeRecord(stage, newDescriptor, ownClaims, holdsData, proof);
     }
 
     public RangeRecord withOwnClaim(Claim claim) {
         List<Claim> newOwnClaims = new ArrayList<>(ownClaims);
         newOwnClaims.add(claim);
-        return new RangeRecord(stage, descriptor.withClaim(claim), newOwnClaims, holdsData, unproved);
+        return new RangeRecord(stage, descriptor.withClaim(claim), newOwnClaims, holdsData, proof);
     }
 
     public RangeRecord withHoldsData(boolean newHoldsData) {
-        return new RangeRecord(stage, descriptor, ownClaims, newHoldsData, unproved);
+        return new RangeRecord(stage, descriptor, ownClaims, newHoldsData, proof);
     }
 
     public RangeRecord asProved() {
-        return new RangeRecord(stage, descriptor, ownClaims, holdsData, false);
+        return withProof(RangeProof.PROVED);
+    }
+
+    public boolean isUnproved() {
+        return proof != RangeProof.PROVED;
+    }
+
+    private RangeRecord withProof(RangeProof newProof) {
+        return new RangeRecord(stage, descriptor, ownClaims, holdsData, newProof);
     }
 
     /** Returns the part of this record that a process may trust if it starts in {@code mode}. */
     public RangeRecord adjustForStart(StartMode mode) {
         return switch (mode) {
             case FOUNDER, INTACT -> this;
-            case UNPROVED -> new RangeRecord(stage, descriptor, ownClaims, holdsData, stage.getRole() != Role.NONE);
-            case STALE -> new RangeRecord(Stage.NONE, descriptor, List.of(), holdsData, false);
+            case UNPROVED -> withProof(stage.getRole() == Role.NONE ? RangeProof.PROVED : RangeProof.UNPROVED);
+            case DISPUTED -> stage.getRole() == Role.NONE || isUnproved() ? this : withProof(RangeProof.DISPUTED);
+            case STALE -> new RangeRecord(Stage.NONE, descriptor, List.of(), holdsData, RangeProof.PROVED);
         };
     }
 
@@ -75,6 +82,6 @@ public record RangeRecord(
         descriptor.encode(writer);
         writer.writeList(ownClaims);
         writer.writeBoolean(holdsData);
-        writer.writeBoolean(unproved);
+        writer.writeEnum(proof);
     }
 }

@@ -53,7 +53,7 @@ final class EntryRecorder implements RangeProcedure {
 
     /** A clone that reaches one witness cannot vote, and an entry that it left there would depose its running original. */
     private boolean awaitWitnessesIfUnproved(LocalRange range) {
-        if (!range.getRecord().unproved()) {
+        if (!range.getRecord().isUnproved()) {
             return true;
         }
         RecordProgress progress = sendEntry(range);

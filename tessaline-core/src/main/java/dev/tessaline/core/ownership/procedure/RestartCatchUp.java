@@ -112,6 +112,6 @@ final class RestartCatchUp implements RangeProcedure {
     }
 
     private static boolean allowsOneWitness(LocalRange range) {
-        return !range.getRecord().unproved();
+        return !range.getRecord().isUnproved();
     }
 }

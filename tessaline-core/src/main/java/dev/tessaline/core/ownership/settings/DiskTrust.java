@@ -22,6 +22,7 @@ public enum DiskTrust {
 
     /** Returns the part of {@code record} that a process with this setting trusts if it starts in {@code mode}. */
     public RangeRecord adjustRecord(RangeRecord record, StartMode mode) {
-        return record.adjustForStart(this == NEVER && mode == StartMode.INTACT ? StartMode.UNPROVED : mode);
+        boolean reliesOnProof = mode == StartMode.INTACT || mode == StartMode.DISPUTED;
+        return record.adjustForStart(this == NEVER && reliesOnProof ? StartMode.UNPROVED : mode);
     }
 }

@@ -184,7 +184,7 @@ public final class LocalRange {
         return pending != null
                 && context.isLocal(pending.node())
                 && !isLocalProcessPending()
-                && (getRole() != Role.PENDING || record.unproved());
+                && (getRole() != Role.PENDING || record.isUnproved());
     }
 
     public RangeReport createReport(boolean accepted) {

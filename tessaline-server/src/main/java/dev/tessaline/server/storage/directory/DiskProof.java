@@ -64,7 +64,7 @@ public final class DiskProof implements Closeable {
     private static final int HEADER_BYTES = Field.values().length * Long.BYTES;
     private static final VarHandle LONG_HANDLE = ValueLayout.JAVA_LONG.varHandle();
     private static final List<DiskFreshness> FRESHNESS_BY_CODE =
-            List.of(DiskFreshness.UNPROVED, DiskFreshness.PROVED, DiskFreshness.OUTDATED);
+            List.of(DiskFreshness.UNPROVED, DiskFreshness.PROVED, DiskFreshness.OUTDATED, DiskFreshness.DISPUTED);
 
     private final MemorySegment header;
     private final Closeable file;
@@ -135,8 +135,8 @@ public final class DiskProof implements Closeable {
         } else if (end.position() < readField(Field.RECORD_POSITION)
                 || metadataPosition < readField(Field.METADATA_POSITION)) {
             writeFreshness(DiskFreshness.OUTDATED);
-        } else if (getFreshness() == DiskFreshness.PROVED && !readRenewalTime().isValidAt(openingTime)) {
-            writeFreshness(DiskFreshness.UNPROVED);
+        } else {
+            writeFreshness(readRenewalTime().applyAge(getFreshness(), openingTime));
         }
         renew();
         if (renewer.getState() == Thread.State.NEW) {

@@ -4,6 +4,7 @@ import dev.tessaline.core.store.DiskFreshness;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 
 /**
  * A reading of the two clocks by which a {@link DiskProof} lapses. The boot clock cannot be set, and the wall clock covers
@@ -16,17 +17,15 @@ public record ProofTime(long bootMillis, long wallMillis) {
         ProofTime readTime() throws IOException;
     }
 
-    static ProofTime readSystemTime() throws IOException {
+    public static ProofTime readSystemTime() throws IOException {
         String uptime = Files.readString(Path.of("/proc/uptime"));
         double bootSeconds = Double.parseDouble(uptime.substring(0, uptime.indexOf(' ')));
         return new ProofTime((long) (bootSeconds * 1000), System.currentTimeMillis());
     }
 
-    /** Returns whether a proof that was renewed at this time is valid at {@code now}. */
-    boolean isValidAt(ProofTime now) {
-        // Only the boot clock of another time namespace can be earlier, and it says nothing about the age.
-        return now.bootMillis >= bootMillis
-                && Math.max(now.bootMillis - bootMillis, now.wallMillis - wallMillis)
-                        <= DiskFreshness.PROOF_LIFETIME.toMillis();
+    /** Returns what remains at {@code now} of a verdict that was renewed at this time. */
+    DiskFreshness applyAge(DiskFreshness freshness, ProofTime now) {
+        return freshness.applyAge(
+                Duration.ofMillis(now.bootMillis - bootMillis), Duration.ofMillis(now.wallMillis - wallMillis));
     }
 }

@@ -1,0 +1,126 @@
+package dev.tessaline.core.ownership;
+
+import static dev.tessaline.core.ownership.OwnershipScenario.LONG_WAIT;
+
+import dev.tessaline.core.node.status.ConfirmationOutcome;
+import dev.tessaline.simulator.disk.SimulatedDisk;
+import dev.tessaline.simulator.environment.NetworkRule;
+import dev.tessaline.simulator.node.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Restarts after which the proof has lapsed by the wall clock, but not by the boot clock. */
+class DisputedProofScenarioTest {
+    private static final Duration JUMP = Duration.ofMinutes(3);
+
+    private final OwnershipScenario scenario = new OwnershipScenario(3);
+    private final SimulatedNode nodeA = scenario.ownerA;
+    private final SimulatedNode nodeB = scenario.ownerB;
+    private final SimulatedNode nodeC = scenario.ownerC;
+    private Map<String, Integer> valueIds = Map.of();
+
+    @BeforeEach
+    void writeKeys() {
+        valueIds = scenario.writeKeys(nodeA);
+        scenario.cluster.runFor(Duration.ofSeconds(5));
+    }
+
+    @Test
+    void nodeServesWithOneWitnessAfterItsWallClockJumped() {
+        nodeC.crash();
+        restartWithJump(nodeA);
+        scenario.cluster.runFor(LONG_WAIT);
+
+        scenario.assertReadable(nodeB, valueIds);
+    }
+
+    @Test
+    void laterProcessRepeatsTheCheck() {
+        nodeC.crash();
+        NetworkRule partition = scenario.cluster.partition("a1");
+        restartWithJump(nodeA);
+        scenario.cluster.runFor(LONG_WAIT);
+        nodeA.restart();
+        partition.remove();
+        scenario.cluster.runFor(LONG_WAIT);
+
+        scenario.assertReadable(nodeB, valueIds);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void wipedRackIsRebuiltAfterAllWallClocksJumpedWhileAllNodesWereDown(int differenceMinutes) {
+        List<SimulatedNode> nodes = List.of(nodeA, nodeB, nodeC);
+        nodes.forEach(SimulatedNode::crash);
+        nodeC.getDisk().wipe();
+        for (SimulatedNode node : nodes) {
+            node.getHost().setClockSkew(JUMP.plusMinutes((long) node.getRack() * differenceMinutes));
+            node.start();
+        }
+        scenario.cluster.awaitSettled();
+
+        scenario.assertReadable(nodeC, valueIds);
+    }
+
+    @Test
+    void checkDoesNotProveARangeThatWasUnprovedBefore() {
+        nodeC.crash();
+        nodeA.restartWithDisk(SimulatedDisk::discardProof);
+        scenario.cluster.runFor(LONG_WAIT);
+        restartWithJump(nodeA);
+        scenario.cluster.runFor(LONG_WAIT);
+
+        scenario.assertKeyIsRefused(nodeB);
+    }
+
+    /** The wall clocks are correct throughout, and the boot clocks show no time since the snapshot. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void snapshotServesNoOldValueOnAMachineThatWasPausedWhileItsDiskRanElsewhere(boolean witnessWasPausedToo) {
+        scenario.writeKey(nodeA);
+        nodeA.crash();
+        nodeB.crash();
+        Duration pauseStart = scenario.cluster.getSimulation().getScheduler().getTime();
+        Runnable restoreOnFormerMachine = nodeA.getDisk().moveToOtherMachine();
+        startAndConfirmDisk(nodeA);
+        scenario.awaitVoting(nodeA);
+        int valueId = scenario.writeKey(nodeA);
+        nodeA.crash();
+        nodeC.crash();
+
+        Duration pause =
+                scenario.cluster.getSimulation().getScheduler().getTime().minus(pauseStart);
+        nodeA.getHost().delayBootClock(pause);
+        nodeB.getHost().delayBootClock(witnessWasPausedToo ? pause : Duration.ZERO);
+        restoreOnFormerMachine.run();
+        nodeA.start();
+        startAndConfirmDisk(nodeB);
+        scenario.cluster.runFor(DelayedConfirmation.DELAY.plus(LONG_WAIT));
+        scenario.assertKeyIsRefused(nodeB);
+        nodeA.restart();
+        scenario.cluster.runFor(LONG_WAIT);
+        scenario.assertKeyIsRefused(nodeB);
+
+        startAndConfirmDisk(nodeC);
+        scenario.cluster.awaitSettled();
+        scenario.assertReadable(nodeB, Map.of(OwnershipScenario.KEY, valueId));
+    }
+
+    private void startAndConfirmDisk(SimulatedNode node) {
+        node.start();
+        scenario.cluster.runFor(Duration.ofSeconds(3));
+        scenario.cluster.<ConfirmationOutcome>runCommand(
+                "confirm-disk", callback -> node.getAdmin().confirmDisk(node.getName(), callback));
+    }
+
+    private static void restartWithJump(SimulatedNode node) {
+        node.crash();
+        node.getHost().setClockSkew(JUMP);
+        node.start();
+    }
+}
