@@ -58,7 +58,7 @@ final class ConditionalWrite<T> extends ServiceCall<T> {
     private static <T> void submit(Request request, Operation<T> operation, Function<T, Reply> formatter) {
         request.checkKeyLength(1);
         Key key = Key.of(request.getBytes(1));
-        request.getConnection().checkRedirect(key.getToken(), Redirector.Effect.WRITE);
+        request.getConnection().checkRedirect(request, key.getToken(), Redirector.Effect.WRITE);
         CommandAdmission admission = request.getConnection().getAdmission();
         admission.getLoop().hotKeys().countOperation(key, true);
         admission.addCommand(new ConditionalWrite<>(request, key, operation, formatter));

@@ -18,6 +18,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cluster clients whose slot map predates a join. The tests share a server, because its map takes seconds to settle. */
 @Tag("slow")
@@ -177,12 +179,7 @@ class RedirectTest {
             node.startServing(cluster);
             List<String> keys = findLocalKeys(node);
             Client probe = connectClusterClient(node, keys);
-            String read = "GET "
-                    + IntStream.range(0, SAMPLE_KEY_COUNT)
-                            .mapToObj(index -> "key" + index)
-                            .filter(key -> !keys.contains(key))
-                            .findFirst()
-                            .orElseThrow();
+            String read = "GET " + findForeignKey(keys);
             waitUntilRedirected(probe, read);
 
             node.runOnControlLoop(() -> IntStream.of(1, 2).forEach(index -> cluster.setMissedPollCount(index, 1)));
@@ -195,6 +192,46 @@ class RedirectTest {
                     .contains(":7002@")
                     .doesNotContain(":7001@");
         }
+    }
+
+    /** One missed poll leaves the target in the map, and three give the slot to this node. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void laterWriteFollowsARedirectedOneUntilThatComesBack(int missedPollCount) throws Exception {
+        try (TestServer node = new TestServer(RespSettings.DEFAULT)) {
+            TestClusterView cluster = new TestClusterView(3);
+            node.startServing(cluster);
+            List<String> keys = findLocalKeys(node);
+            String key = findForeignKey(keys);
+            waitUntilRedirected(connectClusterClient(node, keys), "GET " + key);
+            node.stopClock();
+            Client writer = connectClusterClient(node, keys);
+            Client slowWriter = connectClusterClient(node, keys);
+            String redirect = writer.runInline("GET " + key);
+            assertThat(redirect).startsWith("-MOVED ");
+            assertThat(writer.runInline("SET " + key + " 1")).isEqualTo(redirect);
+            assertThat(slowWriter.runInline("GET " + key)).isEqualTo(redirect);
+
+            node.runOnControlLoop(
+                    () -> IntStream.of(1, 2).forEach(index -> cluster.setMissedPollCount(index, missedPollCount)));
+            assertThat(findLocalKeys(node).contains(key)).isEqualTo(missedPollCount == 3);
+            assertThat(writer.runInline("SET " + key + " 2")).isEqualTo(redirect);
+            assertThat(slowWriter.runInline("SET " + key + " 3")).isEqualTo(redirect);
+            assertThat(node.connect().runInline("GET " + key)).isEqualTo("$-1");
+
+            assertThat(writer.runInline("SET " + key + " 1")).isEqualTo("+OK");
+            assertThat(writer.runInline("SET " + key + " 2")).isEqualTo("+OK");
+            node.advanceClock(Duration.ofSeconds(2));
+            assertThat(slowWriter.runInline("SET " + key + " 4")).isEqualTo("+OK");
+        }
+    }
+
+    private static String findForeignKey(List<String> localKeys) {
+        return IntStream.range(0, SAMPLE_KEY_COUNT)
+                .mapToObj(index -> "key" + index)
+                .filter(key -> !localKeys.contains(key))
+                .findFirst()
+                .orElseThrow();
     }
 
     private static void waitUntilRedirected(Client probe, String command) throws Exception {

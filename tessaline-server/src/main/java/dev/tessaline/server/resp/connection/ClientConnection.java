@@ -100,12 +100,16 @@ public final class ClientConnection {
     }
 
     /** Refuses the command that is being dispatched if the client should send it to another node. */
-    public void checkRedirect(long firstKeyToken, Redirector.Effect effect) {
-        String redirect =
-                redirector.findRedirect(firstKeyToken, effect, requests.size() - 1, reader.hasInput(), nowNanos);
+    public void checkRedirect(Request request, long firstKeyToken, Redirector.Effect effect) {
+        String redirect = redirector.findRedirect(
+                request, firstKeyToken, effect, requests.size() - 1, reader.hasInput(), nowNanos);
         if (redirect != null) {
             throw new CommandException(redirect);
         }
+    }
+
+    void recordWrittenReply(Request request) {
+        redirector.recordWrittenReply(request.getSequenceNumber(), nowNanos);
     }
 
     /** Starts the read {@code first} and all later ones again, unless that would reorder them with another command. */

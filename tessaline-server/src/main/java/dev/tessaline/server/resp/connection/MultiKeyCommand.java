@@ -57,7 +57,8 @@ abstract sealed class MultiKeyCommand implements PendingCommand permits MultiKey
             request.checkKeyLength(layout.getArgumentIndex(index));
         }
         beginAttempt();
-        request.getConnection().checkRedirect(loadNextOperation().getRecord().getToken(), effect);
+        request.getConnection()
+                .checkRedirect(request, loadNextOperation().getRecord().getToken(), effect);
         getAdmission().addCommand(this);
     }
 

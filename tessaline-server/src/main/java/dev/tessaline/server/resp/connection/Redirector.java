@@ -8,6 +8,7 @@ import dev.tessaline.server.resp.slots.RedirectPolicy;
 import dev.tessaline.server.resp.slots.SlotHints;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>The command has not run, and the client learns of the redirect only after all earlier commands have finished.
- *   <li>Later commands of the slot that could depend on it are redirected too, until the slot returns to this node. The last
- *       command of the input is preferred, so there rarely are any.
+ *   <li>Later commands of the slot that could depend on it are redirected too, and while the client may not have read the
+ *       redirect, to the same node, even if that has fallen silent or the slot has moved again. The last command of the input is
+ *       preferred, so there rarely are any.
  *   <li>After the reload, new commands could overtake those that are unanswered here. So a connection that relies on the order of
  *       its pipeline is redirected only if it must leave this node anyway, or has stopped following any map: ioredis sends the
  *       slots of a node that it has lost to random nodes.
@@ -55,6 +57,7 @@ public final class Redirector {
     private final BitSet redirectedKeys = new BitSet(0);
 
     private @Nullable PipelineObserver pipeline;
+    private @Nullable RecentRedirects recent;
     private int historyVersion;
     private boolean redirecting;
     private long firstRedirectNanos;
@@ -72,12 +75,17 @@ public final class Redirector {
      * @param hasLaterInput whether received bytes follow it
      */
     @Nullable
-    String findRedirect(long firstKeyToken, Effect effect, int earlierCount, boolean hasLaterInput, long nowNanos) {
+    String findRedirect(
+            Request request,
+            long firstKeyToken,
+            Effect effect,
+            int earlierCount,
+            boolean hasLaterInput,
+            long nowNanos) {
         if (!server.isServing()) {
             return null;
         }
-        SlotHints hints = server.getBackend().slotHints();
-        HintHistory history = hints.findHistory();
+        HintHistory history = server.getBackend().slotHints().findHistory();
         int slot = KeyTokens.getSlot(firstKeyToken);
         if (history == null || !policy.observeSlot(history, slot)) {
             return null;
@@ -87,35 +95,90 @@ public final class Redirector {
         }
         pipeline.observeCommand(
                 firstKeyToken, effect.isRead() ? Effect.READ : effect, earlierCount, hasLaterInput, nowNanos);
-        if (historyVersion != history.getVersion()) {
-            adoptHistory(history);
+        if (recent != null && recent.isExpired(nowNanos)) {
+            recent = null;
+            forgetLocalSlots(history);
         }
-        if (history.isLocal(slot) || (pipeline.isPipelining() && !policy.canRedirectPipeline())) {
+        if (historyVersion != history.getVersion()) {
+            historyVersion = history.getVersion();
+            redirecting = false;
+            forgetLocalSlots(history);
+        }
+        NodeAddress recentTarget = recent == null ? null : findRecentTarget(recent, history, slot, request);
+        if ((history.isLocal(slot) && recentTarget == null)
+                || (pipeline.isPipelining() && !policy.canRedirectPipeline())) {
             return null;
         }
         server.getHandover().recordCommand();
         int keyHash = (int) firstKeyToken & KEY_HASH_MASK;
-        boolean followsRedirectedRead = !effect.isRead()
-                && redirectedSlots.get(slot)
-                && (effect == Effect.MULTI_KEY_WRITE
-                        || slotsWithRedirectedMultiKeyRead.get(slot)
-                        || redirectedKeys.get(keyHash));
-        if (!followsRedirectedRead && !slotsWithRedirectedWrite.get(slot)) {
-            boolean reliesOnOrder = pipeline.reliesOnOrder(nowNanos);
-            boolean urgent = !history.hasLocalSlots() || !history.wasLocal(slot);
-            long selectionTimeoutNanos = (effect.isRead() || reliesOnOrder ? 0 : SELECTION_TIMEOUT_NANOS)
-                    + (hasLaterInput ? SELECTION_TIMEOUT_NANOS : 0);
-            boolean unlimited = !history.hasLocalSlots() && (hints.isUnfit() || !pipeline.isPipelining());
-            if (!hints.hasMoved(slot)
-                    || (!urgent && reliesOnOrder)
-                    || !(unlimited || tryAcquireRedirect(selectionTimeoutNanos, nowNanos))) {
-                return null;
-            }
-        }
-        NodeAddress target = history.getAddress(slot);
-        if (!hints.isReachable(target)) {
+        boolean dependent = dependsOnRedirectedCommand(slot, keyHash, effect);
+        NodeAddress target = recentTarget == null ? history.getAddress(slot) : recentTarget;
+        boolean presentTarget = isPresentTarget(history, slot, target);
+        boolean redirects = dependent
+                ? presentTarget || recentTarget != null
+                : presentTarget && isRedirectDue(pipeline, history, slot, effect, hasLaterInput, nowNanos);
+        if (!redirects) {
             return null;
         }
+        recordRedirect(slot, keyHash, effect);
+        recent = Objects.requireNonNullElseGet(recent, RecentRedirects::new);
+        recent.addRedirect(slot, target, request, presentTarget);
+        return "MOVED " + slot + " " + target.host() + ":" + target.port();
+    }
+
+    /** Must follow the writing of each reply that may be a redirect. */
+    void recordWrittenReply(long sequenceNumber, long nowNanos) {
+        if (recent != null) {
+            recent.recordWrittenReply(sequenceNumber, nowNanos);
+        }
+    }
+
+    /** A command that has come back is the oldest one of its slot, so the slot starts afresh with it, and no loop forms. */
+    private @Nullable NodeAddress findRecentTarget(
+            RecentRedirects redirects, HintHistory history, int slot, Request request) {
+        NodeAddress target = redirects.findTarget(slot);
+        if (target == null || isPresentTarget(history, slot, target) || !redirects.isRepetition(request)) {
+            return target;
+        }
+        redirects.removeSlot(slot);
+        forgetSlot(slot);
+        return null;
+    }
+
+    private boolean isPresentTarget(HintHistory history, int slot, NodeAddress target) {
+        return !history.isLocal(slot)
+                && history.getAddress(slot).equals(target)
+                && server.getBackend().slotHints().isReachable(target);
+    }
+
+    private boolean dependsOnRedirectedCommand(int slot, int keyHash, Effect effect) {
+        return slotsWithRedirectedWrite.get(slot)
+                || (!effect.isRead()
+                        && redirectedSlots.get(slot)
+                        && (effect == Effect.MULTI_KEY_WRITE
+                                || slotsWithRedirectedMultiKeyRead.get(slot)
+                                || redirectedKeys.get(keyHash)));
+    }
+
+    private boolean isRedirectDue(
+            PipelineObserver observer,
+            HintHistory history,
+            int slot,
+            Effect effect,
+            boolean hasLaterInput,
+            long nowNanos) {
+        SlotHints hints = server.getBackend().slotHints();
+        boolean reliesOnOrder = observer.reliesOnOrder(nowNanos);
+        boolean urgent = !history.hasLocalSlots() || !history.wasLocal(slot);
+        long selectionTimeoutNanos = (effect.isRead() || reliesOnOrder ? 0 : SELECTION_TIMEOUT_NANOS)
+                + (hasLaterInput ? SELECTION_TIMEOUT_NANOS : 0);
+        boolean unlimited = !history.hasLocalSlots() && (hints.isUnfit() || !observer.isPipelining());
+        return hints.hasMoved(slot)
+                && (urgent || !reliesOnOrder)
+                && (unlimited || tryAcquireRedirect(selectionTimeoutNanos, nowNanos));
+    }
+
+    private void recordRedirect(int slot, int keyHash, Effect effect) {
         redirectedSlots.set(slot);
         if (effect == Effect.READ) {
             redirectedKeys.set(keyHash);
@@ -124,17 +187,20 @@ public final class Redirector {
         } else {
             slotsWithRedirectedWrite.set(slot);
         }
-        return "MOVED " + slot + " " + target.host() + ":" + target.port();
     }
 
-    private void adoptHistory(HintHistory history) {
-        historyVersion = history.getVersion();
-        redirecting = false;
+    private void forgetLocalSlots(HintHistory history) {
         for (int slot = redirectedSlots.nextSetBit(0); slot >= 0; slot = redirectedSlots.nextSetBit(slot + 1)) {
-            redirectedSlots.set(slot, !history.isLocal(slot));
+            if (history.isLocal(slot) && (recent == null || recent.findTarget(slot) == null)) {
+                forgetSlot(slot);
+            }
         }
-        slotsWithRedirectedWrite.and(redirectedSlots);
-        slotsWithRedirectedMultiKeyRead.and(redirectedSlots);
+    }
+
+    private void forgetSlot(int slot) {
+        redirectedSlots.clear(slot);
+        slotsWithRedirectedWrite.clear(slot);
+        slotsWithRedirectedMultiKeyRead.clear(slot);
     }
 
     /** Returns whether a redirect has been due for {@code minDelayNanos}, and then schedules the next one. */

@@ -268,6 +268,7 @@ public final class Request implements UnansweredCommand {
         }
         writer.writeReply(reply);
         metrics.countIfError(reply);
+        connection.recordWrittenReply(this);
         reply = null;
     }
 

@@ -77,7 +77,7 @@ public final class SingleKeyCommand extends KeyRequest implements UnansweredComm
 
     private void replaceRequest(Request request, Redirector.Effect effect) {
         connection = request.getConnection();
-        connection.checkRedirect(getRecord().getToken(), effect);
+        connection.checkRedirect(request, getRecord().getToken(), effect);
         command = request.getCommand();
         timer = request.getTimer();
         sequenceNumber = request.getSequenceNumber();
