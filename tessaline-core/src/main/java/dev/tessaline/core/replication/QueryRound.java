@@ -49,7 +49,7 @@ final class QueryRound extends Round {
                 batch.getKey(), valueBuffer == null ? 0 : batch.getFirst().getMaxReadBytes());
         begin(batch.getFirst().queryDeadlineNanos);
         Route route = router.guessRoute(request.getToken());
-        Peer spare = router.chooseSpareOwner(route, request.getToken());
+        Peer spare = router.chooseSpareOwner(route, request.getToken(), valueBuffer != null);
         boolean localAsked = false;
         for (Peer owner : route.owners()) {
             if (owner.isLocal() && !owner.equals(spare)) {

@@ -147,7 +147,7 @@ final class ScanOperation {
             request.prepareScan(firstToken, remainingRecordCount);
             begin(call.getDeadlineNanos());
             Route route = router.guessRoute(firstToken);
-            Peer spare = router.chooseSpareOwner(route, firstToken);
+            Peer spare = router.chooseSpareOwner(route, firstToken, true);
             Stream.of(route.owners()).filter(owner -> !owner.equals(spare)).forEach(owner -> askPeer(owner, false));
         }
 

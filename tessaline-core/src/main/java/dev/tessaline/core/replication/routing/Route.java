@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param owners in rack order
  * @param nodes the owners, pending nodes and claimants
  * @param minorOwner an owner that shares few ranges with this node, if this node and the third owner form a replica group
+ * @param handoffOwner an owner that names a pending node
  */
 @SuppressWarnings("ArrayRecordComponent") // Routes are compared by identity, and every request iterates over them.
-public record Route(Peer[] owners, Peer[] nodes, @Nullable Peer minorOwner) {}
+public record Route(Peer[] owners, Peer[] nodes, @Nullable Peer minorOwner, @Nullable Peer handoffOwner) {}

@@ -87,7 +87,7 @@ public final class Router {
         refreshRoutes();
         return routesByOwners.computeIfAbsent(
                 hints.getOwners(cluster.getTokenMap(), token),
-                owners -> new Route(findPeers(owners), findPeers(owners), null));
+                owners -> new Route(findPeers(owners), findPeers(owners), null, null));
     }
 
     public Route getRoute(RangeDescriptor descriptor) {
@@ -110,14 +110,17 @@ public final class Router {
     /**
      * Returns the least responsive of three owners, which a query leaves out at first. Among equals it keeps the local rack and
      * the next, which spreads the load evenly and concentrates this node's queries on few connections.
+     *
+     * @param read whether to leave out an owner that is handing the range off, whose reply would cost the read a write-back
      */
-    public @Nullable Peer chooseSpareOwner(Route route, long token) {
+    public @Nullable Peer chooseSpareOwner(Route route, long token, boolean read) {
         Peer[] owners = route.owners();
         Peer worst = null;
         long worstPenalty = 0;
         for (int offset = 0; owners.length == Member.RACK_COUNT && offset < Member.RACK_COUNT; offset++) {
             Peer owner = owners[(localRack + offset) % Member.RACK_COUNT];
-            long penalty = Math.max(getPenaltyNanos(owner, token), owner.equals(route.minorOwner()) ? 1 : 0);
+            boolean costly = owner.equals(route.minorOwner()) || (read && owner.equals(route.handoffOwner()));
+            long penalty = Math.max(getPenaltyNanos(owner, token), costly ? 1 : 0);
             if (penalty >= worstPenalty) {
                 worst = owner;
                 worstPenalty = penalty;
@@ -216,13 +219,15 @@ public final class Router {
     private Route createRoute(RangeDescriptor descriptor) {
         List<NodeId> nodes = new ArrayList<>(getOwners(descriptor));
         Peer[] owners = findPeers(nodes);
+        Peer handoffOwner = null;
         for (Entry entry : descriptor.entries()) {
             if (entry.pending() != null) {
+                handoffOwner = findActivePeer(entry.owner());
                 nodes.add(entry.pending().node());
             }
         }
         descriptor.claims().forEach(claim -> nodes.add(claim.node()));
-        return new Route(owners, findPeers(nodes), nodes.size() == owners.length ? findMinorOwner(owners) : null);
+        return new Route(owners, findPeers(nodes), nodes.size() == owners.length ? findMinorOwner(owners) : null, handoffOwner);
     }
 
     private @Nullable Peer findMinorOwner(Peer[] owners) {
