@@ -26,7 +26,10 @@ import dev.tessaline.simulator.disk.SimulatedDisk;
 import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.environment.SimulatedNetwork;
 import dev.tessaline.simulator.node.SimulatedNode;
+import dev.tessaline.core.replication.protocol.RequestBatch;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,6 +53,20 @@ class HandoffScenarioTest {
     @AfterEach
     void verifyFinalState() {
         scenario.healAndVerify();
+    }
+
+    @Test
+    void readOfAMovingRangeNeedsNoWriteBack() {
+        int valueId = scenario.writeKey(owner);
+        stallTransfer();
+        NetworkRule stores = network.drop(packet -> packet.requestType() == RequestBatch.STORE_TYPE);
+
+        for (SimulatedNode coordinator : List.of(owner, scenario.ownerB, scenario.ownerC)) {
+            scenario.assertReadable(coordinator, Map.of(KEY, valueId));
+        }
+
+        assertThat(getEntry(owner).pending()).isNotNull();
+        assertThat(stores.getMatchCount()).isZero();
     }
 
     @Test

@@ -14,18 +14,20 @@ import dev.tessaline.core.wire.WireWriter;
  *
  * @param accepted in a reply to a Record request, whether the entry or claim was accepted
  * @param storing whether the process can store more records; always true below feature level 3
+ * @param deferring whether the process is the range's target and asks the owner not to start the handoff yet; never below level 3
  */
-public record RangeReport(ProcessRef process, RangeRecord record, boolean voting, boolean accepted, boolean storing)
+public record RangeReport(ProcessRef process, RangeRecord record, boolean voting, boolean accepted, boolean storing, boolean deferring)
         implements Encodable {
     private static final int ACCEPTED_FLAG = 1;
     private static final int NOT_STORING_FLAG = 2;
+    private static final int DEFERRING_FLAG = 4;
 
     static RangeReport decode(WireReader reader) {
         ProcessRef process = ProcessRef.decode(reader);
         RangeRecord record = RangeRecord.decode(reader);
         boolean voting = reader.readBoolean();
-        int flags = reader.readVarInt(ACCEPTED_FLAG | NOT_STORING_FLAG);
-        return new RangeReport(process, record, voting, (flags & ACCEPTED_FLAG) != 0, (flags & NOT_STORING_FLAG) == 0);
+        int flags = reader.readVarInt(ACCEPTED_FLAG | NOT_STORING_FLAG | DEFERRING_FLAG);
+        return new RangeReport(process, record, voting, (flags & ACCEPTED_FLAG) != 0, (flags & NOT_STORING_FLAG) == 0, (flags & DEFERRING_FLAG) != 0);
     }
 
     public Stage getStage() {
@@ -49,6 +51,6 @@ public record RangeReport(ProcessRef process, RangeRecord record, boolean voting
         process.encode(writer);
         record.encode(writer);
         writer.writeBoolean(voting);
-        writer.writeByte((accepted ? ACCEPTED_FLAG : 0) | (storing ? 0 : NOT_STORING_FLAG));
+        writer.writeByte((accepted ? ACCEPTED_FLAG : 0) | (storing ? 0 : NOT_STORING_FLAG) | (deferring ? DEFERRING_FLAG : 0));
     }
 }

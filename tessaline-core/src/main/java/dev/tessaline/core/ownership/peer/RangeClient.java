@@ -82,7 +82,7 @@ public final class RangeClient {
     }
 
     /** Exchanges the descriptor of {@code range} with {@code peer}, without retries. */
-    void shareOnce(LocalRange range, NodeId peer) {
+    public void shareOnce(LocalRange range, NodeId peer) {
         queueRequest(peer, range, range.createExchangeRequest(), NO_CALL);
         committer.requestCycle();
     }

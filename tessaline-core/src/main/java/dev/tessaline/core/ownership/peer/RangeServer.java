@@ -12,6 +12,7 @@ import dev.tessaline.core.ownership.message.RangeReport;
 import dev.tessaline.core.ownership.message.RangeRequest;
 import dev.tessaline.core.ownership.state.LocalRange;
 import dev.tessaline.core.ownership.state.OwnershipContext;
+import dev.tessaline.core.ownership.state.RangeCall;
 import dev.tessaline.core.ownership.state.RangeCommitter;
 import dev.tessaline.core.ownership.state.RangeTable;
 import dev.tessaline.core.ring.Interval;
@@ -68,8 +69,14 @@ public final class RangeServer implements Rpc.Server<RangeBatch<RangeRequest>, O
                 range,
                 report,
                 call -> current
-                        && call.getRequest() instanceof RangeRequest.Exchange
+                        && (call.getRequest() instanceof RangeRequest.Exchange || awaitsAdmission(range, call))
                         && call.getPeer().equals(report.process().node()));
+    }
+
+    /** The reply to this owner's poll only decides when its handoff starts, so it need not be later than the request. */
+    private static boolean awaitsAdmission(LocalRange range, RangeCall call) {
+        RangeReport reply = call.getReply();
+        return range.isVoting() && call.getPeer().equals(range.target) && call.getRequest() instanceof RangeRequest.Poll && reply != null && reply.deferring();
     }
 
     private static boolean recordEntry(LocalRange range, int rack, Entry entry) {

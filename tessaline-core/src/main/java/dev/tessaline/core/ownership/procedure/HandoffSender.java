@@ -13,24 +13,28 @@ import dev.tessaline.core.ownership.state.RangeWork;
 import dev.tessaline.core.ownership.status.MoveKind;
 import dev.tessaline.core.ownership.status.OwnershipEvent;
 import dev.tessaline.core.ownership.status.WaitCause;
-import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ownership.transfer.RangeTransfer;
+import java.time.Duration;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** The old owner's side of a handoff: steps 1 and 3, the abort, and the wait for the new owner's confirmation. */
 final class HandoffSender implements RangeProcedure {
+    private static final Duration OTHER_RACK_TIMEOUT = Duration.ofSeconds(30);
+
     private final OwnershipContext context;
     private final RangeClient client;
     private final OwnerLocator locator;
+    private final RangeTransfer rangeTransfer;
     private int runningCount;
     private boolean startingHandoffs;
 
-    HandoffSender(OwnershipContext context, RangeClient client, OwnerLocator locator) {
+    HandoffSender(OwnershipContext context, RangeClient client, OwnerLocator locator, RangeTransfer rangeTransfer) {
         this.context = context;
         this.client = client;
         this.locator = locator;
+        this.rangeTransfer = rangeTransfer;
     }
 
     /** Counts the running handoffs at the start of a cycle. */
@@ -40,16 +44,12 @@ final class HandoffSender implements RangeProcedure {
                 .count();
     }
 
-    /**
-     * Passes the {@code ranges} that wait for their turn to {@code reconciler}, while there is capacity. Each rack begins at
-     * another third of the ring: the writes of a range that moves in two racks at once must wait until a pending node takes them.
-     */
+    /** Passes the {@code ranges} that wait for their turn to {@code reconciler}, while there is capacity. */
     void startQueuedHandoffs(Collection<LocalRange> ranges, Consumer<LocalRange> reconciler) {
-        long rackOffset = Long.divideUnsigned(-1L, Member.RACK_COUNT) * context.rack();
         startingHandoffs = true;
         List<LocalRange> queued = ranges.stream()
                 .filter(range -> canStartHandoff() && isQueued(range))
-                .sorted(Comparator.comparingLong(range -> range.getTokens().first() - rackOffset))
+                .sorted(HandoffAdmission.createHandoffOrder(context.rack()))
                 .toList();
         for (LocalRange range : queued) {
             if (canStartHandoff()) {
@@ -95,6 +95,8 @@ final class HandoffSender implements RangeProcedure {
             work.waitFor(MoveKind.HANDOFF_OUT, WaitCause.TARGET_DISK, range.target);
         } else if (range.isFenced()) {
             work.waitFor(MoveKind.HANDOFF_OUT, WaitCause.TAKEOVER, range.target);
+        } else if (rangeTransfer.isServingClients() && (report.deferring() || awaitOtherRack(range))) {
+            work.waitFor(MoveKind.HANDOFF_OUT, WaitCause.HANDOFF_QUEUE, range.target);
         } else if (!delayExpired || !canStartHandoff() || range.getStage() != Stage.RECORDED) {
             work.awaitsHandoffCapacity = delayExpired && !canStartHandoff();
             work.waitFor(MoveKind.HANDOFF_OUT, WaitCause.HANDOFF_QUEUE, range.target);
@@ -103,6 +105,11 @@ final class HandoffSender implements RangeProcedure {
             range.advanceEntry(context.process().node(), report.process(), null);
             context.events().recordEvent(OwnershipEvent.HANDOFF_STARTED, range.target);
         }
+    }
+
+    /** With handoffs in two racks, every write would need a pending node and every read a write-back. */
+    private static boolean awaitOtherRack(LocalRange range) {
+        return range.isMovingInOtherRack() && !range.getWork().awaitTimeout(RangeWork.Timeout.OTHER_RACK_HANDOFF, OTHER_RACK_TIMEOUT);
     }
 
     private void continueHandoff(LocalRange range, ProcessRef pending) {

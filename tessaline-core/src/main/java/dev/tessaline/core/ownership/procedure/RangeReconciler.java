@@ -38,6 +38,7 @@ public final class RangeReconciler {
     private final SnapshotPuller puller;
     private final CopyDiscarder discarder;
     private final HandoffSender handoffSender;
+    private final HandoffAdmission handoffAdmission;
     private final RestartAdmission restartAdmission;
     private final List<RangeProcedure> procedures;
     private Cancellable wakeTimer = () -> {};
@@ -62,7 +63,8 @@ public final class RangeReconciler {
         OwnerLocator locator = new OwnerLocator(context, client);
         Takeover takeover = new Takeover(context, locator, puller, discarder);
         PredecessorDelay predecessorDelay = new PredecessorDelay(context, client);
-        this.handoffSender = new HandoffSender(context, client, locator);
+        this.handoffSender = new HandoffSender(context, client, locator, rangeTransfer);
+        this.handoffAdmission = new HandoffAdmission(context, client);
         // The first procedure that waits gives the range its status.
         this.procedures = List.of(
                 new ClaimWithdrawal(context, client, locator),
@@ -103,6 +105,7 @@ public final class RangeReconciler {
             }
         }
         handoffSender.startQueuedHandoffs(table.getActiveRanges(), range -> reconcileRange(range, nowNanos));
+        handoffAdmission.admitQueuedRanges(table.getActiveRanges(), nowNanos);
         restartAdmission.countBusyWitnesses(table.getActiveRanges());
         for (LocalRange range : table.getActiveRanges()) {
             if (restartAdmission.isDue(range)) {

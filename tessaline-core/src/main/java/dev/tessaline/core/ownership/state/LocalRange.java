@@ -13,6 +13,7 @@ import dev.tessaline.core.ownership.persistence.RangeRecord;
 import dev.tessaline.core.ownership.persistence.Stage;
 import dev.tessaline.core.ownership.persistence.StartMode;
 import dev.tessaline.core.ownership.status.OwnershipEvent;
+import dev.tessaline.core.ownership.status.MoveKind;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.TokenRange;
@@ -188,8 +189,28 @@ public final class LocalRange {
     }
 
     public RangeReport createReport(boolean accepted) {
-        boolean storing = context.store().isStoring() || !context.localProcess().isActive(FeatureLevel.LEVEL_3);
-        return new RangeReport(context.process(), record, voting, accepted, storing);
+        boolean flagsSupported = context.localProcess().isActive(FeatureLevel.LEVEL_3);
+        boolean storing = context.store().isStoring() || !flagsSupported;
+        return new RangeReport(context.process(), record, voting, accepted, storing, flagsSupported && isDeferringHandoff());
+    }
+
+    /** Returns whether this target has yet to admit the handoff of the range. */
+    public boolean isDeferringHandoff() {
+        RangeWork.Wait wait = work == null || work.isTimeoutStarted(RangeWork.Timeout.ADMITTED_HANDOFF) ? null : work.getWait();
+        return wait != null && wait.kind() == MoveKind.HANDOFF_IN && getRole() == Role.NONE && !isLocalProcessPending();
+    }
+
+    /** Returns whether the owner in another rack is handing this range off, and both sides are UP. */
+    public boolean isMovingInOtherRack() {
+        for (int rack : context.getWitnessRacks()) {
+            Entry entry = getDescriptor().getEntry(rack);
+            if (entry.pending() != null
+                    && context.clusterView().isUp(entry.owner())
+                    && context.clusterView().isUp(entry.pending().node())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public RangeRequest createExchangeRequest() {

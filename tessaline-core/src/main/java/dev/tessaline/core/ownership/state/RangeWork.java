@@ -17,6 +17,8 @@ public final class RangeWork {
         SECOND_WITNESS,
         PREDECESSOR,
         HANDOFF_DELAY,
+        ADMITTED_HANDOFF,
+        OTHER_RACK_HANDOFF,
         PENDING_NODE,
         UNKNOWN_OWNER,
         NON_VOTING_OWNER,
@@ -131,6 +133,15 @@ public final class RangeWork {
 
     public boolean isTimeoutStarted(Timeout timeout) {
         return deadlinesNanos.containsKey(timeout);
+    }
+
+    /** Starts {@code timeout} between two runs of the procedures. */
+    public void startTimeout(Timeout timeout, long deadlineNanos) {
+        deadlinesNanos.put(timeout, deadlineNanos);
+    }
+
+    public boolean isTimeoutRunning(Timeout timeout, long uptimeNanos) {
+        return uptimeNanos < deadlinesNanos.getOrDefault(timeout, 0L);
     }
 
     public void resetTimeout(Timeout timeout) {

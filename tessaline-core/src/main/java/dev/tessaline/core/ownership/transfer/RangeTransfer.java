@@ -24,6 +24,9 @@ public interface RangeTransfer {
      */
     void prepareCopy(NodeId source, RangeSet ranges, Completion onDurable);
 
+    /** Returns whether this node has recently served clients, which a move must not delay. */
+    boolean isServingClients();
+
     /** A transfer in progress. */
     interface Transfer extends Cancellable {
         long getTransferredBytes();

@@ -62,6 +62,11 @@ public final class TransferManager implements RangeTransfer {
         });
     }
 
+    @Override
+    public boolean isServingClients() {
+        return context.rate().isServingClients();
+    }
+
     /** Returns whether this node sends a transfer, or receives one whose source answers. */
     public boolean isTransferring() {
         return sendThrottle.isServingTransfer() || transfers.stream().anyMatch(SnapshotTransfer::isSourceAnswering);
