@@ -64,7 +64,12 @@ final class RandomValues {
 
     RangeReport nextReport() {
         return new RangeReport(
-                nextProcess(), nextRecord(), random.nextBoolean(), random.nextBoolean(), random.nextBoolean(), random.nextBoolean());
+                nextProcess(),
+                nextRecord(),
+                random.nextBoolean(),
+                random.nextBoolean(),
+                random.nextBoolean(),
+                random.nextBoolean());
     }
 
     RangeRequest nextRequest() {

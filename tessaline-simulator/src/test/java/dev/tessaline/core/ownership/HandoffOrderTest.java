@@ -2,17 +2,17 @@ package dev.tessaline.core.ownership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tessaline.simulator.cluster.SimulatedCluster;
-import dev.tessaline.simulator.node.ClusterSettings;
-import dev.tessaline.simulator.node.SimulatedNode;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.simulator.client.WorkloadSettings;
+import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.environment.NetworkRule;
+import dev.tessaline.simulator.node.ClusterSettings;
+import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
-import java.util.IntSummaryStatistics;
 import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -63,23 +63,29 @@ class HandoffOrderTest {
     void ownerThatIsDownDoesNotDelayTheRangesOfOthers() {
         SimulatedCluster cluster = createBusyCluster();
         SimulatedNode owner = cluster.getNode("a1");
-        cluster.getNetwork().drop(packet -> packet.requestType() == READ_CHUNK_TYPE && packet.involvesHost(owner.getHost()));
+        cluster.getNetwork()
+                .drop(packet -> packet.requestType() == READ_CHUNK_TYPE && packet.involvesHost(owner.getHost()));
         SimulatedNode joiner = cluster.join("a4");
         cluster.runFor(Duration.ofSeconds(8));
         assertThat(countPendingRanges(joiner)).isEqualTo(4);
 
         owner.crash();
 
-        cluster.runUntil("a2 and a3 have handed off their ranges", () -> Stream.of("a2", "a3")
-                .map(cluster::getNode)
-                .allMatch(node -> node.getStates().findRanges(ReplicaState::voting).equals(node.getView().getTokenMap().getTargetRanges(node.getId()))));
+        cluster.runUntil(
+                "a2 and a3 have handed off their ranges",
+                () -> Stream.of("a2", "a3")
+                        .map(cluster::getNode)
+                        .allMatch(node -> node.getStates()
+                                .findRanges(ReplicaState::voting)
+                                .equals(node.getView().getTokenMap().getTargetRanges(node.getId()))));
     }
 
     @Test
     void busyOwnerWaitsForTheHandoffInAnotherRack() {
         SimulatedCluster cluster = createBusyCluster();
         SimulatedNode first = cluster.join("a4");
-        NetworkRule stall = cluster.getNetwork().drop(packet -> packet.requestType() == READ_CHUNK_TYPE && packet.involvesHost(first.getHost()));
+        NetworkRule stall = cluster.getNetwork()
+                .drop(packet -> packet.requestType() == READ_CHUNK_TYPE && packet.involvesHost(first.getHost()));
         cluster.runUntil("a4 is pending", () -> countPendingRanges(first) == 4);
         SimulatedNode second = cluster.join("b4");
 
@@ -87,7 +93,10 @@ class HandoffOrderTest {
 
         RangeSet stalledRanges = first.getStates().findRanges(state -> state.role() == Role.PENDING);
         assertThat(second.getStates().findRanges(state -> state.role() != Role.NONE))
-                .isEqualTo(second.getView().getTokenMap().getTargetRanges(second.getId()).subtract(stalledRanges));
+                .isEqualTo(second.getView()
+                        .getTokenMap()
+                        .getTargetRanges(second.getId())
+                        .subtract(stalledRanges));
         stall.remove();
         cluster.awaitSettled();
     }
@@ -101,7 +110,10 @@ class HandoffOrderTest {
 
     private static int countPendingRanges(SimulatedNode node) {
         return node.hasPublishedRanges()
-                ? node.getStates().findRanges(state -> state.role() == Role.PENDING).getRanges().size()
+                ? node.getStates()
+                        .findRanges(state -> state.role() == Role.PENDING)
+                        .getRanges()
+                        .size()
                 : 0;
     }
 

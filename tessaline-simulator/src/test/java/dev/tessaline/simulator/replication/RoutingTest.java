@@ -98,6 +98,23 @@ class RoutingTest extends CoordinatorFixture {
         assertThat(queries).extracting(Packet::destination).containsExactly(second.host, third.host, second.host);
     }
 
+    @Test
+    void queriesGoToTheFasterOfTwoReplicasThatBothMeetTheHedgeDelay() {
+        useFastDisks();
+        second.host.getDisk().setLatency(Duration.ofMillis(3));
+        for (Key key : createKeys(50)) {
+            cluster.awaitResult(first.set(key, "value"));
+        }
+        cluster.simulation.runFor(Duration.ofMillis(20));
+        List<Packet> queries = recordPackets(packet -> packet.type() == QUERY_TYPE);
+
+        cluster.awaitResult(first.get(KEY));
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        cluster.awaitResult(first.get(KEY));
+
+        assertThat(queries).extracting(Packet::destination).containsExactly(third.host, second.host);
+    }
+
     private NetworkRule dropRequestsToNonOwners(int type) {
         List<SimulatedHost> owners = List.of(first.host, second.host, third.host);
         return network.drop(packet -> packet.type() == type && !owners.contains(packet.destination()));

@@ -16,7 +16,8 @@ import dev.tessaline.core.wire.WireWriter;
  * @param storing whether the process can store more records; always true below feature level 3
  * @param deferring whether the process is the range's target and asks the owner not to start the handoff yet; never below level 3
  */
-public record RangeReport(ProcessRef process, RangeRecord record, boolean voting, boolean accepted, boolean storing, boolean deferring)
+public record RangeReport(
+        ProcessRef process, RangeRecord record, boolean voting, boolean accepted, boolean storing, boolean deferring)
         implements Encodable {
     private static final int ACCEPTED_FLAG = 1;
     private static final int NOT_STORING_FLAG = 2;
@@ -27,7 +28,13 @@ public record RangeReport(ProcessRef process, RangeRecord record, boolean voting
         RangeRecord record = RangeRecord.decode(reader);
         boolean voting = reader.readBoolean();
         int flags = reader.readVarInt(ACCEPTED_FLAG | NOT_STORING_FLAG | DEFERRING_FLAG);
-        return new RangeReport(process, record, voting, (flags & ACCEPTED_FLAG) != 0, (flags & NOT_STORING_FLAG) == 0, (flags & DEFERRING_FLAG) != 0);
+        return new RangeReport(
+                process,
+                record,
+                voting,
+                (flags & ACCEPTED_FLAG) != 0,
+                (flags & NOT_STORING_FLAG) == 0,
+                (flags & DEFERRING_FLAG) != 0);
     }
 
     public Stage getStage() {
@@ -51,6 +58,7 @@ public record RangeReport(ProcessRef process, RangeRecord record, boolean voting
         process.encode(writer);
         record.encode(writer);
         writer.writeBoolean(voting);
-        writer.writeByte((accepted ? ACCEPTED_FLAG : 0) | (storing ? 0 : NOT_STORING_FLAG) | (deferring ? DEFERRING_FLAG : 0));
+        writer.writeByte(
+                (accepted ? ACCEPTED_FLAG : 0) | (storing ? 0 : NOT_STORING_FLAG) | (deferring ? DEFERRING_FLAG : 0));
     }
 }

@@ -76,7 +76,11 @@ public final class RangeServer implements Rpc.Server<RangeBatch<RangeRequest>, O
     /** The reply to this owner's poll only decides when its handoff starts, so it need not be later than the request. */
     private static boolean awaitsAdmission(LocalRange range, RangeCall call) {
         RangeReport reply = call.getReply();
-        return range.isVoting() && call.getPeer().equals(range.target) && call.getRequest() instanceof RangeRequest.Poll && reply != null && reply.deferring();
+        return range.isVoting()
+                && call.getPeer().equals(range.target)
+                && call.getRequest() instanceof RangeRequest.Poll
+                && reply != null
+                && reply.deferring();
     }
 
     private static boolean recordEntry(LocalRange range, int rack, Entry entry) {

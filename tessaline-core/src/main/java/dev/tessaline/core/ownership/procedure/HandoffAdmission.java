@@ -38,7 +38,8 @@ final class HandoffAdmission {
         if (freeCount > 0) {
             ranges.stream()
                     .filter(HandoffAdmission::isQueued)
-                    .sorted(Comparator.comparing(LocalRange::isMovingInOtherRack).thenComparing(createHandoffOrder(context.rack())))
+                    .sorted(Comparator.comparing(LocalRange::isMovingInOtherRack)
+                            .thenComparing(createHandoffOrder(context.rack())))
                     .limit(freeCount)
                     .forEachOrdered(range -> admitRange(range, nowNanos));
         }
@@ -60,7 +61,10 @@ final class HandoffAdmission {
     }
 
     private void admitRange(LocalRange range, long nowNanos) {
-        range.getWork().startTimeout(RangeWork.Timeout.ADMITTED_HANDOFF, nowNanos + context.settings().pendingTimeout().toNanos());
+        range.getWork()
+                .startTimeout(
+                        RangeWork.Timeout.ADMITTED_HANDOFF,
+                        nowNanos + context.settings().pendingTimeout().toNanos());
         client.shareOnce(range, range.getEntry().owner());
     }
 }

@@ -109,7 +109,8 @@ final class HandoffSender implements RangeProcedure {
 
     /** With handoffs in two racks, every write would need a pending node and every read a write-back. */
     private static boolean awaitOtherRack(LocalRange range) {
-        return range.isMovingInOtherRack() && !range.getWork().awaitTimeout(RangeWork.Timeout.OTHER_RACK_HANDOFF, OTHER_RACK_TIMEOUT);
+        return range.isMovingInOtherRack()
+                && !range.getWork().awaitTimeout(RangeWork.Timeout.OTHER_RACK_HANDOFF, OTHER_RACK_TIMEOUT);
     }
 
     private void continueHandoff(LocalRange range, ProcessRef pending) {

@@ -12,8 +12,8 @@ import dev.tessaline.core.ownership.message.RangeRequest;
 import dev.tessaline.core.ownership.persistence.RangeRecord;
 import dev.tessaline.core.ownership.persistence.Stage;
 import dev.tessaline.core.ownership.persistence.StartMode;
-import dev.tessaline.core.ownership.status.OwnershipEvent;
 import dev.tessaline.core.ownership.status.MoveKind;
+import dev.tessaline.core.ownership.status.OwnershipEvent;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.TokenRange;
@@ -191,12 +191,14 @@ public final class LocalRange {
     public RangeReport createReport(boolean accepted) {
         boolean flagsSupported = context.localProcess().isActive(FeatureLevel.LEVEL_3);
         boolean storing = context.store().isStoring() || !flagsSupported;
-        return new RangeReport(context.process(), record, voting, accepted, storing, flagsSupported && isDeferringHandoff());
+        return new RangeReport(
+                context.process(), record, voting, accepted, storing, flagsSupported && isDeferringHandoff());
     }
 
     /** Returns whether this target has yet to admit the handoff of the range. */
     public boolean isDeferringHandoff() {
-        RangeWork.Wait wait = work == null || work.isTimeoutStarted(RangeWork.Timeout.ADMITTED_HANDOFF) ? null : work.getWait();
+        RangeWork.Wait wait =
+                work == null || work.isTimeoutStarted(RangeWork.Timeout.ADMITTED_HANDOFF) ? null : work.getWait();
         return wait != null && wait.kind() == MoveKind.HANDOFF_IN && getRole() == Role.NONE && !isLocalProcessPending();
     }
 

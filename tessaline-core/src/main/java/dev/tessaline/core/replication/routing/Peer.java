@@ -83,6 +83,13 @@ public final class Peer {
                 : Long.MAX_VALUE;
     }
 
+    /** Compares two remote replicas by their stores, which both get whichever is queried. */
+    boolean isSlowerThan(Peer other, long nowNanos) {
+        return !local
+                && !other.local
+                && stores.getRoundTrip().isClearlyLongerThan(other.stores.getRoundTrip(), nowNanos);
+    }
+
     public void recordPromptReply(long nowNanos) {
         timeoutPenaltyNanos = 0;
         timeoutPenaltyEndNanos = nowNanos;

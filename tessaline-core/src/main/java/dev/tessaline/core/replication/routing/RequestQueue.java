@@ -34,6 +34,7 @@ public final class RequestQueue {
     private final Outbox outbox;
     private final Peer peer;
     private final RequestKind kind;
+    private final RoundTripEstimate roundTrip = new RoundTripEstimate();
 
     /** The end positions of the last batches, indexed by their count. */
     private final long[] batchEndPositions = new long[WINDOW_BATCH_COUNT];
@@ -130,6 +131,7 @@ public final class RequestQueue {
         if (position > acknowledgedPosition && position <= sentPosition) {
             acknowledgedPosition = position;
             lastProgressNanos = outbox.getTimeNanos();
+            roundTrip.recordAcknowledgement(position, lastProgressNanos);
             if (headPosition < duePosition) {
                 outbox.scheduleFlush(this);
             }
@@ -151,6 +153,7 @@ public final class RequestQueue {
             sentPosition = headPosition;
             batchEndPositions[oldestBatchIndex] = sentPosition;
             oldestBatchIndex = (oldestBatchIndex + 1) % WINDOW_BATCH_COUNT;
+            roundTrip.recordBatch(sentPosition, outbox.getTimeNanos());
             sendBatch(batch);
         }
     }
@@ -174,6 +177,10 @@ public final class RequestQueue {
             endDelay();
         }
         return !isIdle();
+    }
+
+    RoundTripEstimate getRoundTrip() {
+        return roundTrip;
     }
 
     boolean isLocal() {

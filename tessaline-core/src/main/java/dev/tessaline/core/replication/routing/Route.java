@@ -11,4 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param handoffOwner an owner that names a pending node
  */
 @SuppressWarnings("ArrayRecordComponent") // Routes are compared by identity, and every request iterates over them.
-public record Route(Peer[] owners, Peer[] nodes, @Nullable Peer minorOwner, @Nullable Peer handoffOwner) {}
+public record Route(
+        Peer[] owners,
+        Peer[] nodes,
+        @Nullable Peer minorOwner,
+        @Nullable Peer handoffOwner) {}

@@ -119,8 +119,7 @@ public final class Router {
         long worstPenalty = 0;
         for (int offset = 0; owners.length == Member.RACK_COUNT && offset < Member.RACK_COUNT; offset++) {
             Peer owner = owners[(localRack + offset) % Member.RACK_COUNT];
-            boolean costly = owner.equals(route.minorOwner()) || (read && owner.equals(route.handoffOwner()));
-            long penalty = Math.max(getPenaltyNanos(owner, token), costly ? 1 : 0);
+            long penalty = Math.max(getPenaltyNanos(owner, token), rankQueryCost(route, owner, read));
             if (penalty >= worstPenalty) {
                 worst = owner;
                 worstPenalty = penalty;
@@ -165,6 +164,22 @@ public final class Router {
     /** Returns null unless a round has asked {@code node}. */
     public @Nullable Peer findKnownPeer(NodeId node) {
         return peers.get(node);
+    }
+
+    /** Returns 0 for an owner that a query has no reason to avoid, and otherwise less than any penalty for a timeout. */
+    private int rankQueryCost(Route route, Peer owner, boolean read) {
+        if (read && owner.equals(route.handoffOwner())) {
+            return 2;
+        }
+        if (route.minorOwner() != null) {
+            return owner.equals(route.minorOwner()) ? 1 : 0;
+        }
+        for (Peer other : route.owners()) {
+            if (owner.isSlowerThan(other, outbox.getTimeNanos())) {
+                return 1;
+            }
+        }
+        return 0;
     }
 
     private long getPenaltyNanos(Peer owner, long token) {
@@ -227,7 +242,8 @@ public final class Router {
             }
         }
         descriptor.claims().forEach(claim -> nodes.add(claim.node()));
-        return new Route(owners, findPeers(nodes), nodes.size() == owners.length ? findMinorOwner(owners) : null, handoffOwner);
+        return new Route(
+                owners, findPeers(nodes), nodes.size() == owners.length ? findMinorOwner(owners) : null, handoffOwner);
     }
 
     private @Nullable Peer findMinorOwner(Peer[] owners) {
