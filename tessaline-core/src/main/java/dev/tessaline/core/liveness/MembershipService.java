@@ -49,6 +49,7 @@ public final class MembershipService implements ClusterView, MembershipControl {
     private final MessageDispatcher dispatcher;
     private final MemberStore store;
     private final GossipTable table = new GossipTable();
+    private final SlotReportTable slotReports = new SlotReportTable();
     private final ViewReporter reporter;
     private final CoalescingTimer publicationTimer;
     private final List<Runnable> listeners = new ArrayList<>();
@@ -214,9 +215,9 @@ public final class MembershipService implements ClusterView, MembershipControl {
         return !view.isPresent(id) || view.verdicts().downIds().contains(id);
     }
 
-    /** See {@link SlotReports#findSlotReport}. */
+    @Override
     public @Nullable SlotReport findSlotReport(NodeId id) {
-        return table.getEntry(id).report().slotReport();
+        return slotReports.findReport(id);
     }
 
     /** Publishes {@code report} for the local process. Requires feature level 3. */
@@ -274,6 +275,7 @@ public final class MembershipService implements ClusterView, MembershipControl {
                 unpublishedMembers.put(current.member().id(), current.member());
                 store.saveLater(current.member());
             }
+            slotReports.recordEntry(current);
             getProtocols().liveness().recordChange(previous, current);
             publicationTimer.requestRun();
         }

@@ -110,11 +110,6 @@ public final class SlotReporter implements SlotReports {
     }
 
     @Override
-    public @Nullable SlotReport findSlotReport(NodeId id) {
-        return membership.findSlotReport(id);
-    }
-
-    @Override
     public boolean isReportedDown(NodeId id) {
         return membership.isReportedDown(id);
     }

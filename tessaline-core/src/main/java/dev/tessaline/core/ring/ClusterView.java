@@ -18,6 +18,10 @@ public interface ClusterView {
     /** Returns false for a member that is DOWN, stopped, departed or unknown. */
     boolean isUp(NodeId id);
 
+    /** Returns the last report of member {@code id}, with a share of 0 if it has restarted since, or null if it has made none. */
+    @Nullable
+    SlotReport findSlotReport(NodeId id);
+
     /** Runs {@code listener} on the control loop after each batch of membership or liveness changes. */
     void addListener(Runnable listener);
 }

@@ -54,11 +54,6 @@ public final class TestClusterView implements ClusterView, SlotReports {
         return missedPollCounts.getOrDefault(id, 0);
     }
 
-    /** Leaves a member without a report, as its restart does. */
-    public void discardSlotReport(int memberIndex) {
-        slotReports.put(members.get(memberIndex).id(), null);
-    }
-
     public void setSlotReport(int memberIndex, SlotReport report) {
         slotReports.put(members.get(memberIndex).id(), report);
     }

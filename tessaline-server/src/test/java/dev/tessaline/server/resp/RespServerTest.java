@@ -311,18 +311,6 @@ class RespServerTest {
     }
 
     @Test
-    void slotHintsGiveNoSlotToARestartedPeerBeforeItsFirstReport() throws IOException {
-        TestClusterView cluster = new TestClusterView(3);
-        server = new TestServer(RespSettings.DEFAULT);
-        server.startServing(cluster);
-        assertThat(listPortsWithSlots()).containsExactly("7000", "7001", "7002");
-
-        server.runOnControlLoop(() -> cluster.discardSlotReport(1));
-
-        assertThat(listPortsWithSlots()).containsExactly("7000", "7002");
-    }
-
-    @Test
     void slotHintsOfANodeThatIsCutOffNameAllItsPeers() throws IOException {
         TestClusterView cluster = new TestClusterView(6);
         cluster.setSlotReport(0, SlotReport.of(0, RangeSet.EMPTY));

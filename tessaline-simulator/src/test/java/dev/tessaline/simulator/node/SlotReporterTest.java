@@ -96,6 +96,14 @@ class SlotReporterTest {
     }
 
     @Test
+    void restartedNodeHasNoShareBeforeItsFirstReport() {
+        cluster.getNode("a1").restart();
+        cluster.runFor(OBSERVATION_TIME);
+
+        assertThat(findReport("a1")).isEqualTo(UNFIT);
+    }
+
+    @Test
     void joinerReportsItsSlotsAsMissingUntilItHoldsThem() {
         NetworkRule rule = cluster.getNetwork().drop(packet -> packet.lane() == Lane.BULK);
         cluster.join("a3");
@@ -134,6 +142,6 @@ class SlotReporterTest {
     }
 
     private SlotReport findReport(String name) {
-        return reportsByObserver.get("c2").findSlotReport(cluster.getNode(name).getId());
+        return cluster.getNode("c2").getNode().getClusterView().findSlotReport(cluster.getNode(name).getId());
     }
 }

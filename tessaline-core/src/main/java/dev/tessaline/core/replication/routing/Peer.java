@@ -4,6 +4,7 @@ import dev.tessaline.core.replication.protocol.RequestKind;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.SlotReport;
 import java.time.Duration;
 
 /**
@@ -12,6 +13,7 @@ import java.time.Duration;
  *
  * <p>A replica that misses the hedge delay is avoided for a period that doubles with each consecutive miss. So is one that stores
  * much later than a quorum does, or not at all: it may answer queries at once, but with old versions that cost write-backs.
+ * A replica that has reduced its share of the slots is avoided without such a trial, since each trial delays requests.
  */
 public final class Peer {
     private static final long MIN_PENALTY_NANOS = Duration.ofMillis(50).toNanos();
@@ -21,12 +23,16 @@ public final class Peer {
     /** A replica that lags ranks behind one that has missed the hedge delay only a few times. */
     private static final long LAG_WEIGHT_NANOS = Duration.ofSeconds(1).toNanos();
 
+    /** The weight of a replica that accepts no slots. A fit one ranks behind it only if it lags and misses the hedge delay. */
+    private static final long UNFIT_WEIGHT_NANOS = LAG_WEIGHT_NANOS + 1;
+
     private final boolean local;
     private final RequestQueue queries;
     private final RequestQueue stores;
     private final NodeId node;
     private Member member;
     private boolean up;
+    private long unfitPenaltyNanos;
     private long verdictNanos;
     private long timeoutPenaltyNanos;
     private long timeoutPenaltyEndNanos;
@@ -76,10 +82,14 @@ public final class Peer {
         if (verdictNanos != nowNanos) {
             verdictNanos = nowNanos;
             up = local || cluster.isUp(node);
+            SlotReport report = local ? null : cluster.findSlotReport(node);
+            int missingShare = report == null ? 0 : SlotReport.FULL_SHARE - report.share();
+            unfitPenaltyNanos = UNFIT_WEIGHT_NANOS * missingShare / SlotReport.FULL_SHARE;
         }
         return up
                 ? Math.max(0, timeoutPenaltyEndNanos - nowNanos)
                         + (lagPenaltyEndNanos - nowNanos > 0 ? LAG_WEIGHT_NANOS : 0)
+                        + unfitPenaltyNanos
                 : Long.MAX_VALUE;
     }
 

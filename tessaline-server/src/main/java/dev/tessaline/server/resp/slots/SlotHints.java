@@ -50,7 +50,6 @@ public final class SlotHints {
     private final NodeId localId;
     private final BooleanSupplier hasClients;
     private final Map<NodeId, Long> processIds = new HashMap<>();
-    private final Set<NodeId> reportingMembers = new HashSet<>();
     private final List<Runnable> probeWaiters = new ArrayList<>();
     private Set<NodeAddress> refusingPeers = Set.of();
     private boolean probeAllowed = true;
@@ -192,7 +191,7 @@ public final class SlotHints {
                 .map(Member::address)
                 .collect(Collectors.toSet());
         // Until this node reports, some peers may run a release with other maps, and would send a client back.
-        if ((changed || settledVersion == 0) && reports.findSlotReport(localId) != null) {
+        if ((changed || settledVersion == 0) && cluster.findSlotReport(localId) != null) {
             int version = history.getVersion();
             controlLoop.schedule(
                     SETTLING_TIME.plus(SETTLING_TIME_PER_MEMBER.multipliedBy(candidates.size())),
@@ -234,14 +233,7 @@ public final class SlotHints {
     }
 
     private SlotReport getReport(Member member) {
-        SlotReport report = reports.findSlotReport(member.id());
-        if (report != null) {
-            reportingMembers.add(member.id());
-            return report;
-        }
-        // A restart discards the member's report, and the new process is known here before its first report is.
-        boolean restarted = reportingMembers.contains(member.id()) && member.state() != NodeState.JOINING;
-        return restarted ? SlotReport.of(0, RangeSet.EMPTY) : SlotReport.getDefault(member);
+        return Objects.requireNonNullElse(cluster.findSlotReport(member.id()), SlotReport.getDefault(member));
     }
 
     private boolean hasNoShare() {
