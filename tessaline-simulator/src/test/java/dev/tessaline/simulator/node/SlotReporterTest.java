@@ -142,6 +142,9 @@ class SlotReporterTest {
     }
 
     private SlotReport findReport(String name) {
-        return cluster.getNode("c2").getNode().getClusterView().findSlotReport(cluster.getNode(name).getId());
+        return cluster.getNode("c2")
+                .getNode()
+                .getClusterView()
+                .findSlotReport(cluster.getNode(name).getId());
     }
 }

@@ -3,6 +3,7 @@ package dev.tessaline.simulator.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.replication.context.ReplicationSettings;
+import dev.tessaline.core.ring.SlotReport;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.environment.Packet;
@@ -70,6 +71,19 @@ class RoutingTest extends CoordinatorFixture {
         Duration hedgeDelay = ReplicationSettings.DEFAULT.minHedgeDelay();
         assertThat(cluster.awaitCompletion(first.get(KEY))).isBetween(hedgeDelay, Duration.ofMillis(10));
         assertThat(cluster.awaitCompletion(first.get(KEY))).isLessThan(hedgeDelay);
+    }
+
+    @Test
+    void queriesAvoidAReplicaWithoutAShareUnlessTheOtherIsSilent() {
+        useFastDisks();
+        cluster.view.setSlotReport(1, new SlotReport(0, List.of()));
+        List<Packet> queries = recordPackets(packet -> packet.type() == QUERY_TYPE);
+
+        cluster.awaitResult(first.get(KEY));
+        assertThat(queries).extracting(Packet::destination).containsExactly(third.host);
+
+        third.host.crash();
+        assertThat(cluster.awaitResult(first.get(KEY))).isNull();
     }
 
     @Test

@@ -52,7 +52,7 @@ final class StaticCluster {
     final List<TestNode> nodes = new ArrayList<>();
 
     /** No node is ever reported DOWN, so the coordinator has to cope by itself. */
-    private final TestClusterView view = new TestClusterView(0);
+    final TestClusterView view = new TestClusterView(0);
 
     /** Creates {@code nodeCount} nodes in alternating racks. The first three own the whole ring. */
     StaticCluster(int nodeCount) {

@@ -104,7 +104,7 @@ public final class Redirector {
             redirecting = false;
             forgetLocalSlots(history);
         }
-        NodeAddress recentTarget = recent == null ? null : findRecentTarget(recent, history, slot, request);
+        NodeAddress recentTarget = recent == null ? null : findRecentTarget(recent, slot, request);
         if ((history.isLocal(slot) && recentTarget == null)
                 || (pipeline.isPipelining() && !policy.canRedirectPipeline())) {
             return null;
@@ -113,7 +113,7 @@ public final class Redirector {
         int keyHash = (int) firstKeyToken & KEY_HASH_MASK;
         boolean dependent = dependsOnRedirectedCommand(slot, keyHash, effect);
         NodeAddress target = recentTarget == null ? history.getAddress(slot) : recentTarget;
-        boolean presentTarget = isPresentTarget(history, slot, target);
+        boolean presentTarget = isPresentTarget(slot, target);
         boolean redirects = dependent
                 ? presentTarget || recentTarget != null
                 : presentTarget && isRedirectDue(pipeline, history, slot, effect, hasLaterInput, nowNanos);
@@ -134,10 +134,9 @@ public final class Redirector {
     }
 
     /** A command that has come back is the oldest one of its slot, so the slot starts afresh with it, and no loop forms. */
-    private @Nullable NodeAddress findRecentTarget(
-            RecentRedirects redirects, HintHistory history, int slot, Request request) {
+    private @Nullable NodeAddress findRecentTarget(RecentRedirects redirects, int slot, Request request) {
         NodeAddress target = redirects.findTarget(slot);
-        if (target == null || isPresentTarget(history, slot, target) || !redirects.isRepetition(request)) {
+        if (target == null || isPresentTarget(slot, target) || !redirects.isRepetition(request)) {
             return target;
         }
         redirects.removeSlot(slot);
@@ -145,10 +144,8 @@ public final class Redirector {
         return null;
     }
 
-    private boolean isPresentTarget(HintHistory history, int slot, NodeAddress target) {
-        return !history.isLocal(slot)
-                && history.getAddress(slot).equals(target)
-                && server.getBackend().slotHints().isReachable(target);
+    private boolean isPresentTarget(int slot, NodeAddress target) {
+        return server.getBackend().slotHints().isSettledTarget(slot, target);
     }
 
     private boolean dependsOnRedirectedCommand(int slot, int keyHash, Effect effect) {
@@ -173,9 +170,7 @@ public final class Redirector {
         long selectionTimeoutNanos = (effect.isRead() || reliesOnOrder ? 0 : SELECTION_TIMEOUT_NANOS)
                 + (hasLaterInput ? SELECTION_TIMEOUT_NANOS : 0);
         boolean unlimited = !history.hasLocalSlots() && (hints.isUnfit() || !observer.isPipelining());
-        return hints.hasMoved(slot)
-                && (urgent || !reliesOnOrder)
-                && (unlimited || tryAcquireRedirect(selectionTimeoutNanos, nowNanos));
+        return (urgent || !reliesOnOrder) && (unlimited || tryAcquireRedirect(selectionTimeoutNanos, nowNanos));
     }
 
     private void recordRedirect(int slot, int keyHash, Effect effect) {

@@ -4,8 +4,6 @@ import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeId;
-import dev.tessaline.core.ring.NodeState;
-import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.SlotReport;
 import dev.tessaline.core.ring.SlotReports;
 import dev.tessaline.core.runtime.EventLoop;
@@ -13,7 +11,6 @@ import dev.tessaline.server.transport.PeerReachability;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -58,8 +55,8 @@ public final class SlotHints {
     private List<Candidate> candidates;
     private ClusterTopology topology;
     private volatile HintHistory history;
-    /** The version of the newest map that has settled, or 0 if no client may be redirected. */
-    private volatile int settledVersion;
+    /** The history up to the newest map that has settled, or null if no client may be redirected. */
+    private volatile @Nullable HintHistory settledHistory;
 
     private volatile Set<NodeAddress> silentPeers = Set.of();
     private volatile boolean unfit;
@@ -96,20 +93,22 @@ public final class SlotHints {
         return null;
     }
 
-    /** Returns whether all nodes are likely to name another node than this one for {@code slot}. Any thread may call this method. */
-    public boolean hasMoved(int slot) {
-        int firstVersion = settledVersion;
-        return firstVersion > 0 && !history.wasLocalSince(slot, firstVersion);
-    }
-
     /**
-     * Returns false for a peer that may have failed since the last map. If it is cut off, it sends its clients here, and must not get
-     * them back. Any thread may call this method.
+     * Returns whether a client may be redirected to {@code target} for {@code slot}. Any thread may call this method.
+     *
+     * <p>Both the newest and the settled map must name it. It has computed the settled map too, and can redirect the client again
+     * only by a later one, so redirects form no cycle. A peer that may have failed is excluded: if it is cut off, it sends its clients here.
      */
-    public boolean isReachable(NodeAddress peer) {
-        return unfit
-                || !(silentPeers.contains(peer)
-                        || reachability.getDisconnectedPeers().contains(peer));
+    public boolean isSettledTarget(int slot, NodeAddress target) {
+        HintHistory settled = settledHistory;
+        HintHistory newest = history;
+        return settled != null
+                && !newest.wasLocalSince(slot, settled.getVersion())
+                && settled.getAddress(slot).equals(target)
+                && newest.getAddress(slot).equals(target)
+                && (unfit
+                        || !(silentPeers.contains(target)
+                                || reachability.getDisconnectedPeers().contains(target)));
     }
 
     /** Returns whether this node reports that it should get no requests. Any thread may call this method. */
@@ -121,7 +120,7 @@ public final class SlotHints {
     public void excludeLocalNode() {
         stopping = true;
         startUpdates();
-        settledVersion = history.getVersion();
+        settledHistory = history;
     }
 
     /** Passes the present topology to {@code action}, after a probe of its nodes unless one has just ended. */
@@ -191,17 +190,18 @@ public final class SlotHints {
                 .map(Member::address)
                 .collect(Collectors.toSet());
         // Until this node reports, some peers may run a release with other maps, and would send a client back.
-        if ((changed || settledVersion == 0) && cluster.findSlotReport(localId) != null) {
-            int version = history.getVersion();
+        if ((changed || settledHistory == null) && cluster.findSlotReport(localId) != null) {
+            HintHistory newest = history;
             controlLoop.schedule(
                     SETTLING_TIME.plus(SETTLING_TIME_PER_MEMBER.multipliedBy(candidates.size())),
-                    () -> settleMap(version));
+                    () -> settleMap(newest));
         }
     }
 
-    private void settleMap(int version) {
-        if (version > settledVersion) {
-            settledVersion = version;
+    private void settleMap(HintHistory candidate) {
+        HintHistory settled = settledHistory;
+        if (settled == null || candidate.getVersion() > settled.getVersion()) {
+            settledHistory = candidate;
         }
     }
 
