@@ -8,7 +8,7 @@ everywhere in 10 s.
 ## Options
 
 Simulated at 1,000 nodes, three seeds (`bin/tessaline simulate scale PAUSES LOSS CRASH PLAIN_PHI_BASELINE
-FLAT_DIGEST_BASELINE`). For five minutes, a random tenth of the nodes pauses for 2 s in every 3 s. The loss is 80% on 1%
+FLAT_DIGEST_BASELINE` on commit f1c79f93; the baselines were deleted after it). For five minutes, a random tenth of the nodes pauses for 2 s in every 3 s. The loss is 80% on 1%
 of the nodes for a minute. A verdict is one node changing another from UP to DOWN. The baselines use phi 8 on a normal
 distribution, with no pause allowance; Cassandra's exponential model is slower and more tolerant than they are.
 

@@ -8,7 +8,7 @@ targets at 1,000 nodes are 1 KB/s per node, independent of size, and a change kn
 ## Options
 
 All figures are simulated: the range of three seeds, with 80 bytes of envelope per message
-(`bin/tessaline simulate scale --nodes 100,300,1000 QUIET STATE_CHANGE FLAT_DIGEST_BASELINE`).
+(`bin/tessaline simulate scale --nodes 100,300,1000 QUIET STATE_CHANGE FLAT_DIGEST_BASELINE` on commit f1c79f93; the baseline was deleted after it).
 
 | Design | Bytes/s per node at 100 | 300 | 1,000 | One change everywhere at 1,000 |
 |---|---|---|---|---|

@@ -86,6 +86,8 @@ For more peers, a node holds several smaller sets, which the racks group as the 
 bin/tessaline simulate scale GROUPS GROUPS_WITH_8_PEERS GROUPS_WITH_32_PEERS TOKENS_256 --nodes 399,999 --trials 1
 ```
 
+Commit f1c79f93 has the groups of 8 and 32 peers, which were deleted after it.
+
 | Peers | Fatal pairs | Fullest / mean, 399 and 999 nodes | Frames per write, 1 ms | Sources of a rebuild | Successors |
 |---|---|---|---|---|---|
 | **2 (chosen)** | 0.5% | 1.007, 1.016 | 0.32 | 2 | 39 |

@@ -58,6 +58,8 @@ bin/tessaline simulate scale TOKENS_256 TOKENS_64 TOKENS_16 TOKENS_4 TOKENS_IN_8
   --nodes 96,400,1000
 ```
 
+Commit f1c79f93 has the last two strategies, which were deleted after it.
+
 **The table is simulated.**
 Nodes join in turn into a real `TokenMap`. Figures are means of three seeds, and the fullest node is that of the worst seed.
 *Sources* is a node's data over the largest part that it shares with one peer, which bounds the parallelism of a rebuild.

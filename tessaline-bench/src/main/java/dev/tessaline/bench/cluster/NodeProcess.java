@@ -32,7 +32,7 @@ public final class NodeProcess {
     private volatile @Nullable Process process;
     private boolean exitExpected = true;
     private String launcher;
-    private boolean paused;
+
     private long earlierCpuNanos;
     private long currentCpuNanos;
 
@@ -91,10 +91,6 @@ public final class NodeProcess {
     public boolean isRunning() {
         Process current = process;
         return current != null && current.isAlive();
-    }
-
-    public boolean isPaused() {
-        return paused;
     }
 
     /** Returns whether the process ended without {@link #kill} or {@link #terminate}. */
@@ -162,12 +158,10 @@ public final class NodeProcess {
 
     public void pause() throws IOException, InterruptedException {
         sendSignal("STOP");
-        paused = true;
     }
 
     public void resume() throws IOException, InterruptedException {
         sendSignal("CONT");
-        paused = false;
     }
 
     /** Deletes the data directory of a stopped node. */
@@ -230,7 +224,6 @@ public final class NodeProcess {
     private void prepareForExit() {
         var _ = getCpuNanos();
         exitExpected = true;
-        paused = false;
     }
 
     private void sendSignal(String signal) throws IOException, InterruptedException {

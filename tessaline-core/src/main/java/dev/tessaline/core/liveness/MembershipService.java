@@ -149,7 +149,7 @@ public final class MembershipService implements ClusterView, MembershipControl {
         publishDurably(getProtocols().localId(), state, getProtocols().gossiper()::publishMember, onDurable);
     }
 
-    @Override
+    /** Publishes the permanent removal of another node. */
     public void publishRemoval(NodeId id, Completion onDurable) {
         publishDurably(id, NodeState.REMOVED, getProtocols().gossiper()::publishRemoval, onDurable);
     }

@@ -6,7 +6,4 @@ import dev.tessaline.core.runtime.Completion;
 public interface MembershipControl {
     /** Publishes a new lifecycle state of the local node. */
     void publishState(NodeState state, Completion onDurable);
-
-    /** Publishes the permanent removal of another node. */
-    void publishRemoval(NodeId id, Completion onDurable);
 }

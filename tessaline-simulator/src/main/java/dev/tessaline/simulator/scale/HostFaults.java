@@ -14,7 +14,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
-/** The fault schedules that Tessaline and the baselines both undergo. */
+/** The fault schedules of the scale scenarios. */
 final class HostFaults {
     private static final Duration PAUSE_TIME = Duration.ofSeconds(2);
     private static final Duration PAUSE_PERIOD = Duration.ofSeconds(3);

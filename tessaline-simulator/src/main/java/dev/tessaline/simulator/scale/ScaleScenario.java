@@ -36,18 +36,13 @@ enum ScaleScenario {
     FULL_RACK_RESTART,
     FIVE_YEARS,
     GROUPS,
-    GROUPS_WITH_8_PEERS,
-    GROUPS_WITH_32_PEERS,
+
     GROUPS_JOIN_50_LEAVE_20,
     GROUPS_FIVE_YEARS,
     TOKENS_256,
     TOKENS_64,
     TOKENS_16,
-    TOKENS_4,
-    TOKENS_IN_8_ARCS,
-    TOKENS_WITH_FEWEST_PEERS,
-    FLAT_DIGEST_BASELINE,
-    PLAIN_PHI_BASELINE;
+    TOKENS_4;
 
     private static final Duration SHORT_PARTITION = Duration.ofSeconds(30);
     private static final Duration LONG_PARTITION = Duration.ofMinutes(5);
@@ -84,23 +79,13 @@ enum ScaleScenario {
             case FULL_JOIN_10_IN_ONE_RACK -> new FullNodeScenarios(seed, nodeCount).runJoinsAndLeaves(10, 0, 1);
             case FULL_RACK_RESTART -> new FullNodeScenarios(seed, nodeCount).runRackRestart();
             case FIVE_YEARS -> new FiveYearScenario(seed, nodeCount).run();
-            case GROUPS ->
-                new TokenPlacementScenario(TokenStrategy.createGrouped(2, nodeCount), seed, nodeCount).runWithLimits();
-            case GROUPS_WITH_8_PEERS ->
-                new TokenPlacementScenario(TokenStrategy.createGrouped(8, nodeCount), seed, nodeCount).run();
-            case GROUPS_WITH_32_PEERS ->
-                new TokenPlacementScenario(TokenStrategy.createGrouped(32, nodeCount), seed, nodeCount).run();
+            case GROUPS -> TokenPlacementScenario.runGrouped(seed, nodeCount);
             case GROUPS_JOIN_50_LEAVE_20 -> new GroupChurnScenario(seed, nodeCount).runJoinsAndLeaves(50, 20);
             case GROUPS_FIVE_YEARS -> new GroupChurnScenario(seed, nodeCount).runFiveYears();
-            case TOKENS_256 -> new TokenPlacementScenario(TokenStrategy.createBalanced(256), seed, nodeCount).run();
-            case TOKENS_64 -> new TokenPlacementScenario(TokenStrategy.createBalanced(64), seed, nodeCount).run();
-            case TOKENS_16 -> new TokenPlacementScenario(TokenStrategy.createBalanced(16), seed, nodeCount).run();
-            case TOKENS_4 -> new TokenPlacementScenario(TokenStrategy.createBalanced(4), seed, nodeCount).run();
-            case TOKENS_IN_8_ARCS -> new TokenPlacementScenario(TokenStrategy.createArcLocal(8), seed, nodeCount).run();
-            case TOKENS_WITH_FEWEST_PEERS ->
-                new TokenPlacementScenario(TokenStrategy::chooseFewestPeers, seed, nodeCount).run();
-            case FLAT_DIGEST_BASELINE -> BaselineScenario.run(BaselineNode.Design.FLAT_DIGEST, seed, nodeCount);
-            case PLAIN_PHI_BASELINE -> BaselineScenario.run(BaselineNode.Design.DIRECT_HEARTBEATS, seed, nodeCount);
+            case TOKENS_256 -> TokenPlacementScenario.runIndependent(256, seed, nodeCount);
+            case TOKENS_64 -> TokenPlacementScenario.runIndependent(64, seed, nodeCount);
+            case TOKENS_16 -> TokenPlacementScenario.runIndependent(16, seed, nodeCount);
+            case TOKENS_4 -> TokenPlacementScenario.runIndependent(4, seed, nodeCount);
         };
     }
 }

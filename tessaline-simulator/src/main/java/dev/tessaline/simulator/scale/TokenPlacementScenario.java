@@ -2,14 +2,18 @@ package dev.tessaline.simulator.scale;
 
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.NodeTokens;
+import dev.tessaline.core.ring.TokenAllocator;
+import dev.tessaline.core.ring.TokenChoices;
 import dev.tessaline.core.ring.TokenMap;
+import dev.tessaline.core.ring.TokenSets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 
-/** Joins nodes in turn with one {@link TokenStrategy}, and measures with which peers each then shares ranges. */
+/** Joins nodes in turn and measures with which peers each then shares ranges. */
 final class TokenPlacementScenario {
     static final int MAX_PEER_COUNT = 16;
     private static final double REQUESTS_PER_SECOND_AND_NODE = 11_250;
@@ -21,7 +25,12 @@ final class TokenPlacementScenario {
     private final int nodeCount;
     private final PlacementStatistics statistics;
 
-    TokenPlacementScenario(TokenStrategy strategy, long seed, int nodeCount) {
+    /** How a joining node chooses its tokens. */
+    private interface TokenStrategy {
+        NodeTokens chooseTokens(TokenMap map, NodeId id, int rack);
+    }
+
+    private TokenPlacementScenario(TokenStrategy strategy, long seed, int nodeCount) {
         SplittableRandom random = new SplittableRandom(seed);
         List<Member> members = new ArrayList<>();
         TokenMap map = TokenMap.EMPTY;
@@ -35,14 +44,22 @@ final class TokenPlacementScenario {
         this.statistics = new PlacementStatistics(members);
     }
 
-    /** Returns the figures without the limits, which apply only to the product's strategy. */
-    List<Measurement> run() {
-        return runWithLimits().stream()
-                .map(measurement -> createMeasurement(measurement.name(), measurement.value()))
-                .toList();
+    static List<Measurement> runGrouped(long seed, int nodeCount) {
+        TokenStrategy strategy =
+                (map, _, rack) -> new TokenSets(TokenChoices.MAX_TOKEN_COUNT, List.of(map.getNodeCount(rack)));
+        return new TokenPlacementScenario(strategy, seed, nodeCount).measurePlacement();
     }
 
-    List<Measurement> runWithLimits() {
+    /** Returns the figures without the limits, which apply only to replica groups. */
+    static List<Measurement> runIndependent(int tokenCount, long seed, int nodeCount) {
+        TokenStrategy strategy = (map, id, rack) -> TokenAllocator.chooseTokens(map, id, rack, tokenCount);
+        return new TokenPlacementScenario(strategy, seed, nodeCount)
+                .measurePlacement().stream()
+                        .map(measurement -> createMeasurement(measurement.name(), measurement.value()))
+                        .toList();
+    }
+
+    private List<Measurement> measurePlacement() {
         double peerCount = statistics.computeMean(statistics::countPeers);
         return List.of(
                 createMeasurement("peer_count", peerCount),

@@ -10,7 +10,4 @@ public record ProtocolSettings(
         MembershipSettings membership,
         OwnershipSettings ownership,
         ReplicationSettings replication,
-        RepairSettings repair) {
-    public static final ProtocolSettings DEFAULT = new ProtocolSettings(
-            MembershipSettings.DEFAULT, OwnershipSettings.DEFAULT, ReplicationSettings.DEFAULT, RepairSettings.DEFAULT);
-}
+        RepairSettings repair) {}

@@ -1,6 +1,5 @@
 package dev.tessaline.core.ownership.descriptor;
 
-import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.wire.WireReader;
@@ -10,10 +9,6 @@ import dev.tessaline.core.wire.WireWriter;
 public record ProcessRef(NodeId node, long processId) implements Encodable {
     /** The author of genesis entries and void entries. */
     public static final ProcessRef NONE = new ProcessRef(NodeId.NONE, 0);
-
-    public static ProcessRef of(ProcessStamp stamp) {
-        return new ProcessRef(stamp.nodeId(), stamp.processId());
-    }
 
     public static ProcessRef decode(WireReader reader) {
         return new ProcessRef(NodeId.decode(reader), reader.readLong());

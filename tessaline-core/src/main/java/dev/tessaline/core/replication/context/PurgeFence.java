@@ -14,18 +14,6 @@ package dev.tessaline.core.replication.context;
  * </ul>
  */
 public interface PurgeFence {
-    /** The fence of a node that never purges. */
-    PurgeFence NONE = new PurgeFence() {
-        @Override
-        public long getReplicatedRound(long token) {
-            return 0;
-        }
-
-        @Override
-        public long getPurgedRound(long token) {
-            return 0;
-        }
-    };
 
     long getReplicatedRound(long token);
 
