@@ -76,6 +76,16 @@ public final class Rpc {
         };
     }
 
+    /** Like the other {@code call}, for a caller that ignores the timeout. */
+    public <Q extends Encodable, R extends Encodable> Cancellable call(
+            RpcMethod<Q, R> method,
+            NodeAddress destination,
+            Q request,
+            Duration timeout,
+            BiConsumer<ProcessStamp, R> onReply) {
+        return call(method, destination, request, timeout, onReply, () -> {});
+    }
+
     private void handleReply(Sender sender, WireReader payload) {
         long callId = payload.readLong();
         PendingCall<?> call = pendingCalls.get(callId);

@@ -37,16 +37,10 @@ record PeerCaller(Rpc rpc, ClusterView view, LocalProcess localProcess, RandomGe
     /** Passes on the reply only if it comes from the process of {@code peer}. */
     <Q extends Encodable, R extends Encodable> void callPeer(
             RpcMethod<Q, R> method, Member peer, Q request, Consumer<R> onReply) {
-        rpc.call(
-                method,
-                peer.address(),
-                request,
-                CALL_TIMEOUT,
-                (stamp, reply) -> {
-                    if (stamp.processId() == peer.processId()) {
-                        onReply.accept(reply);
-                    }
-                },
-                () -> {});
+        rpc.call(method, peer.address(), request, CALL_TIMEOUT, (stamp, reply) -> {
+            if (stamp.processId() == peer.processId()) {
+                onReply.accept(reply);
+            }
+        });
     }
 }

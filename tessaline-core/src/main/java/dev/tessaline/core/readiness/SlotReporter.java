@@ -3,6 +3,7 @@ package dev.tessaline.core.readiness;
 import dev.tessaline.core.liveness.MembershipService;
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.LocalProcess;
+import dev.tessaline.core.messaging.MemberPoll;
 import dev.tessaline.core.messaging.Rpc;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
@@ -15,12 +16,17 @@ import dev.tessaline.core.ring.SlotReport;
 import dev.tessaline.core.ring.SlotReports;
 import dev.tessaline.core.ring.TokenMap;
 import dev.tessaline.core.runtime.Environment;
+import dev.tessaline.core.wire.Empty;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Publishes this node's {@link SlotReport}, from which every node derives the slot map. Confined to the control loop.
@@ -32,6 +38,7 @@ import java.util.function.Supplier;
 public final class SlotReporter implements SlotReports {
     private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration CONFIRMATION_INTERVAL = Duration.ofMillis(500);
+    private static final Duration POLL_TIMEOUT = Duration.ofMillis(900);
     private static final Duration START_CHECK_INTERVAL = Duration.ofMillis(250);
     /** A node that is cut off finishes no round until the first one times out. */
     private static final int POLLS_AFTER_LOAD = 5;
@@ -39,7 +46,7 @@ public final class SlotReporter implements SlotReports {
     private static final double RECOVERY_DELAY_RATIO = 0.8;
 
     private final Environment environment;
-    private final Rpc rpc;
+    private final MemberPoll<Empty, LoadSample> loadPoll;
     private final LocalProcess localProcess;
     private final MembershipService membership;
     private final PublishedRanges localRanges;
@@ -68,7 +75,7 @@ public final class SlotReporter implements SlotReports {
             Readiness readiness,
             LoadSampler sampler) {
         this.environment = environment;
-        this.rpc = rpc;
+        this.loadPoll = new MemberPoll<>(environment, rpc, ReadinessMessages.GET_LOAD, POLL_TIMEOUT);
         this.localProcess = localProcess;
         this.membership = membership;
         this.localRanges = localRanges;
@@ -143,7 +150,7 @@ public final class SlotReporter implements SlotReports {
             missedPollCounts.clear();
             scheduleSample();
         } else {
-            new FitnessPoll(environment.clock(), sample, this::applyFitness).start(rpc, peers);
+            loadPoll.collectResponses(peers, Empty.INSTANCE, responses -> applyResponses(peers, responses));
         }
     }
 
@@ -151,7 +158,15 @@ public final class SlotReporter implements SlotReports {
         return getLocalMember().state() == NodeState.JOINING && !missingRanges.equals(targetRanges);
     }
 
-    private void applyFitness(Fitness fitness, Set<NodeId> silentPeers) {
+    private void applyResponses(Set<Member> peers, List<MemberPoll.Response<LoadSample>> responses) {
+        Fitness fitness = Fitness.compare(
+                sample,
+                responses.isEmpty()
+                        ? 0
+                        : TimeUnit.MICROSECONDS.convert(responses.getFirst().getRoundTrip()),
+                responses.stream().map(MemberPoll.Response::reply).toList());
+        Set<NodeId> silentPeers = peers.stream().map(Member::id).collect(Collectors.toCollection(HashSet::new));
+        responses.forEach(response -> silentPeers.remove(response.member().id()));
         missedPollCounts.keySet().retainAll(silentPeers);
         silentPeers.forEach(id -> missedPollCounts.merge(id, 1, Integer::sum));
         int previousShare = controller.getShare();

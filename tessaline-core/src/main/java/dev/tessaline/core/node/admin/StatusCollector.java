@@ -2,8 +2,8 @@ package dev.tessaline.core.node.admin;
 
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.LocalProcess;
+import dev.tessaline.core.messaging.MemberPoll;
 import dev.tessaline.core.node.context.ControlContext;
-import dev.tessaline.core.node.context.MemberPoll;
 import dev.tessaline.core.node.context.NodeMessages;
 import dev.tessaline.core.node.context.NodeMessages.HealthReply;
 import dev.tessaline.core.node.context.NodeMessages.HealthRequest;

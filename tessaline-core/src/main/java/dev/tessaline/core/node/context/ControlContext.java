@@ -1,6 +1,7 @@
 package dev.tessaline.core.node.context;
 
 import dev.tessaline.core.messaging.LocalProcess;
+import dev.tessaline.core.messaging.MemberPoll;
 import dev.tessaline.core.messaging.Rpc;
 import dev.tessaline.core.messaging.RpcMethod;
 import dev.tessaline.core.node.identity.Candidate;
@@ -12,7 +13,7 @@ import dev.tessaline.core.store.MetadataStore;
 import dev.tessaline.core.wire.Encodable;
 import java.time.Duration;
 
-/** What the classes of this package share. Confined to the control loop. */
+/** What the components of a node share. Confined to the control loop. */
 public record ControlContext(
         NodeSettings settings, LocalProcess localProcess, Environment environment, Rpc rpc, MetadataStore metadata) {
     private static final Duration WRITE_RETRY_DELAY = Duration.ofSeconds(1);
@@ -42,7 +43,7 @@ public record ControlContext(
 
     public <Q extends Encodable, R extends Encodable> MemberPoll<Q, R> createPoll(
             RpcMethod<Q, R> method, Duration timeout) {
-        return new MemberPoll<>(environment.loop(), rpc, method, timeout);
+        return new MemberPoll<>(environment, rpc, method, timeout);
     }
 
     /** Writes {@code batch}, retrying while the disk refuses it. */

@@ -185,8 +185,7 @@ public final class ClusterCreation {
                             founder.address(),
                             source,
                             Discovery.CALL_TIMEOUT,
-                            (stamp, _) -> handleInviteReply(clusterId, founder, stamp),
-                            () -> {});
+                            (stamp, _) -> handleInviteReply(clusterId, founder, stamp));
         }
         if (inviteCount > 0) {
             context.getLoop().schedule(INVITE_INTERVAL, () -> inviteFounders(clusterId, deadlineNanos));

@@ -157,8 +157,7 @@ public final class Discovery {
                             address,
                             createHello(),
                             CALL_TIMEOUT,
-                            (stamp, hello) -> handleSeedReply(address, stamp, hello),
-                            () -> {});
+                            (stamp, hello) -> handleSeedReply(address, stamp, hello));
         }
         context.getLoop().schedule(HELLO_INTERVAL, this::contactSeeds);
     }

@@ -148,8 +148,7 @@ final class FounderReservations {
                             founder.address(),
                             new ReservationRequest(attempt, ended ? earlier : null),
                             Discovery.CALL_TIMEOUT,
-                            (stamp, reservation) -> handleReply(founder, stamp, reservation.holder()),
-                            () -> {});
+                            (stamp, reservation) -> handleReply(founder, stamp, reservation.holder()));
         }
 
         private void handleReply(Candidate founder, ProcessStamp stamp, @Nullable CreationAttempt founderHolder) {

@@ -80,18 +80,11 @@ final class PredecessorCheck {
         // Seeds are the only way to reach members whose addresses have changed.
         List<ProgressReply> reports = new ArrayList<>();
         for (NodeAddress seed : context.settings().seeds()) {
-            context.rpc()
-                    .call(
-                            NodeMessages.GET_PROGRESS,
-                            seed,
-                            Empty.INSTANCE,
-                            POLL_TIMEOUT,
-                            (stamp, report) -> {
-                                if (!stamp.nodeId().equals(known.id())) {
-                                    reports.add(report);
-                                }
-                            },
-                            () -> {});
+            context.rpc().call(NodeMessages.GET_PROGRESS, seed, Empty.INSTANCE, POLL_TIMEOUT, (stamp, report) -> {
+                if (!stamp.nodeId().equals(known.id())) {
+                    reports.add(report);
+                }
+            });
         }
         context.createPoll(NodeMessages.GET_PROGRESS, POLL_TIMEOUT).collectReplies(peers, Empty.INSTANCE, replies -> {
             reports.addAll(replies.values());

@@ -70,8 +70,7 @@ public final class DescriptorExchange {
                     if (!digest.equals(getDigest(peer.id()))) {
                         shareDescriptors(peer.id());
                     }
-                },
-                () -> {});
+                });
     }
 
     private @Nullable Member selectNextPeer() {
