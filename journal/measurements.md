@@ -261,3 +261,72 @@ trend, not what a physical network allows.
 
 No request failed on 6 or 24 machines, or after the warm-up on 96. During the preload and warm-up on 96 machines, 450
 requests failed (853 with 16 tokens), most of them at the one machine that had the least idle CPU.
+
+## Mutations before 0.5.0
+
+The first seed that caught each mutation, which varies from commit to commit. The others have directed tests.
+
+`no-consistency` 4, `store-without-pending` 2, `no-node-majority` 5, `no-write-back` 1, `fast-read-with-pending` 2, `wall-clock-version` 16, `expiry-without-tombstone` 52, `acknowledge-before-sync` 1, `join-sent-batch` 12, `one-state-per-batch` 133, `ignored-refusal` 3, `retry-with-new-version` 1, `verdict-of-another-state` 3, `uncertain-as-refused` 28, `no-purged-round` 28, `repair-below-purged-round` 87, `purge-with-two-replicas` 5, `advance-unrecorded` 2683, `handoff-without-snapshot` 2, `no-process-ids` 3, `one-witness-takeover` 1, `no-fencing` 4, `no-snapshot-validation` 103, `no-restart-entry` 7, `vote-at-restart` 15, `unproved-with-one-witness` 41, `trust-without-proof` 50, `left-with-role` 32, `reused-generation` 1, `stale-disk-keeps-roles` 55, `no-cleanup` 3, `scan-skips-disputed-keys` 60, `backup-without-catch-up` 20, `backup-without-quorum` 496, `backup-of-erased-copy` 108, `unordered-member-versions` 3, `purge-report-tombstones` 1, `first-expiry-wins` 362, `doubled-report-expiry` 1, `halved-report-expiry` 8, `local-wall-clock` 7/22/244, `one-day-lead` 1, `wall-clock-at-start` 53, `erase-unprepared` 132, `name-conflict-ignored` 3, `init-without-reservations` 4, `level-without-all-members` 67, `single-sweep` 6.
+
+## 84,000 seeds before 0.5.0
+
+Seeds 1 to 84,000 on commit e87ad367, for release 0.5.0, as 84 runs of `bin/tessaline simulate --seed FIRST --count 1000`. Each
+took 43 to 67 s on a virtual machine with 8 vCPUs. All figures are simulated.
+
+| Measure | Count |
+|---|---|
+| Faults and operator commands | 1,164,473 |
+| Recoveries from the loss of two or three racks | 7,453 |
+| Rolling upgrades, and contested cluster creations | 10,983 and 18,823 |
+| Requests: successful, and answered with an error | 49,216,436 and 10,414,465 |
+| Virtual time | 50 days |
+| Seeds that fail any check | 1 |
+
+**Seed 26726 fails `ENDED_RESTORE`, and the defect is not fixed.** A node that pauses during `backup restore --match` can store a key after
+that restore has ended, and overwrite a later acknowledged write of it.
+
+## Simulated scale of 0.1.0 and 0.4.0
+
+`bin/tessaline simulate scale --help` lists the scenarios. They run the product's classes on virtual time, with unlimited
+CPU. The command prints CSV, and exits with 1 if a figure exceeds its target. `ThousandNodeTest` runs the quiet, pause, join
+and partition scenarios in CI.
+`FULL_IDLE` and `FULL_MONITORING` were measured on 0.4.0, and the other figures of this section on 0.1.0, without replica groups.
+
+    TESSALINE_JAVA_OPTS=-Xmx8g bin/tessaline simulate scale --nodes 100,300,1000 QUIET STATE_CHANGE CRASH
+
+| Scenario | Measure | 1,000 nodes, three seeds | 5,000 nodes, one seed, 26 GB heap |
+|---|---|---|---|
+| `QUIET` | Sent per node, with 80-byte envelopes | 588 B/s | 588 B/s |
+| `FULL_IDLE` (one seed) | Sent per whole node, including cluster time and repair | 2.1 KB/s, as at 100 nodes | |
+| `STATE_CHANGE` | Known everywhere | 1.0-1.1 s | 1.4 s |
+| `CRASH` | DOWN everywhere | 4.7-5.0 s | 5.3 s |
+| `JOIN_5_LEAVE_2` | Equal pending ranges | 1.5-1.9 s | 1.3 s |
+| `JOIN_50_LEAVE_20` | Equal pending ranges | 1.8-2.0 s | |
+| `CRASH_LOOP` | Sent per node at 50 restarts/s | 22 KB/s | |
+| `FULL_MONITORING` (one seed) | Sent per node: without monitoring, with it, and with 100 status requests/s | 1.3, 1.9 and 2.2 KB/s | |
+| `FULL_JOIN_5_LEAVE_2`, `FULL_JOIN_50_LEAVE_20` (one seed) | Bytes streamed over data moved | 1.000 | |
+
+`FIVE_YEARS --nodes 30` replaces one node a week and adds one a month, with 16 tokens per node. The cluster ends with
+90 nodes and 16 descriptor intervals per node, as at its start (one seed). Its 260 removal records take 8 KB, and idle nodes use no
+connection.
+
+### Token map
+
+`bin/tessaline bench jmh` of 0.1.0, with 256,000 tokens, on a busy 32-vCPU AMD EPYC virtual machine:
+
+| Operation | Target | Time |
+|---|---|---|
+| Find a key's three replicas | 200 ns | 95 ± 21 ns |
+| Add a member | 10 ms | 0.66 ± 0.14 ms |
+| Change a member's state | 10 ms | 0.22 ± 0.05 ms |
+| Drop a member | 10 ms | 0.81 ± 0.17 ms |
+| Build from scratch | | 11.6 ± 1.8 ms |
+
+## Footprint of 0.1.0
+
+Six nodes of `tessaline demo --memory 128m`, on one busy 32-core AMD EPYC machine, peaked at 237-246 MiB resident each during an
+`import` and `export` of 1 M keys (547 MB).
+
+## Details of the 1,000 processes of 0.5.0
+
+Gossip and heartbeats had a payload of 32 B/s per quiet node, and an idle node had at most 44 threads.

@@ -115,3 +115,18 @@ rose, from 6-7 to 9-11 µs, so filling all 32 virtual CPUs may explain a part. L
 
 Two peers batch best, and a square needs several joiners per rack before it is complete. The cost is the removal of a dead node: two
 sources feed what 80 did, so it should take about as long as a replacement, which one receiver has always limited.
+
+## Targets and results of 0.5.0
+
+Computed from the token map, except the last row, which is simulated with complete nodes. The scenarios of `simulate scale` are `GROUPS`,
+`TOKENS_256`, `GROUPS_JOIN_50_LEAVE_20` (20 trials), `GROUPS_FIVE_YEARS` and `FULL_JOIN_10_IN_ONE_RACK`.
+
+| Measure | Target | Groups | Independent tokens |
+|---|---|---|---|
+| Peers per node, at 399 and 999 nodes | 16 | 2, 2 | 261, 523 |
+| Pairs of failures that take some range's quorum, at 399 | 5% | 0.5% | 65% |
+| Keys that the best replica of their slot holds, at 399 | 95% | 100% | 74% |
+| Fullest node over its fair share, at 399 and 999 | 1.05 | 1.007, 1.016 | 1.028, 1.026 |
+| The same after 50 joins and then 20 leaves | 1.10 | 1.057-1.086, 1.065-1.097 | |
+| Nodes that share over 5% of their data beyond 16 peers, after five years from 400 | 0 | **1** of 580, and 2.7% in the worst week | |
+| Bytes streamed over data moved, 10 joiners in one rack at once | 1.2 | 1.00 | |
