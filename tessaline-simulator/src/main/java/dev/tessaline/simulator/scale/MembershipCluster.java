@@ -52,7 +52,8 @@ final class MembershipCluster {
         }
         MetadataBatch memberTable = createMemberTable(founders);
         nodes.forEach(node -> node.startFromTable(memberTable));
-        simulation.runFor(WARM_UP_TIME);
+        // A new process accuses nobody during its first second per 50 members, so faults begin after that.
+        simulation.runFor(WARM_UP_TIME.plusSeconds(nodeCount / 50));
     }
 
     static MetadataBatch createMemberTable(Collection<Member> members) {
