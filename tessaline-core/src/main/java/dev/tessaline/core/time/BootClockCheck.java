@@ -96,21 +96,13 @@ public final class BootClockCheck {
                 .filter(this::isMember)
                 .map(cluster::getMember)
                 .toList();
-        var listener = new SamplingRound.Listener() {
-            @Override
-            public boolean isSufficient(List<ClockSample> samples) {
-                return isVerified(samples);
-            }
-
-            @Override
-            public void onFinished(List<ClockSample> samples) {
-                if (isVerified(samples)) {
-                    onVerified.run();
-                }
-                environment.loop().schedule(RETRY_DELAY, () -> verifyBootClock(isRequired, onVerified));
-            }
-        };
-        new SamplingRound(environment, rpc, peers, listener).start(List.of());
+        new ClockPoll(this::isVerified, samples -> {
+                    if (isVerified(samples)) {
+                        onVerified.run();
+                    }
+                    environment.loop().schedule(RETRY_DELAY, () -> verifyBootClock(isRequired, onVerified));
+                })
+                .start(environment, rpc, peers);
     }
 
     /** Takes the samples of a routine round, unless the saved offsets are still needed. */

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /**
  * Keeps this node's cluster time: the monotonic clock plus an offset that follows the racks' wall clocks by the rule of {@link
@@ -200,7 +201,7 @@ public final class ClusterTimeService implements ClusterClock {
     }
 
     /** Runs one round and publishes its result. */
-    private final class Update implements SamplingRound.Listener {
+    private final class Update {
         private final int nodesPerRack;
         private final Member local = Objects.requireNonNull(cluster.getMember(localProcess.getNodeId()));
         private final ClockSample localSample =
@@ -214,16 +215,19 @@ public final class ClusterTimeService implements ClusterClock {
         }
 
         void start() {
-            new SamplingRound(environment, rpc, choosePeers(local, nodesPerRack), this).start(List.of(localSample));
+            new ClockPoll(
+                            samples -> computeEstimate(addLocalSample(samples))
+                                    .bounds()
+                                    .isExact(),
+                            samples -> applySamples(addLocalSample(samples)))
+                    .start(environment, rpc, choosePeers(local, nodesPerRack));
         }
 
-        @Override
-        public boolean isSufficient(List<ClockSample> samples) {
-            return computeEstimate(samples).bounds().isExact();
+        private List<ClockSample> addLocalSample(List<ClockSample> peerSamples) {
+            return Stream.concat(Stream.of(localSample), peerSamples.stream()).toList();
         }
 
-        @Override
-        public void onFinished(List<ClockSample> samples) {
+        private void applySamples(List<ClockSample> samples) {
             TimeEstimate estimate = computeEstimate(samples);
             if (estimate.bounds().isKnown()) {
                 long stepMicros =
