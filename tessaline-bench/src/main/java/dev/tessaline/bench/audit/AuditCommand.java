@@ -92,10 +92,7 @@ public final class AuditCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--directory must be empty, got " + directory);
         }
         if (scenario != null && !PrivateNetwork.isEntered()) {
-            return PrivateNetwork.runInside(Objects.requireNonNull(commandSpec)
-                    .commandLine()
-                    .getParseResult()
-                    .originalArgs());
+            return PrivateNetwork.runInside(Objects.requireNonNull(commandSpec));
         }
         Recording recording = new Recording();
         try {

@@ -1,15 +1,12 @@
 package dev.tessaline.bench.cli;
 
 import dev.tessaline.bench.cluster.ClusterOptions;
-import dev.tessaline.bench.cluster.ClusterSettings;
 import dev.tessaline.bench.cluster.LocalCluster;
 import dev.tessaline.bench.faults.FinalCheck;
-import dev.tessaline.bench.faults.LinkOptions;
-import dev.tessaline.bench.faults.PrivateNetwork;
 import dev.tessaline.bench.faults.Testbed;
 import dev.tessaline.bench.faults.TestbedFeature;
+import dev.tessaline.bench.faults.TestbedOptions;
 import dev.tessaline.bench.load.LoadGenerator;
-import dev.tessaline.bench.load.LoadReport;
 import dev.tessaline.bench.load.Pacing;
 import dev.tessaline.bench.load.RateOptions;
 import dev.tessaline.bench.load.Workload;
@@ -20,7 +17,6 @@ import dev.tessaline.bench.resp.RespOptions;
 import dev.tessaline.bench.resp.RespSettings;
 import dev.tessaline.core.runtime.Arguments;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -48,19 +44,13 @@ abstract class FaultTestCommand implements Callable<Integer> {
     boolean skipAudit;
 
     @Mixin
-    final LinkOptions links = new LinkOptions();
-
-    @Mixin
-    final ClusterOptions cluster = new ClusterOptions(6, 0, "512m");
+    final TestbedOptions options = new TestbedOptions(new ClusterOptions(6, 0, "512m"), new RunOptions(2));
 
     @Mixin
     final WorkloadOptions workload;
 
     @Mixin
     final RespOptions resp;
-
-    @Mixin
-    final RunOptions run = new RunOptions(2);
 
     FaultTestCommand(Workload defaultWorkload, RespSettings defaultRespSettings) {
         workload = new WorkloadOptions(defaultWorkload);
@@ -83,45 +73,23 @@ abstract class FaultTestCommand implements Callable<Integer> {
         Arguments.checkRange("--quiet-period", quietPeriodSeconds, 0, RateOptions.MAX_SECONDS);
     }
 
-    /** Called with the run's directory before the cluster starts. */
-    void prepareOutput(Path directory) {}
-
     @Override
     public final Integer call() throws IOException, InterruptedException {
         checkOptions();
-        Workload chosenWorkload = workload.toWorkload();
-        RespSettings respSettings = resp.toSettings();
+
         Pacing pacing = new Pacing.OpenLoop(requestsPerSecond);
-        if ((getTestbedFeatures().contains(TestbedFeature.NETWORK)
-                        || links.toCapacity().isLimited())
-                && !PrivateNetwork.isEntered()) {
-            return links.rerunInPrivateNetwork();
-        }
-        ClusterSettings settings = cluster.prepareSettings(getJoinerCount());
-        prepareOutput(settings.directory());
-        try (Testbed testbed = new Testbed(
-                        settings,
-                        cluster.createLoopbackHosts(),
-                        cluster.getNodeCount(),
-                        getTestbedFeatures(),
-                        links.toCapacity());
-                RespDriver driver = RespDriver.connect(testbed.getCluster().getAddresses(), respSettings)) {
-            LoadReport report =
-                    run.runScript(driver, chosenWorkload, generator -> runTest(testbed, driver, generator, pacing));
-            if (report.violationCount() > 0) {
-                throw new IllegalStateException(
-                        "the history has violations; data and logs are in " + settings.directory());
-            }
-        }
-        ClusterOptions.deleteDataDirectories(settings);
-        System.out.println("Passed.");
-        return 0;
+        return options.runScript(
+                getTestbedFeatures(),
+                getJoinerCount(),
+                workload.toWorkload(),
+                resp.toSettings(),
+                (testbed, driver, generator) -> runTest(testbed, driver, generator, pacing));
     }
 
     private void runTest(Testbed testbed, RespDriver driver, LoadGenerator generator, Pacing pacing)
             throws IOException, InterruptedException {
         LocalCluster nodes = testbed.getCluster();
-        generator.measureServerCpu(nodes::getCpuNanos);
+
         try {
             List<String> problems = runEvents(testbed, driver, generator, pacing);
             if (skipAudit) {

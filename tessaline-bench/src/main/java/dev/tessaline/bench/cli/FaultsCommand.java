@@ -12,7 +12,6 @@ import dev.tessaline.bench.resp.RespDriver;
 import dev.tessaline.bench.resp.RespSettings;
 import dev.tessaline.core.runtime.Arguments;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -64,6 +63,7 @@ final class FaultsCommand extends FaultTestCommand {
 
     FaultsCommand() {
         super(WORKLOAD, RESP_SETTINGS);
+        options.enableHistory();
     }
 
     @Override
@@ -80,17 +80,12 @@ final class FaultsCommand extends FaultTestCommand {
     }
 
     @Override
-    void prepareOutput(Path directory) {
-        run.setDefaultDirectory(directory);
-    }
-
-    @Override
     List<String> runEvents(Testbed testbed, RespDriver driver, LoadGenerator generator, Pacing pacing)
             throws IOException, InterruptedException {
         generator.preloadKeys();
         FaultRunner.Settings settings = new FaultRunner.Settings(
                 kinds,
-                run.getSeed(),
+                options.getSeed(),
                 Duration.ofSeconds(durationSeconds),
                 pacing,
                 Duration.ofSeconds(settleTimeoutSeconds));

@@ -13,11 +13,6 @@ import picocli.CommandLine.Option;
 
 /** The command-line options of commands that start a {@link LocalCluster}. */
 public final class ClusterOptions {
-    /** Uses a running cluster, and returns the number of wrong answers. */
-    @FunctionalInterface
-    public interface ClusterTask {
-        long run(LocalCluster nodes) throws IOException, InterruptedException;
-    }
 
     @Option(names = "--nodes", paramLabel = "COUNT", description = "Nodes at the start, in three racks.")
     int nodeCount;
@@ -99,27 +94,6 @@ public final class ClusterOptions {
                 "Starting %d nodes in %s%s%n", nodeCount, created, cpuLists.isEmpty() ? "" : " on CPUs " + cpuLists);
         return new ClusterSettings(
                 created.toAbsolutePath(), memory, cpuLists, List.copyOf(startArguments), javaOptions, launcher);
-    }
-
-    /**
-     * Runs {@code task} on a new loopback cluster, with CPUs for {@code joinerCount} more nodes.
-     *
-     * @return the exit code: 0 unless an answer was wrong
-     */
-    public int runOnCluster(int joinerCount, ClusterTask task) throws IOException, InterruptedException {
-        return runOnCluster(createLoopbackHosts(), joinerCount, task);
-    }
-
-    public int runOnCluster(NodeHosts hosts, int joinerCount, ClusterTask task)
-            throws IOException, InterruptedException {
-        ClusterSettings settings = prepareSettings(joinerCount);
-        try (LocalCluster nodes = LocalCluster.start(settings, hosts, nodeCount)) {
-            if (task.run(nodes) > 0) {
-                return 1;
-            }
-        }
-        deleteDataDirectories(settings);
-        return 0;
     }
 
     /** Deletes the data directories of a closed cluster and keeps its logs. A failed run keeps both. */

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import picocli.CommandLine.Model.CommandSpec;
 
 /**
  * Gives each node a network namespace of its own, routed through the namespace of this process, which drops packets by
@@ -70,12 +71,12 @@ public final class PrivateNetwork implements NodeHosts, AutoCloseable {
         return System.getenv(MARKER_VARIABLE) != null;
     }
 
-    /** Runs {@code tessaline bench ARGUMENTS} in new user, network and mount namespaces, and returns its exit code. */
-    public static int runInside(List<String> arguments) throws IOException, InterruptedException {
-        List<String> command = new ArrayList<>(
+    /** Runs {@code command} again in new user, network and mount namespaces, and returns its exit code. */
+    public static int runInside(CommandSpec command) throws IOException, InterruptedException {
+        List<String> arguments = new ArrayList<>(
                 List.of("unshare", "--map-root-user", "--net", "--mount", Commands.getLauncher(), "bench"));
-        command.addAll(arguments);
-        ProcessBuilder builder = new ProcessBuilder(command).inheritIO();
+        arguments.addAll(command.commandLine().getParseResult().originalArgs());
+        ProcessBuilder builder = new ProcessBuilder(arguments).inheritIO();
         builder.environment().put(MARKER_VARIABLE, "1");
         builder.environment().put("TESSALINE_CLUSTER_SECRET", UUID.randomUUID().toString());
         Process process = builder.start();

@@ -1,37 +1,24 @@
 package dev.tessaline.bench.repair;
 
-import dev.tessaline.bench.cluster.ClusterOptions;
 import dev.tessaline.bench.cluster.LocalCluster;
 import dev.tessaline.bench.cluster.NodeHttp;
 import dev.tessaline.bench.cluster.NodeProcess;
-import dev.tessaline.bench.faults.LinkOptions;
 import dev.tessaline.bench.load.LoadGenerator;
 import dev.tessaline.bench.load.Pacing;
 import dev.tessaline.bench.load.PhaseResult;
 import dev.tessaline.bench.load.Workload;
-import dev.tessaline.bench.report.RunOptions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Measures the restart of a node that missed a few writes to a large store. */
 @Command(
         name = "catch-up",
         description = "Kills a node, writes without it, restarts it and measures the time until it votes again.")
-public final class CatchUpCommand implements Callable<Integer> {
+public final class CatchUpCommand extends RepairBenchmark implements Callable<Integer> {
     private static final int WRITES_PER_SECOND = 10_000;
-
-    @Mixin
-    final ClusterOptions cluster = new ClusterOptions(3, 0, "2g");
-
-    @Mixin
-    final LinkOptions links = new LinkOptions();
-
-    @Mixin
-    final RunOptions run = new RunOptions(2);
 
     @Option(names = "--keys", paramLabel = "COUNT", description = "Keys in the cluster.")
     int keyCount = 20_000_000;
@@ -48,19 +35,25 @@ public final class CatchUpCommand implements Callable<Integer> {
     @Option(names = "--trials", paramLabel = "COUNT", description = "Outages to measure.")
     int trialCount = 3;
 
+    CatchUpCommand() {
+        super("2g");
+    }
+
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Workload workload = Workload.createUniform(keyCount, 1, valueSizeBytes, 0);
-        return ClusterRun.runScript(cluster, links, run, workload, 0, (nodes, generator) -> {
-            for (int trial = 0; trial < trialCount; trial++) {
-                measureOutage(nodes, generator);
-            }
-        });
+        return runBenchmark(Workload.createUniform(keyCount, 1, valueSizeBytes, 0), 0);
+    }
+
+    @Override
+    void runTrials(LocalCluster nodes, LoadGenerator generator) throws IOException, InterruptedException {
+        for (int trial = 0; trial < trialCount; trial++) {
+            measureOutage(nodes, generator);
+        }
     }
 
     private void measureOutage(LocalCluster nodes, LoadGenerator generator) throws IOException, InterruptedException {
-        NodeProcess node = ClusterRun.getNodeWithoutClients(nodes);
-        ClusterRun.waitUntilRepaired(nodes);
+        NodeProcess node = getNodeWithoutClients(nodes);
+        waitUntilRepaired(nodes);
         node.kill();
 
         PhaseResult outage = generator.runPhase(
@@ -70,7 +63,7 @@ public final class CatchUpCommand implements Callable<Integer> {
         long startCpuNanos = nodes.getCpuNanos();
         long startNanos = System.nanoTime();
         node.start();
-        node.waitUntilReady(ClusterRun.TIMEOUT);
+        node.waitUntilReady(TIMEOUT);
         System.out.printf(
                 "%,d missed writes: voting %.1f s after process start; CPU of all nodes %.1f s; "
                         + "checked %,.0f changes, hashed %,.0f keys, received %,.0f records%n",

@@ -1,16 +1,14 @@
 package dev.tessaline.bench.repair;
 
 import dev.tessaline.bench.cluster.AdminCommand;
-import dev.tessaline.bench.cluster.ClusterOptions;
 import dev.tessaline.bench.cluster.LocalCluster;
 import dev.tessaline.bench.cluster.NodeHttp;
 import dev.tessaline.bench.cluster.NodeProcess;
 import dev.tessaline.bench.cluster.Polling;
-import dev.tessaline.bench.faults.LinkOptions;
+import dev.tessaline.bench.load.LoadGenerator;
 import dev.tessaline.bench.load.Pacing;
 import dev.tessaline.bench.load.Workload;
 import dev.tessaline.bench.load.WorkloadOptions;
-import dev.tessaline.bench.report.RunOptions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,21 +23,12 @@ import picocli.CommandLine.Option;
 @Command(
         name = "streaming",
         description = "Measures a join, a leave and a replacement, in an idle cluster and under the fleet workload.")
-public final class StreamingCommand implements Callable<Integer> {
+public final class StreamingCommand extends RepairBenchmark implements Callable<Integer> {
     private static final Duration WARM_UP_DURATION = Duration.ofSeconds(20);
     private static final Duration BASELINE_DURATION = Duration.ofSeconds(10);
 
     @Mixin
-    final ClusterOptions cluster = new ClusterOptions(3, 0, "4g");
-
-    @Mixin
     final WorkloadOptions workload = new WorkloadOptions(Workload.createFleet(2_000_000));
-
-    @Mixin
-    final LinkOptions links = new LinkOptions();
-
-    @Mixin
-    final RunOptions run = new RunOptions(2);
 
     @Option(
             names = "--rate",
@@ -49,28 +38,35 @@ public final class StreamingCommand implements Callable<Integer> {
             description = "Client requests per second; the three moves run once at each rate, and 0 is idle.")
     List<Double> rates = new ArrayList<>();
 
+    StreamingCommand() {
+        super("4g");
+    }
+
     @Override
     public Integer call() throws IOException, InterruptedException {
-        return ClusterRun.runScript(cluster, links, run, workload.toWorkload(), 1, (nodes, generator) -> {
-            for (double rate : rates) {
-                ClusterRun.waitUntilRepaired(nodes);
-                if (rate == 0) {
-                    measureMoves(nodes, _ -> {});
-                } else {
-                    generator.runPhase("warm-up", new Pacing.OpenLoop(rate), WARM_UP_DURATION);
-                    generator.runPhase("no move", new Pacing.OpenLoop(rate), BASELINE_DURATION);
-                    generator.startLoad(new Pacing.OpenLoop(rate));
-                    measureMoves(nodes, generator::endPhase);
-                    Thread.sleep(BASELINE_DURATION);
-                    generator.stopLoad("after the moves");
-                }
+        return runBenchmark(workload.toWorkload(), 1);
+    }
+
+    @Override
+    void runTrials(LocalCluster nodes, LoadGenerator generator) throws IOException, InterruptedException {
+        for (double rate : rates) {
+            waitUntilRepaired(nodes);
+            if (rate == 0) {
+                measureMoves(nodes, _ -> {});
+            } else {
+                generator.runPhase("warm-up", new Pacing.OpenLoop(rate), WARM_UP_DURATION);
+                generator.runPhase("no move", new Pacing.OpenLoop(rate), BASELINE_DURATION);
+                generator.startLoad(new Pacing.OpenLoop(rate));
+                measureMoves(nodes, generator::endPhase);
+                Thread.sleep(BASELINE_DURATION);
+                generator.stopLoad("after the moves");
             }
-        });
+        }
     }
 
     private static void measureMoves(LocalCluster nodes, Consumer<String> endPhase)
             throws IOException, InterruptedException {
-        NodeProcess replaced = ClusterRun.getNodeWithoutClients(nodes);
+        NodeProcess replaced = getNodeWithoutClients(nodes);
         List<NodeProcess> rack = nodes.getRackNodes(replaced.getRack());
 
         NodeProcess joiner = nodes.addNode(replaced.getRack());
@@ -78,18 +74,18 @@ public final class StreamingCommand implements Callable<Integer> {
         joiner.start();
         join.waitForFirstChunk();
         endPhase.accept("joiner starts");
-        nodes.waitUntilSettled(ClusterRun.TIMEOUT);
+        nodes.waitUntilSettled(TIMEOUT);
         join.printResult();
         endPhase.accept("join");
 
         Move leave = new Move("Leave", rack);
         AdminCommand command = nodes.startCommand(joiner, "leave");
         leave.waitForFirstChunk();
-        command.awaitSuccess(ClusterRun.TIMEOUT);
+        command.awaitSuccess(TIMEOUT);
         leave.printResult();
         endPhase.accept("leave");
         nodes.retireNode(joiner);
-        nodes.waitUntilSettled(ClusterRun.TIMEOUT);
+        nodes.waitUntilSettled(TIMEOUT);
 
         replaced.kill();
         replaced.deleteData();
@@ -97,7 +93,7 @@ public final class StreamingCommand implements Callable<Integer> {
         replaced.start();
         replacement.waitForFirstChunk();
         endPhase.accept("replacement starts");
-        replaced.waitUntilReady(ClusterRun.TIMEOUT);
+        replaced.waitUntilReady(TIMEOUT);
         replacement.printResult();
         endPhase.accept("replacement");
     }
@@ -117,7 +113,7 @@ public final class StreamingCommand implements Callable<Integer> {
         }
 
         void waitForFirstChunk() throws IOException, InterruptedException {
-            Polling.waitUntil(name + " begins to stream", ClusterRun.TIMEOUT, () -> fetchReceivedBytes() > startBytes);
+            Polling.waitUntil(name + " begins to stream", TIMEOUT, () -> fetchReceivedBytes() > startBytes);
             firstChunkNanos = System.nanoTime();
         }
 

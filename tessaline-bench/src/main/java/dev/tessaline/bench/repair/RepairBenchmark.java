@@ -1,0 +1,62 @@
+package dev.tessaline.bench.repair;
+
+import dev.tessaline.bench.cluster.ClusterOptions;
+import dev.tessaline.bench.cluster.LocalCluster;
+import dev.tessaline.bench.cluster.NodeHttp;
+import dev.tessaline.bench.cluster.NodeProcess;
+import dev.tessaline.bench.cluster.Polling;
+import dev.tessaline.bench.faults.TestbedOptions;
+import dev.tessaline.bench.load.LoadGenerator;
+import dev.tessaline.bench.load.Workload;
+import dev.tessaline.bench.report.RunOptions;
+import dev.tessaline.bench.resp.RespSettings;
+import dev.tessaline.core.ring.NodeAddress;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import picocli.CommandLine.Mixin;
+
+/** A measurement between the preload and the read-back of a local cluster whose first node gets no client requests. */
+abstract class RepairBenchmark {
+    static final Duration TIMEOUT = Duration.ofMinutes(60);
+
+    private static final double MAX_REPAIR_LAG_SECONDS = 3;
+
+    @Mixin
+    final TestbedOptions options;
+
+    RepairBenchmark(String defaultMemory) {
+        options = new TestbedOptions(new ClusterOptions(3, 0, defaultMemory), new RunOptions(2));
+    }
+
+    abstract void runTrials(LocalCluster nodes, LoadGenerator generator) throws IOException, InterruptedException;
+
+    /** Returns the exit code. */
+    final int runBenchmark(Workload workload, int joinerCount) throws IOException, InterruptedException {
+        RespSettings respSettings = RespSettings.DEFAULT.withRouting(RespSettings.Routing.LISTED_SLOTS);
+        return options.runScript(Set.of(), joinerCount, workload, respSettings, (testbed, driver, generator) -> {
+            LocalCluster nodes = testbed.getCluster();
+            driver.setHosts(nodes.getAddressesExcept(List.of(getNodeWithoutClients(nodes))));
+            generator.preloadKeys();
+            runTrials(nodes, generator);
+            generator.readBackKeys();
+        });
+    }
+
+    static NodeProcess getNodeWithoutClients(LocalCluster nodes) {
+        return nodes.getNode(0);
+    }
+
+    /** Waits until every node follows the change logs of all its peers. */
+    static void waitUntilRepaired(LocalCluster nodes) throws IOException, InterruptedException {
+        nodes.waitUntilSettled(TIMEOUT);
+        for (NodeAddress address : nodes.getAddresses()) {
+            Polling.waitUntil(
+                    address + " is repaired",
+                    TIMEOUT,
+                    () -> NodeHttp.fetchMetric(address, "repair_uncompared_peers") == 0
+                            && NodeHttp.fetchMetric(address, "repair_lag_seconds") < MAX_REPAIR_LAG_SECONDS);
+        }
+    }
+}
