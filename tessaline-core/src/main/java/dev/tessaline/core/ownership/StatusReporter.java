@@ -4,6 +4,7 @@ import dev.tessaline.core.health.Problem;
 import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.ownership.descriptor.Role;
+import dev.tessaline.core.ownership.state.AbortHistory;
 import dev.tessaline.core.ownership.state.LocalRange;
 import dev.tessaline.core.ownership.state.OwnershipContext;
 import dev.tessaline.core.ownership.state.RangeCommitter;
@@ -158,18 +159,18 @@ final class StatusReporter {
 
     /** Each retry passes through causes that are harmless by themselves, and restarts their timers. */
     private RangeWork.Wait accountForAborts(LocalRange range, RangeWork.Wait wait) {
-        RangeWork work = range.getWork();
+        AbortHistory aborts = range.getWork().aborts;
         boolean failing = (wait.kind() == MoveKind.HANDOFF_OUT || wait.kind() == MoveKind.RECORD)
                 && wait.cause() != WaitCause.TARGET_DISK
-                && work.abortedHandoffCount > 1
-                && context.getUptimeNanos() - work.lastAbortNanos < ABORT_MEMORY.toNanos();
+                && aborts.count() > 1
+                && context.getUptimeNanos() - aborts.lastNanos() < ABORT_MEMORY.toNanos();
         return failing
                 ? new RangeWork.Wait(
                         MoveKind.HANDOFF_OUT,
                         WaitCause.REPEATED_ABORTS,
                         range.target,
-                        work.firstAbortNanos,
-                        work.firstAbortNanos)
+                        aborts.firstNanos(),
+                        aborts.firstNanos())
                 : wait;
     }
 

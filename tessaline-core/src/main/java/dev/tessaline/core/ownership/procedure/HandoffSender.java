@@ -10,6 +10,7 @@ import dev.tessaline.core.ownership.persistence.Stage;
 import dev.tessaline.core.ownership.state.LocalRange;
 import dev.tessaline.core.ownership.state.OwnershipContext;
 import dev.tessaline.core.ownership.state.RangeWork;
+import dev.tessaline.core.ownership.state.SenderState;
 import dev.tessaline.core.ownership.status.MoveKind;
 import dev.tessaline.core.ownership.status.OwnershipEvent;
 import dev.tessaline.core.ownership.status.WaitCause;
@@ -28,7 +29,6 @@ final class HandoffSender implements RangeProcedure {
     private final OwnerLocator locator;
     private final RangeTransfer rangeTransfer;
     private int runningCount;
-    private boolean startingHandoffs;
 
     HandoffSender(OwnershipContext context, RangeClient client, OwnerLocator locator, RangeTransfer rangeTransfer) {
         this.context = context;
@@ -46,25 +46,25 @@ final class HandoffSender implements RangeProcedure {
 
     /** Passes the {@code ranges} that wait for their turn to {@code reconciler}, while there is capacity. */
     void startQueuedHandoffs(Collection<LocalRange> ranges, Consumer<LocalRange> reconciler) {
-        startingHandoffs = true;
+        if (!hasCapacity()) {
+            return;
+        }
         List<LocalRange> queued = ranges.stream()
-                .filter(range -> canStartHandoff() && isQueued(range))
+                .filter(range -> !range.isIdle() && range.getWork().sender == SenderState.QUEUED)
                 .sorted(HandoffAdmission.createHandoffOrder(context.rack()))
                 .toList();
         for (LocalRange range : queued) {
-            if (canStartHandoff()) {
+            if (hasCapacity()) {
+                RangeWork work = range.getWork();
+                work.sender = SenderState.ADMITTED;
                 reconciler.accept(range);
+                work.sender = SenderState.IDLE;
             }
         }
-        startingHandoffs = false;
     }
 
-    private static boolean isQueued(LocalRange range) {
-        return !range.isIdle() && range.getWork().awaitsHandoffCapacity;
-    }
-
-    private boolean canStartHandoff() {
-        return startingHandoffs && runningCount < context.settings().maxConcurrentHandoffs();
+    private boolean hasCapacity() {
+        return runningCount < context.settings().maxConcurrentHandoffs();
     }
 
     @Override
@@ -97,8 +97,10 @@ final class HandoffSender implements RangeProcedure {
             work.waitFor(MoveKind.HANDOFF_OUT, WaitCause.TAKEOVER, range.target);
         } else if (rangeTransfer.isServingClients() && (report.deferring() || awaitOtherRack(range))) {
             work.waitFor(MoveKind.HANDOFF_OUT, WaitCause.HANDOFF_QUEUE, range.target);
-        } else if (!delayExpired || !canStartHandoff() || range.getStage() != Stage.RECORDED) {
-            work.awaitsHandoffCapacity = delayExpired && !canStartHandoff();
+        } else if (!delayExpired || work.sender != SenderState.ADMITTED || range.getStage() != Stage.RECORDED) {
+            if (delayExpired && work.sender == SenderState.IDLE) {
+                work.sender = SenderState.QUEUED;
+            }
             work.waitFor(MoveKind.HANDOFF_OUT, WaitCause.HANDOFF_QUEUE, range.target);
         } else {
             runningCount++;

@@ -3,6 +3,7 @@ package dev.tessaline.core.ownership.procedure;
 import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.ownership.state.LocalRange;
 import dev.tessaline.core.ownership.state.OwnershipContext;
+import dev.tessaline.core.ownership.state.RestartState;
 import dev.tessaline.core.ownership.status.MoveKind;
 import dev.tessaline.core.ownership.status.WaitCause;
 import dev.tessaline.core.ring.NodeId;
@@ -35,7 +36,7 @@ final class RestartAdmission {
         for (LocalRange range : ranges) {
             if (isRestarting(range)
                     && !range.isIdle()
-                    && range.getWork().restartAdmitted
+                    && range.getWork().restart != RestartState.QUEUED
                     && range.getWork().getWaitDuration().compareTo(MAX_COUNTED_WAIT) < 0) {
                 busyWitnesses.addAll(listWitnesses(range));
             }
@@ -57,7 +58,7 @@ final class RestartAdmission {
         boolean urgent = !witnesses.stream().allMatch(context.clusterView()::isUp);
         if (urgent || busyWitnesses.size() < MAX_BUSY_WITNESS_COUNT || busyWitnesses.containsAll(witnesses)) {
             busyWitnesses.addAll(witnesses);
-            range.getWork().restartAdmitted = true;
+            range.getWork().restart = RestartState.ADMITTED;
             return true;
         }
         range.getWork().waitFor(MoveKind.RESTART, WaitCause.RESTART_QUEUE, witnesses.getFirst());
@@ -69,7 +70,7 @@ final class RestartAdmission {
     }
 
     private static boolean isQueued(LocalRange range) {
-        return isRestarting(range) && !range.getWork().restartAdmitted;
+        return isRestarting(range) && range.getWork().restart == RestartState.QUEUED;
     }
 
     private List<NodeId> listWitnesses(LocalRange range) {

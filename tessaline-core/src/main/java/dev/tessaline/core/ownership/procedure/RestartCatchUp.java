@@ -8,6 +8,7 @@ import dev.tessaline.core.ownership.peer.RecordProgress;
 import dev.tessaline.core.ownership.state.LocalRange;
 import dev.tessaline.core.ownership.state.OwnershipContext;
 import dev.tessaline.core.ownership.state.RangeWork;
+import dev.tessaline.core.ownership.state.RestartState;
 import dev.tessaline.core.ownership.state.SnapshotPull;
 import dev.tessaline.core.ownership.state.Witness;
 import dev.tessaline.core.ownership.status.MoveKind;
@@ -54,8 +55,9 @@ final class RestartCatchUp implements RangeProcedure {
 
     private void startPullsIfRecorded(LocalRange range, RecordProgress progress) {
         RangeWork work = range.getWork();
-        work.restartFullyRecorded = progress.isFullyRecorded() && !range.needsRestartEntry;
-        if (!work.restartFullyRecorded && !awaitWitnessTimeout(range, progress)) {
+        boolean fullyRecorded = progress.isFullyRecorded() && !range.needsRestartEntry;
+        work.restart = fullyRecorded ? RestartState.FULLY_RECORDED : RestartState.ADMITTED;
+        if (!fullyRecorded && !awaitWitnessTimeout(range, progress)) {
             if (!progress.isFullyRecorded()) {
                 progress.waitForMissingNode(work, MoveKind.RESTART);
             }
@@ -97,7 +99,7 @@ final class RestartCatchUp implements RangeProcedure {
             work.resetPulls(MoveKind.RESTART);
             range.dirty = true;
         } else if (!viablePulls.isEmpty() && viablePulls.stream().allMatch(SnapshotPull::isMerged)) {
-            boolean bothWitnesses = work.restartFullyRecorded && viablePulls.size() == pulls.size();
+            boolean bothWitnesses = work.restart == RestartState.FULLY_RECORDED && viablePulls.size() == pulls.size();
             context.events()
                     .recordEvent(
                             bothWitnesses

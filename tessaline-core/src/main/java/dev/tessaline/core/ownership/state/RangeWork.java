@@ -34,26 +34,14 @@ public final class RangeWork {
     public final List<SnapshotPull> pulls = new ArrayList<>();
 
     public TakeoverState takeover = TakeoverState.Unclaimed.IDLE;
-
-    /** Whether the snapshots of the running restart were requested after its entry was fully recorded. */
-    public boolean restartFullyRecorded;
-
-    /** Whether {@link RestartAdmission} has let the restart begin. */
-    public boolean restartAdmitted;
-
-    /** Whether a handoff would start as soon as another one ends. */
-    public boolean awaitsHandoffCapacity;
+    public RestartState restart = RestartState.QUEUED;
+    public SenderState sender = SenderState.IDLE;
+    public AbortHistory aborts = AbortHistory.EMPTY;
 
     /** Whether the store is ready for a handoff under the present entry, once the range is no longer discarding. */
     public boolean copyPrepared;
 
     public boolean recoveryRequested;
-
-    /** The handoffs of the range that were aborted since it was last idle, and the uptimes at the first and the latest. */
-    public int abortedHandoffCount;
-
-    public long firstAbortNanos;
-    public long lastAbortNanos;
 
     private final Map<Timeout, Long> deadlinesNanos = new EnumMap<>(Timeout.class);
     private @Nullable Wait previousWait;
@@ -67,14 +55,12 @@ public final class RangeWork {
         other.calls.forEach(call -> calls.add(new RangeCall(call)));
         pulls.addAll(other.pulls);
         takeover = other.takeover;
-        restartFullyRecorded = other.restartFullyRecorded;
-        restartAdmitted = other.restartAdmitted;
-        awaitsHandoffCapacity = other.awaitsHandoffCapacity;
+        restart = other.restart;
+        sender = other.sender;
+        aborts = other.aborts;
         copyPrepared = other.copyPrepared;
         recoveryRequested = other.recoveryRequested;
-        abortedHandoffCount = other.abortedHandoffCount;
-        firstAbortNanos = other.firstAbortNanos;
-        lastAbortNanos = other.lastAbortNanos;
+
         deadlinesNanos.putAll(other.deadlinesNanos);
         wait = other.wait;
         wakeNanos = other.wakeNanos;
@@ -88,7 +74,9 @@ public final class RangeWork {
             previousWait = wait;
         }
         wait = null;
-        awaitsHandoffCapacity = false;
+        if (sender == SenderState.QUEUED) {
+            sender = SenderState.IDLE;
+        }
         calls.forEach(call -> call.setInUse(false));
     }
 
@@ -106,10 +94,7 @@ public final class RangeWork {
     }
 
     public void recordAbortedHandoff() {
-        if (abortedHandoffCount++ == 0) {
-            firstAbortNanos = nowNanos;
-        }
-        lastAbortNanos = nowNanos;
+        aborts = aborts.withAbort(nowNanos);
     }
 
     public @Nullable Wait getWait() {
