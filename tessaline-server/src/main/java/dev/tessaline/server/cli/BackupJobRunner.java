@@ -34,7 +34,7 @@ final class BackupJobRunner {
             System.out.println(outcome.get());
         } catch (ExecutionException failure) {
             switch (failure.getCause()) {
-                case JobException cause -> throw new CommandException(String.valueOf(cause.getMessage()));
+                case JobException cause -> throw new CliException(String.valueOf(cause.getMessage()));
                 case IOException cause -> throw cause;
                 case RuntimeException cause -> throw cause;
                 case null, default -> throw new IllegalStateException(failure);

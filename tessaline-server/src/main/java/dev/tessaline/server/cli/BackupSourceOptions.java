@@ -23,7 +23,7 @@ final class BackupSourceOptions {
     Supplier<StoreLocation> parseLocation() {
         Supplier<StoreLocation> location = storeOptions.parseLocation(text);
         if (location.get().s3() == null && !Files.isDirectory(Path.of(text))) {
-            throw new CommandException("--from %s is not a directory".formatted(text));
+            throw new CliException("--from %s is not a directory".formatted(text));
         }
         return location;
     }

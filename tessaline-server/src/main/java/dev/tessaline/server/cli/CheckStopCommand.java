@@ -21,7 +21,7 @@ final class CheckStopCommand extends ClientCommand {
         String json = new AdminClient(client).executeOperation(AdminOperation.CHECK_STOP, String.join(",", nodeNames));
         StopCheck check = Json.decodeDocument(json, StopCheck.class);
         if (!check.safe()) {
-            throw new CommandException(check.reason());
+            throw new CliException(check.reason());
         }
         System.out.printf("Safe: %s.%n", check.reason());
     }

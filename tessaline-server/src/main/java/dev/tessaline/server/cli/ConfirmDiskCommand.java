@@ -44,7 +44,7 @@ final class ConfirmDiskCommand extends ClientCommand {
     private void checkNames(StatusDocument status) {
         for (String name : nodeNames) {
             if (status.initialized() && status.findNode(name).isEmpty()) {
-                throw new CommandException("no member is named '%s'; status lists the members".formatted(name));
+                throw new CliException("no member is named '%s'; status lists the members".formatted(name));
             }
         }
     }

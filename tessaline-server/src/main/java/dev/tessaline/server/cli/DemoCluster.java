@@ -84,11 +84,11 @@ final class DemoCluster {
                 nodes.stream().filter(node -> node.process().isAlive()).toList();
         for (DemoNode node : nodes) {
             if (!runningNodes.contains(node) && node.process().exitValue() != 0) {
-                throw new CommandException("%s failed: %s".formatted(node.name(), readLastLogLine(node)));
+                throw new CliException("%s failed: %s".formatted(node.name(), readLastLogLine(node)));
             }
         }
         if (runningNodes.isEmpty()) {
-            throw new CommandException("every node has stopped");
+            throw new CliException("every node has stopped");
         }
         return runningNodes;
     }
@@ -117,7 +117,7 @@ final class DemoCluster {
                 Directories.deleteRecursively(directory);
             }
         } catch (IOException | InterruptedException failure) {
-            throw new CommandException("cannot clean up " + directory, failure);
+            throw new CliException("cannot clean up " + directory, failure);
         }
     }
 
@@ -150,7 +150,7 @@ final class DemoCluster {
         try {
             new ServerSocket(address.port(), 1, InetAddress.ofLiteral(address.host())).close();
         } catch (IOException failure) {
-            throw new CommandException(
+            throw new CliException(
                     "cannot listen on %s: %s; choose another --port".formatted(address, failure.getMessage()), failure);
         }
     }

@@ -49,7 +49,7 @@ final class DepartureMonitor {
                 .map(NodeRow::address)
                 .findFirst());
         if (!rows.isEmpty() && rows.stream().noneMatch(node -> node.state() == NodeState.LEAVING)) {
-            throw new CommandException("the leave of %s was cancelled".formatted(nodeName));
+            throw new CliException("the leave of %s was cancelled".formatted(nodeName));
         }
         return StatusFormatter.describeAwaitedNodes(lastStatus, this::isLeavingNode)
                 .or(() -> Optional.of("waiting for %s to stop".formatted(nodeName)));
@@ -64,7 +64,7 @@ final class DepartureMonitor {
             return Optional.empty();
         }
         if (System.nanoTime() - lastReplyTimeNanos > CONFIRMATION_TIMEOUT.toNanos()) {
-            throw new CommandException(
+            throw new CliException(
                     "%s is unreachable and no peer confirms that it left; it continues to leave when it runs again"
                             .formatted(nodeName));
         }

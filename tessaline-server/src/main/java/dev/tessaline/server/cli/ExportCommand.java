@@ -33,7 +33,7 @@ final class ExportCommand extends JsonLinesCommand {
                 exportToFile(settings, progress);
             }
         } catch (IOException failure) {
-            throw new CommandException(
+            throw new CliException(
                     "cannot export to %s: %s".formatted(file, TextFiles.describeFailure(failure)), failure);
         }
     }

@@ -13,7 +13,7 @@ final class GetCommand extends ClientCommand {
     @Override
     void runCommand(NodeClient client) throws IOException {
         if (!(client.executeCommand("GET", key) instanceof byte[] value)) {
-            throw new CommandException("key '%s' does not exist".formatted(key));
+            throw new CliException("key '%s' does not exist".formatted(key));
         }
         System.out.write(value);
         System.out.println();

@@ -28,7 +28,7 @@ final class ImportCommand extends JsonLinesCommand {
         try (InputStream input = file.equals(STANDARD_STREAM) ? System.in : Files.newInputStream(file)) {
             Importer.importRecords(settings, input, progress);
         } catch (IOException failure) {
-            throw new CommandException(
+            throw new CliException(
                     "cannot import %s: %s; stopped after %s"
                             .formatted(file, TextFiles.describeFailure(failure), progress.formatSummary()),
                     failure);

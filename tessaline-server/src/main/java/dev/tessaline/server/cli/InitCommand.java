@@ -67,8 +67,7 @@ final class InitCommand extends ClientCommand {
             case DISTRIBUTING -> Optional.of("waiting for " + OperatorText.formatNames(progress.awaitedNames()));
             case DONE -> Optional.empty();
             case ALREADY_INITIALIZED ->
-                throw new CommandException(
-                        "the node already belongs to a cluster; to add a node, start it with --seeds");
+                throw new CliException("the node already belongs to a cluster; to add a node, start it with --seeds");
         };
     }
 }

@@ -129,7 +129,7 @@ public final class Main {
     private static int reportFailure(Exception failure, CommandLine command) throws Exception {
         int exitCode = switch (failure) {
             case ConfigurationException _ -> ExitCode.USAGE;
-            case CommandException _, ClientException _, IOException _ -> ExitCode.SOFTWARE;
+            case CliException _, ClientException _, IOException _ -> ExitCode.SOFTWARE;
             default -> throw failure;
         };
         String cause = failure instanceof FileSystemException fileFailure && fileFailure.getReason() == null

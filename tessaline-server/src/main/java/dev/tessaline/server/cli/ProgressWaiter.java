@@ -30,8 +30,7 @@ final class ProgressWaiter {
         for (Optional<String> work = remainingWork.get(); work.isPresent(); work = remainingWork.get()) {
             Duration elapsedTime = getElapsedTime();
             if (elapsedTime.toSeconds() >= timeoutSeconds) {
-                throw new CommandException(
-                        "not finished within --timeout %d s: %s".formatted(timeoutSeconds, work.get()));
+                throw new CliException("not finished within --timeout %d s: %s".formatted(timeoutSeconds, work.get()));
             }
             if (!work.get().equals(lastReport) && elapsedTime.compareTo(nextReportTime) >= 0) {
                 lastReport = work.get();

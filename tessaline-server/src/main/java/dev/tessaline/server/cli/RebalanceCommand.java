@@ -52,7 +52,7 @@ final class RebalanceCommand extends ClientCommand {
         }
         List<String> fullNames = listNodesWithoutSpace(plan);
         if (!ignoreDiskSpace && !fullNames.isEmpty()) {
-            throw new CommandException(
+            throw new CliException(
                     "%s could run out of disk space, as --dry-run shows; add nodes or space, or pass --ignore-disk-space"
                             .formatted(OperatorText.formatNames(fullNames)));
         }

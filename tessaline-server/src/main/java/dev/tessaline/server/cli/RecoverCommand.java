@@ -39,7 +39,7 @@ final class RecoverCommand extends ClientCommand {
             return;
         }
         if (!dataLossAccepted) {
-            throw new CommandException(
+            throw new CliException(
                     "recovery may lose acknowledged writes in these ranges; add --accept-data-loss to proceed");
         }
         admin.executeOperation(AdminOperation.RECOVER);
@@ -50,14 +50,14 @@ final class RecoverCommand extends ClientCommand {
     /** A node that does not answer may hold the newest copy, so the operator must first decide that it is lost. */
     private static void checkEveryNodeAnswers(StatusDocument status) {
         if (!status.initialized()) {
-            throw new CommandException("%s has not joined a cluster yet".formatted(status.name()));
+            throw new CliException("%s has not joined a cluster yet".formatted(status.name()));
         }
         List<String> unreachableNames = status.nodes().stream()
                 .filter(node -> node.tokenMapDigest() == null)
                 .map(NodeRow::name)
                 .toList();
         if (!unreachableNames.isEmpty()) {
-            throw new CommandException("no answer from %s; restart, replace or remove each such node first"
+            throw new CliException("no answer from %s; restart, replace or remove each such node first"
                     .formatted(OperatorText.formatNames(unreachableNames)));
         }
     }

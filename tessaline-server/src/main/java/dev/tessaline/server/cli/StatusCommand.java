@@ -21,7 +21,7 @@ final class StatusCommand extends ClientCommand {
         System.out.println(jsonOutput ? json : StatusFormatter.formatStatus(status));
         // Blank nodes that wait for init have no keys yet.
         if (status.unavailableRanges() > 0 && status.blankNodes().isEmpty()) {
-            throw new CommandException("keys are unavailable through node " + status.name());
+            throw new CliException("keys are unavailable through node " + status.name());
         }
     }
 }

@@ -44,14 +44,14 @@ final class TopCommand extends ClientCommand {
                         .filter(node -> !node.state().isDeparted())
                         .toList();
         if (nodes.isEmpty()) {
-            throw new CommandException("the node at --host belongs to no cluster yet");
+            throw new CliException("the node at --host belongs to no cluster yet");
         }
         TopDocument document = measureCluster(nodes);
         document.missingNodes()
                 .forEach(node ->
                         System.err.printf("warning: requests to %s are not counted: %s%n", node.name(), node.cause()));
         if (document.measuredNodeCount() == 0) {
-            throw new CommandException("no node returned a measurement");
+            throw new CliException("no node returned a measurement");
         }
         System.out.println(jsonOutput ? Json.encodeDocument(document) : document.formatText());
     }
@@ -85,7 +85,7 @@ final class TopCommand extends ClientCommand {
 
     private KeyRates measureNode(NodeRow node) {
         if (!node.isUp()) {
-            throw new CommandException("the node is DOWN");
+            throw new CliException("the node is DOWN");
         }
         try (NodeClient client = createClient(NodeAddress.parse(node.address()))) {
             Object reply = client.executeCommand(TopKeysCommand.NAME, TimeUnit.SECONDS.toMillis(durationSeconds));

@@ -8,7 +8,7 @@ final class Assignee {
     /** Another node is a partner if it holds at least this fraction of this node's slots. */
     private static final double MIN_PARTNER_OVERLAP = 0.3;
 
-    final Candidate candidate;
+    final SlotCandidate candidate;
     /** The number of slots that it holds together with each node, itself included. */
     final Map<Assignee, Integer> sharedSlotCounts = new LinkedHashMap<>();
 
@@ -19,7 +19,7 @@ final class Assignee {
 
     int visitedSlotCount;
 
-    Assignee(Candidate candidate) {
+    Assignee(SlotCandidate candidate) {
         this.candidate = candidate;
     }
 

@@ -45,12 +45,12 @@ final class SlotAssigner {
     private final SlotPool[] poolBySlot = new SlotPool[KeyTokens.SLOT_COUNT];
     private final Assignee[] nodeBySlot = new Assignee[KeyTokens.SLOT_COUNT];
 
-    private SlotAssigner(List<Candidate> candidates) {
+    private SlotAssigner(List<SlotCandidate> candidates) {
         candidates.forEach(candidate -> nodes.put(candidate.member().id(), new Assignee(candidate)));
     }
 
     /** Assigns every slot to one of the available {@code candidates}, of which there must be one. */
-    static SlotMap assignSlots(TokenMap tokenMap, List<Candidate> candidates) {
+    static SlotMap assignSlots(TokenMap tokenMap, List<SlotCandidate> candidates) {
         SlotAssigner assigner = new SlotAssigner(candidates);
         assigner.findHolders(tokenMap);
         assigner.selectCoordinators();

@@ -52,7 +52,7 @@ public final class SlotHints {
     private boolean probeAllowed = true;
     private boolean updateScheduled;
     private boolean stopping;
-    private List<Candidate> candidates;
+    private List<SlotCandidate> candidates;
     private ClusterTopology topology;
     private volatile HintHistory history;
     /** The history up to the newest map that has settled, or null if no client may be redirected. */
@@ -177,7 +177,7 @@ public final class SlotHints {
 
     private void updateMap() {
         cluster.getMembers().forEach(this::forgetFailureOfEarlierProcess);
-        List<Candidate> current = listCandidates();
+        List<SlotCandidate> current = listCandidates();
         boolean changed = !current.equals(candidates);
         if (changed) {
             candidates = current;
@@ -212,23 +212,23 @@ public final class SlotHints {
         }
     }
 
-    private List<Candidate> listCandidates() {
+    private List<SlotCandidate> listCandidates() {
         Set<NodeAddress> failedPeers = hasNoShare() ? refusingPeers : reachability.getDisconnectedPeers();
         int maxMissedPolls = hasNoShare() ? Integer.MAX_VALUE : MAX_MISSED_POLLS;
-        List<Candidate> current = listCandidates(member -> member.id().equals(localId)
+        List<SlotCandidate> current = listCandidates(member -> member.id().equals(localId)
                 ? !stopping
                 : !reports.isReportedDown(member.id())
                         && !failedPeers.contains(member.address())
                         && reports.getMissedPollCount(member.id()) <= maxMissedPolls);
-        return current.stream().anyMatch(Candidate::available)
+        return current.stream().anyMatch(SlotCandidate::available)
                 ? current
                 : listCandidates(member -> member.id().equals(localId));
     }
 
-    private List<Candidate> listCandidates(Predicate<Member> isAvailable) {
+    private List<SlotCandidate> listCandidates(Predicate<Member> isAvailable) {
         return cluster.getMembers().stream()
                 .filter(member -> !member.state().isDeparted() || member.id().equals(localId))
-                .map(member -> new Candidate(member, getReport(member), isAvailable.test(member)))
+                .map(member -> new SlotCandidate(member, getReport(member), isAvailable.test(member)))
                 .toList();
     }
 
@@ -242,8 +242,8 @@ public final class SlotHints {
 
     private ClusterTopology createTopology() {
         List<Member> available = candidates.stream()
-                .filter(Candidate::available)
-                .map(Candidate::member)
+                .filter(SlotCandidate::available)
+                .map(SlotCandidate::member)
                 .toList();
         return new ClusterTopology(history.getSlotMap(), available, getLocalMember());
     }

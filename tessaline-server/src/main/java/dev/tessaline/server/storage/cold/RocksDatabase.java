@@ -72,7 +72,7 @@ public final class RocksDatabase implements Closeable {
         this.optionsUpdate = optionsUpdate;
         try {
             DurableFiles.createDirectories(directory);
-            new Manifest(directory).truncateTornTail();
+            new RocksManifest(directory).truncateTornTail();
             reopen();
         } catch (IOException e) {
             close();
@@ -168,7 +168,7 @@ public final class RocksDatabase implements Closeable {
 
     /** Ensures that the loss of any flush or ingestion so far is reported as damage, and not taken for a torn write. */
     void recordManifestSize() throws IOException {
-        new Manifest(directory).writeDurableSize(read((rocks, _) -> rocks.getLiveFiles(false)));
+        new RocksManifest(directory).writeDurableSize(read((rocks, _) -> rocks.getLiveFiles(false)));
     }
 
     void cancelBackgroundWork() {

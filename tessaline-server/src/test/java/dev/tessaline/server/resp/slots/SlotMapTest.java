@@ -35,7 +35,7 @@ class SlotMapTest {
         return SlotAssigner.assignSlots(
                 TokenMap.of(members),
                 IntStream.range(0, members.size())
-                        .mapToObj(index -> new Candidate(
+                        .mapToObj(index -> new SlotCandidate(
                                 members.get(index),
                                 reports.getOrDefault(index, SlotReport.getDefault(members.get(index))),
                                 true))

@@ -18,7 +18,7 @@ import org.rocksdb.RocksDB;
  * so the file cannot show whether an invalid record was durable. The file {@code SYNCED} therefore holds a name and a size
  * up to which it was.
  */
-record Manifest(Path directory) {
+record RocksManifest(Path directory) {
     private static final Pattern NAME_PATTERN = Pattern.compile("MANIFEST-\\d+");
     private static final Pattern SYNCED_PATTERN = Pattern.compile("v1 (MANIFEST-\\d+) (\\d{16})\n");
 

@@ -8,7 +8,7 @@ import dev.tessaline.core.ring.SlotReport;
  *
  * @param available whether clients are likely to reach it
  */
-record Candidate(Member member, SlotReport report, boolean available) {
+record SlotCandidate(Member member, SlotReport report, boolean available) {
     static final int UNAVAILABLE = -1;
 
     /** Returns the share of its usual load that it should get, or {@link #UNAVAILABLE}. */
