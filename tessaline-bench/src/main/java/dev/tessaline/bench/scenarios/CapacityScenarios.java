@@ -12,12 +12,13 @@ import dev.tessaline.core.ring.NodeAddress;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 
 /** Scenarios that compare the rate that a cluster serves with its closed-loop peak. */
 final class CapacityScenarios {
     /** On a limited link or disk, batches and the rate keep growing with the concurrency. */
     private static final List<Integer> CONCURRENCIES_PER_NODE = List.of(256, 1024, 4096, 16_384);
-    /** Beyond this median latency, a higher concurrency only lengthens the queues. */
+    /** Once the rate stops growing at this median latency, a higher concurrency only lengthens the queues. */
     private static final double SATURATED_LATENCY_MILLIS = 250;
 
     private static final int OVERLOAD_FACTOR = 3;
@@ -68,7 +69,7 @@ final class CapacityScenarios {
                 100 * OVERLOAD_FACTOR * earlierPeakRate / peakRate,
                 100 * overload.requestsPerSecond() / peakRate,
                 peakRate,
-                overload.failureCount(),
+                overload.failureCount() + countSentFailures(drain),
                 drain.durationSeconds(),
                 readMaxResidentBytes() >> 20,
                 residentBytes >> 20);
@@ -94,6 +95,13 @@ final class CapacityScenarios {
         load.start();
     }
 
+    private static long countSentFailures(PhaseResult phase) {
+        return phase.failures().entrySet().stream()
+                .filter(failure -> !failure.getKey().startsWith("BACKLOG"))
+                .mapToLong(Map.Entry::getValue)
+                .sum();
+    }
+
     private double measurePeakRate() throws InterruptedException {
         double peakRate = 1;
         for (int concurrency : CONCURRENCIES_PER_NODE) {
@@ -101,10 +109,10 @@ final class CapacityScenarios {
                     new Pacing.ClosedLoop(concurrency * cluster.getNodes().size());
             PhaseResult phase = generator.runPhase(
                     pacing.getDescription(), pacing, settings.holdDuration().dividedBy(2));
-            peakRate = Math.max(peakRate, phase.requestsPerSecond());
-            if (phase.all().p50Millis() > SATURATED_LATENCY_MILLIS) {
+            if (phase.requestsPerSecond() <= peakRate && phase.all().p50Millis() > SATURATED_LATENCY_MILLIS) {
                 break;
             }
+            peakRate = Math.max(peakRate, phase.requestsPerSecond());
         }
         return peakRate;
     }
