@@ -128,6 +128,7 @@ public final class ValkeyCluster implements AutoCloseable {
         }
         command.addAll(
                 List.of(options.program, directory.resolve("valkey.conf").toString(), "--dir", directory.toString()));
+        options.settings.forEach((name, value) -> command.addAll(List.of("--" + name, value)));
         processes.add(Commands.createBuilder(command)
                 .redirectOutput(Path.of(directory + ".log").toFile())
                 .start());

@@ -1,5 +1,7 @@
 package dev.tessaline.bench.valkey;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import picocli.CommandLine.Option;
 
 /** The settings of a {@link ValkeyCluster}. journal/load-generator.md has the trials that chose the defaults. */
@@ -15,4 +17,10 @@ public final class ValkeyOptions {
 
     @Option(names = "--valkey-io-threads", paramLabel = "COUNT", description = "The io-threads of each Valkey primary.")
     int ioThreadCount = 1;
+
+    @Option(
+            names = "--valkey-setting",
+            paramLabel = "NAME=VALUE",
+            description = "A setting of every Valkey process, which overrides the built-in ones; repeatable.")
+    Map<String, String> settings = new LinkedHashMap<>();
 }
