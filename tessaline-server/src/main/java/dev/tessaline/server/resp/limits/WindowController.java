@@ -8,15 +8,27 @@ import java.time.Duration;
  *
  * <p>The target is the base latency, which operations have without queueing, plus an allowance for queueing that is far below the
  * request timeout. By Little's law, the window for that target is the throughput times the target. The base latency falls with any
- * measurement, but rises only with those of a nearly empty window. So queueing is never mistaken for distance, and a longer round trip
- * first shrinks the window to its minimum and then raises the target. Timeouts are not measured, because a key without a quorum
- * says nothing about capacity.
+ * measurement, but rises only with those of a nearly empty window. So a longer round trip first shrinks the window to its minimum and
+ * then raises the target. Timeouts are not measured, because a key without a quorum says nothing about capacity.
+ *
+ * <p>The windows of many loops and nodes share one disk or link, so a nearly empty window can measure the queue of the others as its base
+ * latency. With the higher target it would displace them, until they did the same. Therefore a window that exceeds its target shrinks
+ * below what its base latency needs, which drains the queue and corrects the base, and the target depends little on the base.
  */
 final class WindowController {
     static final long MIN_WINDOW_BYTES = 256 << 10;
 
     private static final long INITIAL_WINDOW_BYTES = 2 << 20;
     private static final long JITTER_ALLOWANCE_NANOS = Duration.ofMillis(50).toNanos();
+
+    /** The allowance also has twice the base latency up to this much, and half of it beyond. */
+    private static final long SHORT_LATENCY_NANOS = Duration.ofMillis(20).toNanos();
+
+    /** The fraction of the base latency for which a shrinking window is sized. */
+    private static final double DRAIN_FRACTION = 0.7;
+
+    private static final double BASE_TOLERANCE = 0.05;
+    private static final long MAX_DRAIN_AGE_NANOS = Duration.ofSeconds(2).toNanos();
 
     /** More operations than this no longer fit in the processor's cache, so a loop that has fallen behind would become slower. */
     private static final int MAX_QUEUED_OPERATION_COUNT = 1024;
@@ -39,6 +51,8 @@ final class WindowController {
     private long peakUsedBytes;
     private long intervalStartNanos;
     private long intervalNanos = MIN_INTERVAL_NANOS;
+    private long drainNanos;
+    private double drainedBaseNanos;
     private int operationCount;
     private int slowIntervalCount;
     private boolean wasNearlyEmpty;
@@ -49,24 +63,37 @@ final class WindowController {
         double weightedSumNanos;
         private double baseNanos = Double.NaN;
 
-        /** Ends the interval, and returns what {@code weightedSumNanos} would be at the target. */
-        double finishInterval(boolean withoutQueueing, double allowanceNanos) {
+        double getMeanNanos() {
+            return costBytes == 0 ? 0 : weightedSumNanos / (double) costBytes;
+        }
+
+        void updateBase(boolean withoutQueueing) {
+            if (costBytes == 0) {
+                return;
+            }
+            double maxRiseNanos = withoutQueueing ? (double) maxQueueingNanos / 2 : 0;
+            baseNanos = Math.min(
+                    getMeanNanos(), Double.isNaN(baseNanos) ? (double) maxQueueingNanos : baseNanos + maxRiseNanos);
+        }
+
+        /** Returns what {@code weightedSumNanos} would be without queueing. */
+        double computeWeightedBaseNanos() {
+            return costBytes == 0 ? 0 : baseNanos * (double) costBytes;
+        }
+
+        /** Returns what {@code weightedSumNanos} would be at the target. */
+        double computeWeightedTargetNanos(double allowanceNanos) {
             if (costBytes == 0) {
                 return 0;
             }
-            double meanNanos = weightedSumNanos / (double) costBytes;
-            if (Double.isNaN(baseNanos)) {
-                baseNanos = Math.min(meanNanos, (double) maxQueueingNanos);
-            } else if (meanNanos < baseNanos) {
-                baseNanos += (meanNanos - baseNanos) / 4;
-            } else if (withoutQueueing) {
-                baseNanos = Math.min(meanNanos, baseNanos + (double) maxQueueingNanos / 2);
-            }
-            double targetNanos = baseNanos + Math.min(2 * baseNanos + allowanceNanos, (double) maxQueueingNanos);
-            double weightedTargetNanos = targetNanos * (double) costBytes;
+            double relativeNanos = Math.clamp((double) SHORT_LATENCY_NANOS, baseNanos / 2, 2 * baseNanos);
+            return (baseNanos + Math.min(relativeNanos + allowanceNanos, (double) maxQueueingNanos))
+                    * (double) costBytes;
+        }
+
+        void clear() {
             costBytes = 0;
             weightedSumNanos = 0;
-            return weightedTargetNanos;
         }
     }
 
@@ -102,21 +129,40 @@ final class WindowController {
         double elapsedNanos = (double) (nowNanos - intervalStartNanos);
         double allowanceNanos =
                 Math.min((double) JITTER_ALLOWANCE_NANOS, elapsedNanos * MAX_QUEUED_OPERATION_COUNT / operationCount);
-        double targetNanos = (reads.finishInterval(withoutQueueing, allowanceNanos)
-                        + writes.finishInterval(withoutQueueing, allowanceNanos))
-                / costBytes;
-        long targetBytes = (long) (costBytes / elapsedNanos * targetNanos);
+        reads.updateBase(withoutQueueing);
+        writes.updateBase(withoutQueueing);
+        double targetNanos =
+                (reads.computeWeightedTargetNanos(allowanceNanos) + writes.computeWeightedTargetNanos(allowanceNanos))
+                        / costBytes;
+        double bytesPerNano = costBytes / elapsedNanos;
         if (meanNanos <= targetNanos) {
             slowIntervalCount = 0;
-            followDemand(targetBytes, elapsedNanos);
+            followDemand((long) (bytesPerNano * targetNanos), elapsedNanos);
         } else if (++slowIntervalCount > TOLERATED_SLOW_INTERVALS) {
-            setWindowBytes(Math.clamp(targetBytes, windowBytes / 4, windowBytes - windowBytes / 8));
+            double baseNanos = (reads.computeWeightedBaseNanos() + writes.computeWeightedBaseNanos()) / costBytes;
+            long shrunkBytes = (long) (bytesPerNano * chooseShrunkLatencyNanos(baseNanos, targetNanos, nowNanos));
+            setWindowBytes(Math.clamp(shrunkBytes, windowBytes / 4, windowBytes - windowBytes / 8));
         }
+        // While writes wait for a slow disk, a shorter interval would see only fast reads, and double the window.
+        intervalNanos = Math.clamp(
+                (long) Math.max(reads.getMeanNanos(), writes.getMeanNanos()), MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
+        reads.clear();
+        writes.clear();
         wasNearlyEmpty = nearlyEmpty;
         operationCount = 0;
         peakUsedBytes = 0;
         intervalStartNanos = nowNanos;
-        intervalNanos = Math.clamp((long) meanNanos, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
+    }
+
+    /** Returns the latency for which a window above its target is sized. A base that the last drain has confirmed needs no other. */
+    private double chooseShrunkLatencyNanos(double baseNanos, double targetNanos, long nowNanos) {
+        if (Math.abs(baseNanos - drainedBaseNanos) < BASE_TOLERANCE * baseNanos
+                && nowNanos - drainNanos < MAX_DRAIN_AGE_NANOS) {
+            return targetNanos;
+        }
+        drainedBaseNanos = baseNanos;
+        drainNanos = nowNanos;
+        return Math.max(DRAIN_FRACTION * baseNanos, Math.min(targetNanos, (double) SHORT_LATENCY_NANOS));
     }
 
     /**

@@ -6,11 +6,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 
-/** Clients of one {@link OperationWindow} whose operations queue for one link, on virtual time. */
+/** Clients of {@link OperationWindow}s whose operations queue for one link, on virtual time. */
 final class BottleneckModel {
     static final Duration TIMEOUT = Duration.ofMillis(1800);
 
-    private final OperationWindow window = new OperationWindow(32 << 20, TIMEOUT, 0);
+    private final OperationWindow commonWindow = createWindow();
     private final PriorityQueue<Event> events = new PriorityQueue<>(Comparator.comparingLong(Event::timeNanos));
     private final List<Client> clients = new ArrayList<>();
     private long bytesPerSecond;
@@ -28,7 +28,20 @@ final class BottleneckModel {
 
     /** Adds a client that keeps up to {@code depth} operations running. */
     Client addClient(int valueBytes, int depth) {
-        Client client = new Client(valueBytes, depth);
+        return addClient(commonWindow, valueBytes, depth);
+    }
+
+    /** Like {@link #addClient}, with a window of its own, as on another node. */
+    Client addClientOfOtherNode(int valueBytes, int depth) {
+        return addClient(createWindow(), valueBytes, depth);
+    }
+
+    private OperationWindow createWindow() {
+        return new OperationWindow(32 << 20, TIMEOUT, nowNanos);
+    }
+
+    private Client addClient(OperationWindow window, int valueBytes, int depth) {
+        Client client = new Client(window, valueBytes, depth);
         clients.add(client);
         client.scheduleStart();
         return client;
@@ -52,14 +65,15 @@ final class BottleneckModel {
     }
 
     final class Client {
-        private final OperationWindow.Share share = window.openShare(this::scheduleStart);
+        private final OperationWindow.Share share;
         private final int valueBytes;
         private final int depth;
         private boolean hasQuorum = true;
         private int runningCount;
         private long servedBytes;
 
-        private Client(int valueBytes, int depth) {
+        private Client(OperationWindow window, int valueBytes, int depth) {
+            this.share = window.openShare(this::scheduleStart);
             this.valueBytes = valueBytes;
             this.depth = depth;
         }

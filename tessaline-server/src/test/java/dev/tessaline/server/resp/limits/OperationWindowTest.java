@@ -71,6 +71,29 @@ class OperationWindowTest {
         assertThat(countBytes(medium)).isCloseTo(countBytes(large), withinPercentage(25));
     }
 
+    /** A node that starts later takes the queue of the others for its base latency. */
+    @ParameterizedTest
+    @CsvSource({"30000000, 20, 3", "30000000, 1, 3", "30000000, 20, 12", "5000000, 1, 3"})
+    void dividesTheBottleneckAmongNodes(long bytesPerSecond, long roundTripMillis, int nodeCount) {
+        model.setNetwork(bytesPerSecond, Duration.ofMillis(roundTripMillis));
+        List<Client> clients = new ArrayList<>();
+        for (int index = 0; index < nodeCount; index++) {
+            clients.add(model.addClientOfOtherNode(SMALL_BYTES, UNLIMITED_DEPTH));
+            model.run(Duration.ofMillis(500));
+        }
+
+        model.run(Duration.ofSeconds(5));
+
+        for (int round = 0; round < 3; round++) {
+            model.run(Duration.ofSeconds(5));
+
+            long equalBytes = bytesPerSecond * 5 / nodeCount;
+            assertThat(clients)
+                    .allSatisfy(client -> assertThat(client.getServedBytes()).isGreaterThan(equalBytes / 4));
+            assertThat(model.getMaxOperationLatency()).isLessThan(BottleneckModel.TIMEOUT.dividedBy(4));
+        }
+    }
+
     @Test
     void smallOperationOvertakesLargeOnes() {
         model.setNetwork(25_000_000, Duration.ofMillis(1));
