@@ -41,6 +41,7 @@ public final class KeyCountEstimator {
     private int sectorsSinceChange;
     private double ringFraction;
     private long creditNanos = MAX_CREDIT_NANOS;
+    private long pausedNanos;
     private volatile long ringKeyCount;
     private volatile long keyCount;
 
@@ -79,7 +80,18 @@ public final class KeyCountEstimator {
                 },
                 _ -> environment.loop().schedule(MAX_DELAY, this::countSector));
         long nowMillis = TimeUnit.MICROSECONDS.toMillis(environment.clock().getWallTimeMicros());
-        new KeyCounter(store, ranges, keyCount, nowMillis, callback).start();
+        pausedNanos = 0;
+        new KeyCounter(store, ranges, keyCount, nowMillis, this::startScan, callback).start();
+    }
+
+    /** While keys are written, the scans are spread out: a sector's scans in a row take a core from the requests for 15 ms. */
+    private void startScan(Runnable scan) {
+        if (sectorsSinceChange == 0 && ringFraction > 0) {
+            pausedNanos += SCAN_INTERVAL_NANOS;
+            environment.loop().schedule(Duration.ofNanos(SCAN_INTERVAL_NANOS), scan);
+        } else {
+            scan.run();
+        }
     }
 
     private void detectChange() {
@@ -111,6 +123,6 @@ public final class KeyCountEstimator {
                 catchingUp ? 2 * elapsedNanos : Math.clamp(2 * costNanos, minDelay.toNanos(), MAX_DELAY.toNanos());
         long delayNanos = Math.max(preferredDelayNanos, costNanos - creditNanos);
         creditNanos = Math.min(creditNanos + delayNanos - costNanos, MAX_CREDIT_NANOS);
-        environment.loop().schedule(Duration.ofNanos(delayNanos), this::countSector);
+        environment.loop().schedule(Duration.ofNanos(Math.max(0, delayNanos - pausedNanos)), this::countSector);
     }
 }

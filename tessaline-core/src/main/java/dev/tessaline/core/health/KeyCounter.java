@@ -11,6 +11,7 @@ import dev.tessaline.core.store.VersionedValue;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.Executor;
 
 /**
  * Estimates the live keys of some ranges once, at a cost that follows the number of hash slots, not of keys.
@@ -31,6 +32,7 @@ final class KeyCounter {
     private final Deque<TokenRange> remainingRanges;
     private final long expectedTotal;
     private final long nowMillis;
+    private final Executor pacer;
     private final Callback<Result> callback;
     private double keyCount;
     private int scanCount;
@@ -38,8 +40,9 @@ final class KeyCounter {
     /** In {@code scanCount}, a scan with a large sample counts as several. */
     record Result(double keyCount, int scanCount) {}
 
-    /** {@code expectedTotal} is the last estimate for the whole store. */
-    KeyCounter(RecordStore store, RangeSet ranges, long expectedTotal, long nowMillis, Callback<Result> callback) {
+    /** {@code expectedTotal} is the last estimate for the whole store. {@code pacer} starts each scan but the first. */
+    KeyCounter(RecordStore store, RangeSet ranges, long expectedTotal, long nowMillis, Executor pacer, Callback<Result> callback) {
+ this.pacer = pacer;
         this.store = store;
         this.remainingRanges = new ArrayDeque<>(ranges.getRanges());
         this.expectedTotal = expectedTotal;
@@ -95,7 +98,11 @@ final class KeyCounter {
         if (token < range.last()) {
             remainingRanges.addFirst(new TokenRange(token + 1, range.last()));
         }
-        scanNext(slotFull);
+        if (remainingRanges.isEmpty()) {
+scanNext(slotFull);
+} else {
+pacer.execute(() -> scanNext(slotFull));
+}
     }
 
     private double countLiveKeys(List<RecordHeader> headers, long lastToken) {
