@@ -5,6 +5,7 @@ import dev.tessaline.server.config.ConfigurationException;
 import dev.tessaline.server.config.NodeOptions;
 import dev.tessaline.server.storage.directory.ProofDirectory;
 import dev.tessaline.server.storage.directory.ResourceScope;
+import dev.tessaline.server.system.ThreadPlacement;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -52,6 +53,7 @@ public final class NodeProcess {
                     options.getTuningOptions().getRestartOptions().getProofDirectory(), options.getName());
             NodeRuntime runtime =
                     new NodeRuntime(options, proofs::openProof, log, resources, stopCause::complete, this::haltProcess);
+            resources.add(new ThreadPlacement());
             runtime.start();
             return switch (stopCause.join()) {
                 case StopCause.Corruption(String message) -> {

@@ -35,6 +35,8 @@ public final class EventLoops implements AutoCloseable {
                 .limit(dataLoopCount)
                 .map(loop -> new NettyEventLoop(loop, fatalErrorHandler))
                 .toList();
+        // Netty starts a thread for its first task, and it would inherit the CPUs and the priority of the submitter.
+        dataLoops.forEach(loop -> loop.getNettyLoop().submit(() -> {}).syncUninterruptibly());
     }
 
     public static EventLoopGroup createGroup(String name, int threadCount) {

@@ -1,16 +1,18 @@
 package dev.tessaline.server.storage.memory;
 
+import static dev.tessaline.server.system.CLibrary.invoke;
+import static dev.tessaline.server.system.CLibrary.link;
+
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
 
 /** Allocates large zeroed buffers whose pages become resident only when used; an {@link Arena} would touch them all. */
-@SuppressWarnings("restricted") // The C library has no other binding.
+@SuppressWarnings("restricted") // The C library returns memory without a size.
 public final class NativeMemory {
     public static final int CACHE_LINE_BYTES = 64;
     public static final long HUGE_PAGE_BYTES = 2L << 20;
@@ -58,16 +60,4 @@ public final class NativeMemory {
                 .asByteBuffer();
     }
 
-    private static MethodHandle link(String name, FunctionDescriptor descriptor) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
-    }
-
-    private static Object invoke(MethodHandle function, Object... arguments) {
-        try {
-            return function.invokeWithArguments(arguments);
-        } catch (Throwable e) {
-            throw new IllegalStateException("a call to the C library failed", e);
-        }
-    }
 }

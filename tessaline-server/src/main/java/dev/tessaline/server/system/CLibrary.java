@@ -1,0 +1,24 @@
+package dev.tessaline.server.system;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+
+/** Calls functions of the C library, outside the request path. */
+@SuppressWarnings("restricted") // The C library has no other binding.
+public final class CLibrary {
+    private CLibrary() {}
+
+    public static MethodHandle link(String name, FunctionDescriptor descriptor) {
+        Linker linker = Linker.nativeLinker();
+        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+    }
+
+    public static Object invoke(MethodHandle function, Object... arguments) {
+        try {
+            return function.invokeWithArguments(arguments);
+        } catch (Throwable e) {
+            throw new IllegalStateException("a call to the C library failed", e);
+        }
+    }
+}

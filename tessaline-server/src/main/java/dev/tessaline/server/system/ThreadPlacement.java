@@ -1,0 +1,78 @@
+package dev.tessaline.server.system;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import java.util.concurrent.TimeUnit;
+import java.io.Closeable;
+import java.util.BitSet;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+
+/**
+ * Gives each data loop and the commit thread a CPU of its own, if the process has exactly that many, and lowers the priority of
+ * background threads.
+ *
+ * <p>Otherwise the kernel often queues two of those threads on one CPU for tens of milliseconds. With more CPUs it finds an idle one,
+ * and other nodes may share the machine, which would all choose the same CPUs. See journal/thread-placement.md.
+ */
+public final class ThreadPlacement implements Closeable {
+    private static final String COMMIT_THREAD_NAME = "storage-commit";
+    private static final String DATA_LOOP_PREFIX = "data-";
+
+    /** Threads that no request waits for. The kernel truncates names to 15 bytes. */
+    private static final List<String> BACKGROUND_PREFIXES = List.of(
+            "ZWorker", "rocksdb:", "storage-checkpo", "storage-compact", "storage-scan", "storage-load",
+            "storage-mainten", "backup-");
+
+    /** Such a thread gets a tenth of a CPU on which a data loop is runnable. */
+    private static final int BACKGROUND_NICE_INCREMENT = 10;
+
+    private static final long SCAN_INTERVAL_MILLIS = 1000;
+
+    private final NativeThread mainThread = NativeThread.getMainThread();
+    private final ScheduledExecutorService scanner =
+            Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("placement").daemon().factory());
+
+    private Set<NativeThread> placedThreads = Set.of();
+
+    /** Places the threads of the only node that is open in this process. Its data loops must have started. */
+    public ThreadPlacement() {
+        List<NativeThread> threads = NativeThread.listThreads();
+        // The commit thread gets the first CPU, which usually handles the most interrupts.
+        List<NativeThread> busyThreads = Stream.of(COMMIT_THREAD_NAME, DATA_LOOP_PREFIX)
+                .flatMap(prefix -> threads.stream().filter(thread -> thread.readName().startsWith(prefix)))
+                .toList();
+        int[] cpus = mainThread.getCpus().stream().toArray();
+        if (cpus.length == busyThreads.size() && cpus.length == Runtime.getRuntime().availableProcessors()) {
+            for (int index = 0; index < cpus.length; index++) {
+                var cpu = new BitSet();
+                cpu.set(cpus[index]);
+                busyThreads.get(index).setCpus(cpu);
+            }
+            placedThreads = Set.copyOf(busyThreads);
+            var _ = scanner.scheduleWithFixedDelay(this::placeNewThreads, 0, SCAN_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    /** A new thread inherits the CPU of a pinned thread that starts it, and the JVM and RocksDB start threads on demand. */
+    private void placeNewThreads() {
+        List<NativeThread> threads = NativeThread.listThreads();
+        for (NativeThread thread : threads) {
+            if (!placedThreads.contains(thread)) {
+                thread.setCpus(mainThread.getCpus());
+                if (BACKGROUND_PREFIXES.stream().anyMatch(thread.readName()::startsWith)) {
+                    thread.setNiceValue(mainThread.getNiceValue() + BACKGROUND_NICE_INCREMENT);
+                }
+            }
+        }
+        if (!threads.isEmpty()) {
+            placedThreads = Set.copyOf(threads);
+        }
+    }
+
+    @Override
+    public void close() {
+        scanner.close();
+    }
+}
