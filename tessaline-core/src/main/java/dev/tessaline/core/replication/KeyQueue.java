@@ -19,17 +19,14 @@ import org.jspecify.annotations.Nullable;
 final class KeyQueue {
     private static final int INDEX_BITS = 13;
     private static final int MAX_SPARE_BATCH_COUNT = 8192;
-    private static final int PREFETCH_BATCH_COUNT = 32;
+    
 
     private final RequestException noQuorum = new RequestException(RequestException.Kind.NOQUORUM);
     private final RequestException uncertain = new RequestException(RequestException.Kind.UNCERTAIN);
     private final Operation.Context context;
     private final long hashMultiplier;
     private final @Nullable Batch[] buckets = new Batch[1 << INDEX_BITS];
-    private final List<Batch> spareBatches = new ArrayList<>();
-
-    @SuppressWarnings("UnusedVariable") // Storing what a prefetch has read keeps the compiler from removing the reads.
-    private long prefetchSink;
+    private final ObjectPool<Batch> spareBatches = new ObjectPool<>(Batch::new, batch -> batch.registerOperation.prefetchStart(), MAX_SPARE_BATCH_COUNT);
 
     KeyQueue(Operation.Context context, long hashSeed) {
         this.context = context;
@@ -50,22 +47,11 @@ final class KeyQueue {
                 return;
             }
         }
-        Batch batch = spareBatches.isEmpty() ? new Batch(request) : takeSpareBatch();
+        Batch batch = spareBatches.acquire();
         batch.bucket = bucket;
         batch.nextInBucket = buckets[bucket];
         buckets[bucket] = batch;
         batch.start(request);
-    }
-
-    private Batch takeSpareBatch() {
-        if (spareBatches.size() % PREFETCH_BATCH_COUNT == 0) {
-            long sum = 0;
-            for (int index = spareBatches.size() - PREFETCH_BATCH_COUNT; index < spareBatches.size(); index++) {
-                sum += spareBatches.get(index).registerOperation.prefetchStart();
-            }
-            prefetchSink = sum;
-        }
-        return spareBatches.removeLast();
     }
 
     private boolean isExpired(KeyRequest request) {
@@ -83,8 +69,8 @@ final class KeyQueue {
             previous.nextInBucket = batch.nextInBucket;
         }
         // A spare batch refers to its last requests, so it would keep their large values from being collected.
-        if (spareBatches.size() < MAX_SPARE_BATCH_COUNT && !batch.hadLargeValue) {
-            spareBatches.add(batch);
+        if (!batch.hadLargeValue) {
+            spareBatches.release(batch);
         }
     }
 
@@ -101,7 +87,9 @@ final class KeyQueue {
 
     /** The running requests of one key, of which all or none are SETNEWER, and the requests that wait behind them. */
     final class Batch {
+        @SuppressWarnings("NullAway.Init") // start() sets it before each use.
         private KeyRequest first;
+
         private @Nullable KeyRequest firstSuccessor;
         private @Nullable KeyRequest lastSuccessor;
         private @Nullable Batch nextInBucket;
@@ -109,10 +97,6 @@ final class KeyQueue {
         private boolean hadLargeValue;
         private final Operation registerOperation = new RegisterOperation(context, this);
         private final Operation setNewerOperation = new SetNewerOperation(context, this);
-
-        private Batch(KeyRequest first) {
-            this.first = first;
-        }
 
         RecordBuffer getKey() {
             return first.getRecord();

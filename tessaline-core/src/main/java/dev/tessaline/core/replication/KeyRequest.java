@@ -84,6 +84,11 @@ public abstract class KeyRequest {
         return record;
     }
 
+    /** Reads the objects that the next use of this request writes, and returns a meaningless sum. */
+    public final long prefetchBuffers() {
+        return deadlineNanos + record.getKeyBytes().length + record.getValueBytes().length;
+    }
+
     public final Kind getKind() {
         return kind;
     }

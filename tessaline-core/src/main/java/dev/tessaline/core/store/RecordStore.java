@@ -27,6 +27,9 @@ public interface RecordStore {
     /** Hints that the keys with the first {@code count} of {@code tokens} are read next, so that their cache misses overlap. */
     void prefetch(long[] tokens, int count);
 
+    /** Like {@link #prefetch}, for the values of keys that have just been prefetched. */
+    default void prefetchValues(long[] tokens, int count) {}
+
     /**
      * Reads the record of the key in {@code record} into it, or returns false if that needs the disk. The value is loaded only
      * if it has at most {@code maxValueBytes}. If that is 0, only the header is requested, and the length of a value may be

@@ -68,6 +68,11 @@ final class StorageSession implements RecordStore, MetadataStore {
     }
 
     @Override
+    public void prefetchValues(long[] tokens, int count) {
+        prefetcher.prefetchValues(tokens, count);
+    }
+
+    @Override
     public boolean tryRead(RecordBuffer record, int maxValueBytes) {
         return isUsable() && records.tryRead(record, maxValueBytes);
     }

@@ -90,8 +90,10 @@ public final class ReplyBatch implements Message {
         for (int index = 0; index < count; index++) {
             roundIds[index] = reader.readLong();
         }
-        receiver.expectReplies(roundIds, count);
-        for (int index = 0; index < count; index++) {
+                for (int index = 0; index < count; index++) {
+            if (index % ReplyReceiver.PREFETCH_COUNT == 0) {
+                receiver.expectReplies(roundIds, index, Math.min(count, index + ReplyReceiver.PREFETCH_COUNT));
+            }
             int stateIndex = reader.readVarInt(states.size());
             if (stateIndex == states.size()) {
                 states.add(cache.decodeState(reader));

@@ -5,8 +5,11 @@ public interface ReplyReceiver {
     /** Acknowledges nothing, because it is below the end position of every batch. */
     long NO_POSITION = 0;
 
-    /** Hints that replies for the first {@code count} of {@code roundIds} follow. */
-    default void expectReplies(long[] roundIds, int count) {}
+    /** Replies are announced in groups of this many, whose rounds fit in the processor's cache. */
+    int PREFETCH_COUNT = 64;
+
+    /** Hints that the replies for {@code roundIds} from {@code fromIndex} to before {@code toIndex} follow. */
+    default void expectReplies(long[] roundIds, int fromIndex, int toIndex) {}
 
     void addReply(Reply reply);
 

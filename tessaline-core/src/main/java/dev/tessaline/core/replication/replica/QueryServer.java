@@ -22,7 +22,9 @@ final class QueryServer {
     private final RecordStore store;
     private final ReplyBuilder replies;
     private final ReplyBuilder.Attempt reusedAttempt = new ReplyBuilder.Attempt();
-    private final long[] tokens = new long[RequestBatch.MAX_REQUEST_COUNT];
+    private final long[] tokens = new long[ReplyReceiver.PREFETCH_COUNT];
+    private final long[] valueTokens = new long[ReplyReceiver.PREFETCH_COUNT];
+    private final long[] roundIds = new long[ReplyReceiver.PREFETCH_COUNT];
 
     QueryServer(ReplicationContext context, RecordStore store, ReplyBuilder replies) {
         this.ranges = context.ranges();
@@ -35,10 +37,9 @@ final class QueryServer {
     void serveBatch(RequestBatch batch, long deadlineNanos, ReplyReceiver receiver) {
         int count = batch.getRequestCount();
         for (int index = 0; index < count; index++) {
-            tokens[index] = batch.getRequest(index).getToken();
-        }
-        store.prefetch(tokens, count);
-        for (int index = 0; index < count; index++) {
+            if (index % ReplyReceiver.PREFETCH_COUNT == 0) {
+                prefetchQueries(batch, index, Math.min(count - index, ReplyReceiver.PREFETCH_COUNT), receiver);
+            }
             ReplicaRequest query = batch.getRequest(index);
             reusedAttempt.begin(query, ranges);
             ReplyStatus status = findRefusal(reusedAttempt);
@@ -51,6 +52,20 @@ final class QueryServer {
             replies.addReply(reusedAttempt, status, receiver);
         }
         receiver.finishReplies(RequestKind.QUERY, batch.getEndPosition());
+    }
+
+    private void prefetchQueries(RequestBatch batch, int firstIndex, int count, ReplyReceiver receiver) {
+        int valueCount = 0;
+        for (int offset = 0; offset < count; offset++) {
+            ReplicaRequest query = batch.getRequest(firstIndex + offset);
+            roundIds[offset] = query.getRoundId();
+            tokens[offset] = query.getToken();
+            valueTokens[valueCount] = query.getToken();
+            valueCount += getFirstReadBytes(query) > 0 ? 1 : 0;
+        }
+        store.prefetch(tokens, count);
+        store.prefetchValues(valueTokens, valueCount);
+        receiver.expectReplies(roundIds, 0, count);
     }
 
     private @Nullable ReplyStatus findRefusal(ReplyBuilder.Attempt attempt) {

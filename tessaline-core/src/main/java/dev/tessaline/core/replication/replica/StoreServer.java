@@ -164,7 +164,7 @@ final class StoreServer {
             for (int index = 0; index < count; index++) {
                 roundIds[index] = attempts.get(index).roundId;
             }
-            destination.expectReplies(roundIds, count);
+            destination.expectReplies(roundIds, 0, count);
             for (int index = 0; index < count; index++) {
                 StoreAttempt attempt = attempts.get(index);
                 ReplyStatus status = attempt.status;

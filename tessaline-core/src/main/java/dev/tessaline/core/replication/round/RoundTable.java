@@ -248,9 +248,14 @@ public final class RoundTable {
         }
 
         @Override
-        public void expectReplies(long[] roundIds, int count) {
+        public void expectReplies(long[] roundIds, int fromIndex, int toIndex) {
             long sum = 0;
-            for (int index = 0; index < count; index++) {
+            // A loop as short as the first overlaps the most misses.
+for (int index = fromIndex; index < toIndex; index++) {
+                Round round = rounds.get(roundIds[index]);
+                sum += round == null ? 0 : round.request.getToken();
+            }
+            for (int index = fromIndex; index < toIndex; index++) {
                 Round round = rounds.get(roundIds[index]);
                 sum += round == null ? 0 : round.prefetch();
             }

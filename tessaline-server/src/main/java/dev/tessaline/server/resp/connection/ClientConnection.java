@@ -10,6 +10,7 @@ import dev.tessaline.server.resp.protocol.ReplyWriter;
 import dev.tessaline.server.resp.session.ClientSession;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -34,6 +35,8 @@ public final class ClientConnection {
     /** A step of a command on keys takes about as long as four clock reads. */
     private static final int SHORT_STEPS_PER_CLOCK_READ = 32;
 
+private static final int PREFETCH_REPLY_COUNT = 32;
+
     private final ServerState server;
     private final Consumer<Request> executor;
     private final ClientSocket socket;
@@ -53,6 +56,9 @@ public final class ClientConnection {
 
     private long nowNanos;
     private int stepsUntilClockRead;
+ 
+@SuppressWarnings("UnusedVariable") // Storing what a prefetch has read keeps the compiler from removing the reads.
+private int prefetchSink;
 
     /** {@code chunkBytes} is the most that one read or write of the socket transfers. */
     public ClientConnection(
@@ -209,6 +215,9 @@ public final class ClientConnection {
             return false;
         }
         if (!writer.hasPartialReply()) {
+            if (request.getSequenceNumber() % PREFETCH_REPLY_COUNT == 0) {
+                prefetchReplies();
+            }
             request.writeReply(writer, server.getMetrics());
         } else if (writer.isBlocked() && !canBufferMore()) {
             return false;
@@ -223,6 +232,15 @@ public final class ClientConnection {
             requests.remove().recycle(server.getSlowLog(), nowNanos);
         }
         return true;
+    }
+
+    private void prefetchReplies() {
+        Iterator<UnansweredCommand> iterator = requests.iterator();
+        int sum = 0;
+        for (int count = 0; count < PREFETCH_REPLY_COUNT && iterator.hasNext(); count++) {
+            sum += iterator.next().prefetchReply();
+        }
+        prefetchSink = sum;
     }
 
     /** Parses and runs the next command, or a part of it. Returns false if there is none, or it has to wait. */

@@ -8,6 +8,8 @@ import dev.tessaline.server.resp.limits.TurnScheduler;
 import dev.tessaline.server.resp.protocol.ReplyEncoder;
 import dev.tessaline.server.resp.session.RespSettings;
 import java.util.LinkedHashSet;
+import dev.tessaline.core.replication.KeyRequest;
+import dev.tessaline.core.replication.ObjectPool;
 import java.util.Set;
 
 /** What the connections of one data loop share. Other threads use only {@code eventLoop} and {@code hotKeys}. */
@@ -39,9 +41,9 @@ public record DataLoop(
                 eventLoop,
                 new TurnScheduler(eventLoop, clock),
                 new OperationWindow(bufferBytes / WINDOW_DIVISOR, settings.requestTimeout(), clock.getTimeNanos()),
-                new ObjectPool<>(Request::new, Math.min(maxPooledCount, MAX_POOLED_REQUESTS)),
-                new ObjectPool<>(SingleKeyCommand::new, maxPooledCount),
-                new ObjectPool<>(KeyOperation::new, maxPooledCount),
+                new ObjectPool<>(Request::new, _ -> 0, Math.min(maxPooledCount, MAX_POOLED_REQUESTS)),
+                new ObjectPool<>(SingleKeyCommand::new, KeyRequest::prefetchBuffers, maxPooledCount),
+                new ObjectPool<>(KeyOperation::new, KeyRequest::prefetchBuffers, maxPooledCount),
                 new ReplyEncoder(),
                 new LatencyRecorder(),
                 new HotKeyMonitor(eventLoop, clock),

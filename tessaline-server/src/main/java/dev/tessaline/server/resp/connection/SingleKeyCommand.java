@@ -180,6 +180,11 @@ public final class SingleKeyCommand extends KeyRequest implements UnansweredComm
     }
 
     @Override
+    public int prefetchReply() {
+        return complete && reply == null ? getRecord().prefetchValue() : 0;
+    }
+
+    @Override
     public void writeReply(ReplyWriter writer, ClientMetrics metrics) {
         if (reply == null) {
             writer.writeValue(getRecord());

@@ -10,6 +10,11 @@ sealed interface UnansweredCommand permits Request, SingleKeyCommand {
 
     boolean isComplete();
 
+    /** Reads what {@link #writeReply} needs into the processor's cache, and returns a meaningless number. */
+    default int prefetchReply() {
+        return 0;
+    }
+
     void writeReply(ReplyWriter writer, ClientMetrics metrics);
 
     /** Records the latency, releases the memory and returns to the pool, once the reply is written. */

@@ -56,7 +56,7 @@ final class EntryIndexer {
         this.headers = headers;
         this.values = values;
         this.purgeSchedule = purgeSchedule;
-        prefetcher = new Prefetcher(index, headers);
+        prefetcher = new Prefetcher(index, headers, values);
         this.frameBuffer = frameBuffer;
         this.cachedLogBytes = cachedLogBytes;
         frameView = NativeMemory.createUnscopedView(frameBuffer);

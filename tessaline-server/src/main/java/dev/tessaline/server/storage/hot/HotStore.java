@@ -184,7 +184,7 @@ public final class HotStore implements Closeable {
     }
 
     public Prefetcher createPrefetcher() {
-        return new Prefetcher(index, headers);
+        return new Prefetcher(index, headers, values);
     }
 
     /** Returns false if the log has no entry with {@code token}. */

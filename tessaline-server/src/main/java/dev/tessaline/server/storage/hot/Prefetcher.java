@@ -7,12 +7,14 @@ package dev.tessaline.server.storage.hot;
 public final class Prefetcher {
     private final HotIndex index;
     private final HeaderLog headers;
+    private final ValueRing values;
     private final long[] addresses = new long[128];
 
     @SuppressWarnings("UnusedVariable") // Storing what a prefetch has read keeps the compiler from removing the reads.
     private long sink;
 
-    Prefetcher(HotIndex index, HeaderLog headers) {
+    Prefetcher(HotIndex index, HeaderLog headers, ValueRing values) {
+        this.values = values;
         this.index = index;
         this.headers = headers;
     }
@@ -32,6 +34,19 @@ public final class Prefetcher {
             for (int offset = 0; offset < length; offset++) {
                 sum += headers.peekHeader(Math.max(head, addresses[offset]));
             }
+        }
+        sink = sum;
+    }
+
+    /** Prefetches the values of the first {@code count} of {@code tokens}, at most 128, whose headers are in the cache. */
+    public void prefetchValues(long[] tokens, int count) {
+        long head = headers.getHead();
+        for (int offset = 0; offset < count; offset++) {
+            addresses[offset] = Math.max(head, index.findToken(tokens[offset], head));
+        }
+        long sum = 0;
+        for (int offset = 0; offset < count; offset++) {
+            sum += values.peekValue(headers.getValuePosition(addresses[offset]));
         }
         sink = sum;
     }

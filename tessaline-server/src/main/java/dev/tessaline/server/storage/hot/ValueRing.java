@@ -1,6 +1,7 @@
 package dev.tessaline.server.storage.hot;
 
 import dev.tessaline.core.store.RecordBuffer;
+import dev.tessaline.server.storage.memory.NativeMemory;
 import dev.tessaline.server.storage.memory.PagePool;
 import dev.tessaline.server.storage.memory.PagedRing;
 import dev.tessaline.server.storage.memory.TokenHash;
@@ -19,6 +20,7 @@ final class ValueRing {
     static final long NOT_CACHED = -1;
 
     private static final int MAX_VALUE_DIVISOR = 8;
+    private static final int PEEK_BYTES = 512;
     private static final int BYTES_PER_HISTORY_BYTE = 256;
 
     /** A read is forgotten within the time in which this multiple of the pool is evicted. */
@@ -72,6 +74,16 @@ final class ValueRing {
             copied += count;
         }
         return length == 0 || ring.isRetained(position);
+    }
+
+    /** Reads from the first cache lines at {@code position}, which may be any number. */
+    long peekValue(long position) {
+        long offset = Math.min(ring.getOffset(position), memory.byteSize() - PEEK_BYTES);
+        long sum = 0;
+        for (int distance = 0; distance < PEEK_BYTES; distance += 2 * NativeMemory.CACHE_LINE_BYTES) {
+            sum += memory.get(ValueLayout.JAVA_BYTE, offset + distance);
+        }
+        return sum;
     }
 
     boolean isRetained(long position) {
