@@ -50,7 +50,12 @@ public final class CpuAffinity {
     }
 
     static List<Integer> readAllowedCpus() throws IOException {
-        return Files.readAllLines(Path.of("/proc/self/status")).stream()
+        return readAllowedCpus(Path.of("/proc/self"));
+    }
+
+    /** {@code task} is the directory of a process or thread in /proc. */
+    static List<Integer> readAllowedCpus(Path task) throws IOException {
+        return Files.readAllLines(task.resolve("status")).stream()
                 .filter(line -> line.startsWith(STATUS_FIELD))
                 .map(line -> parseList(line.substring(STATUS_FIELD.length())))
                 .findFirst()

@@ -41,8 +41,14 @@ final class KeyCounter {
     record Result(double keyCount, int scanCount) {}
 
     /** {@code expectedTotal} is the last estimate for the whole store. {@code pacer} starts each scan but the first. */
-    KeyCounter(RecordStore store, RangeSet ranges, long expectedTotal, long nowMillis, Executor pacer, Callback<Result> callback) {
- this.pacer = pacer;
+    KeyCounter(
+            RecordStore store,
+            RangeSet ranges,
+            long expectedTotal,
+            long nowMillis,
+            Executor pacer,
+            Callback<Result> callback) {
+        this.pacer = pacer;
         this.store = store;
         this.remainingRanges = new ArrayDeque<>(ranges.getRanges());
         this.expectedTotal = expectedTotal;
@@ -99,10 +105,10 @@ final class KeyCounter {
             remainingRanges.addFirst(new TokenRange(token + 1, range.last()));
         }
         if (remainingRanges.isEmpty()) {
-scanNext(slotFull);
-} else {
-pacer.execute(() -> scanNext(slotFull));
-}
+            scanNext(slotFull);
+        } else {
+            pacer.execute(() -> scanNext(slotFull));
+        }
     }
 
     private double countLiveKeys(List<RecordHeader> headers, long lastToken) {

@@ -19,14 +19,14 @@ import org.jspecify.annotations.Nullable;
 final class KeyQueue {
     private static final int INDEX_BITS = 13;
     private static final int MAX_SPARE_BATCH_COUNT = 8192;
-    
 
     private final RequestException noQuorum = new RequestException(RequestException.Kind.NOQUORUM);
     private final RequestException uncertain = new RequestException(RequestException.Kind.UNCERTAIN);
     private final Operation.Context context;
     private final long hashMultiplier;
     private final @Nullable Batch[] buckets = new Batch[1 << INDEX_BITS];
-    private final ObjectPool<Batch> spareBatches = new ObjectPool<>(Batch::new, batch -> batch.registerOperation.prefetchStart(), MAX_SPARE_BATCH_COUNT);
+    private final ObjectPool<Batch> spareBatches =
+            new ObjectPool<>(Batch::new, batch -> batch.registerOperation.prefetchStart(), MAX_SPARE_BATCH_COUNT);
 
     KeyQueue(Operation.Context context, long hashSeed) {
         this.context = context;

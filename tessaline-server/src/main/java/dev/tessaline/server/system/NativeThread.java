@@ -1,8 +1,5 @@
 package dev.tessaline.server.system;
 
-import java.util.Arrays;
-import java.util.List;
-import java.util.stream.Stream;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -16,7 +13,10 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A thread of this process as the kernel sees it, which includes those of the JVM and of RocksDB. A thread may exit at any time, and
@@ -26,7 +26,8 @@ record NativeThread(int id) {
     private static final Path TASK_DIRECTORY = Path.of("/proc/self/task");
     private static final int CPU_SET_BYTES = 1024;
     private static final int PRIO_PROCESS = 0;
-    private static final FunctionDescriptor AFFINITY_FUNCTION = FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS);
+    private static final FunctionDescriptor AFFINITY_FUNCTION =
+            FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS);
     private static final MethodHandle GET_AFFINITY = CLibrary.link("sched_getaffinity", AFFINITY_FUNCTION);
     private static final MethodHandle SET_AFFINITY = CLibrary.link("sched_setaffinity", AFFINITY_FUNCTION);
     private static final MethodHandle GET_PRIORITY =

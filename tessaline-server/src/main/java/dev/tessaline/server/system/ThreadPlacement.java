@@ -1,13 +1,13 @@
 package dev.tessaline.server.system;
 
-import java.util.List;
-import java.util.Set;
-import java.util.stream.Stream;
-import java.util.concurrent.TimeUnit;
 import java.io.Closeable;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Gives each data loop and the commit thread a CPU of its own, if the process has exactly that many, and lowers the priority of
@@ -20,19 +20,28 @@ public final class ThreadPlacement implements Closeable {
     private static final String COMMIT_THREAD_NAME = "storage-commit";
     private static final String DATA_LOOP_PREFIX = "data-";
 
-    /** Threads that no request waits for. The kernel truncates names to 15 bytes. */
+    /** Threads that no request waits for. Slower compilers would keep an overloaded node cold. The kernel truncates names to 15 bytes. */
     private static final List<String> BACKGROUND_PREFIXES = List.of(
-            "ZWorker", "rocksdb:", "storage-checkpo", "storage-compact", "storage-scan", "storage-load",
-            "storage-mainten", "backup-");
+            "ZWorker",
+            "rocksdb:",
+            "storage-checkpo",
+            "storage-compact",
+            "storage-scan",
+            "storage-load",
+            "storage-mainten",
+            "backup-");
 
     /** Such a thread gets a tenth of a CPU on which a data loop is runnable. */
     private static final int BACKGROUND_NICE_INCREMENT = 10;
 
+    /** Several small nodes on two CPUs would have all their data loops on one. */
+    private static final int MIN_CPU_COUNT = 3;
+
     private static final long SCAN_INTERVAL_MILLIS = 1000;
 
     private final NativeThread mainThread = NativeThread.getMainThread();
-    private final ScheduledExecutorService scanner =
-            Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("placement").daemon().factory());
+    private final ScheduledExecutorService scanner = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("placement").daemon().factory());
 
     private Set<NativeThread> placedThreads = Set.of();
 
@@ -41,17 +50,22 @@ public final class ThreadPlacement implements Closeable {
         List<NativeThread> threads = NativeThread.listThreads();
         // The commit thread gets the first CPU, which usually handles the most interrupts.
         List<NativeThread> busyThreads = Stream.of(COMMIT_THREAD_NAME, DATA_LOOP_PREFIX)
-                .flatMap(prefix -> threads.stream().filter(thread -> thread.readName().startsWith(prefix)))
+                .flatMap(prefix ->
+                        threads.stream().filter(thread -> thread.readName().startsWith(prefix)))
                 .toList();
         int[] cpus = mainThread.getCpus().stream().toArray();
-        if (cpus.length == busyThreads.size() && cpus.length == Runtime.getRuntime().availableProcessors()) {
+        // The JVM counts fewer processors under a CPU quota.
+        if (cpus.length >= MIN_CPU_COUNT
+                && cpus.length == busyThreads.size()
+                && cpus.length == Runtime.getRuntime().availableProcessors()) {
             for (int index = 0; index < cpus.length; index++) {
                 var cpu = new BitSet();
                 cpu.set(cpus[index]);
                 busyThreads.get(index).setCpus(cpu);
             }
             placedThreads = Set.copyOf(busyThreads);
-            var _ = scanner.scheduleWithFixedDelay(this::placeNewThreads, 0, SCAN_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            var _ = scanner.scheduleWithFixedDelay(
+                    this::placeNewThreads, 0, SCAN_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
 

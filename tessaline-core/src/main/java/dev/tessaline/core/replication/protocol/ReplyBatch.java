@@ -90,7 +90,7 @@ public final class ReplyBatch implements Message {
         for (int index = 0; index < count; index++) {
             roundIds[index] = reader.readLong();
         }
-                for (int index = 0; index < count; index++) {
+        for (int index = 0; index < count; index++) {
             if (index % ReplyReceiver.PREFETCH_COUNT == 0) {
                 receiver.expectReplies(roundIds, index, Math.min(count, index + ReplyReceiver.PREFETCH_COUNT));
             }

@@ -251,7 +251,7 @@ public final class RoundTable {
         public void expectReplies(long[] roundIds, int fromIndex, int toIndex) {
             long sum = 0;
             // A loop as short as the first overlaps the most misses.
-for (int index = fromIndex; index < toIndex; index++) {
+            for (int index = fromIndex; index < toIndex; index++) {
                 Round round = rounds.get(roundIds[index]);
                 sum += round == null ? 0 : round.request.getToken();
             }

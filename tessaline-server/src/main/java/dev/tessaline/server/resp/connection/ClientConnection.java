@@ -35,7 +35,7 @@ public final class ClientConnection {
     /** A step of a command on keys takes about as long as four clock reads. */
     private static final int SHORT_STEPS_PER_CLOCK_READ = 32;
 
-private static final int PREFETCH_REPLY_COUNT = 32;
+    private static final int PREFETCH_REPLY_COUNT = 32;
 
     private final ServerState server;
     private final Consumer<Request> executor;
@@ -56,9 +56,9 @@ private static final int PREFETCH_REPLY_COUNT = 32;
 
     private long nowNanos;
     private int stepsUntilClockRead;
- 
-@SuppressWarnings("UnusedVariable") // Storing what a prefetch has read keeps the compiler from removing the reads.
-private int prefetchSink;
+
+    @SuppressWarnings("UnusedVariable") // Storing what a prefetch has read keeps the compiler from removing the reads.
+    private int prefetchSink;
 
     /** {@code chunkBytes} is the most that one read or write of the socket transfers. */
     public ClientConnection(

@@ -1,5 +1,7 @@
 package dev.tessaline.server.resp.connection;
 
+import dev.tessaline.core.replication.KeyRequest;
+import dev.tessaline.core.replication.ObjectPool;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.server.resp.diagnostics.HotKeyMonitor;
@@ -8,8 +10,6 @@ import dev.tessaline.server.resp.limits.TurnScheduler;
 import dev.tessaline.server.resp.protocol.ReplyEncoder;
 import dev.tessaline.server.resp.session.RespSettings;
 import java.util.LinkedHashSet;
-import dev.tessaline.core.replication.KeyRequest;
-import dev.tessaline.core.replication.ObjectPool;
 import java.util.Set;
 
 /** What the connections of one data loop share. Other threads use only {@code eventLoop} and {@code hotKeys}. */

@@ -59,5 +59,4 @@ public final class NativeMemory {
                 .reinterpret(memory.byteSize())
                 .asByteBuffer();
     }
-
 }
