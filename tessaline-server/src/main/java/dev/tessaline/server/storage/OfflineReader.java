@@ -9,7 +9,9 @@ import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.memory.StorageSettings;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.function.Consumer;
 
 /** Lists the records of a node that is not running. */
@@ -21,12 +23,13 @@ public final class OfflineReader {
     /**
      * Passes the header of each record to {@code action}, in token order.
      *
-     * @throws IOException if {@code path} is not a data directory, or is locked or damaged
+     * @throws IOException if {@code path} is not a data directory, or is locked, damaged or owned by another user
      */
     public static void forEachHeader(Path path, Consumer<RecordHeader> action) throws IOException {
         if (!DataDirectory.isDataDirectory(path)) {
             throw new IOException("%s is not a data directory: it has no FORMAT file".formatted(path));
         }
+        checkOwner(path);
         try (DataDirectory directory = DataDirectory.open(path)) {
             RocksDatabase.loadNativeLibrary(directory.getRoot());
             try (RecordDatabase records = RecordDatabase.open(directory, StorageSettings.DEFAULT)) {
@@ -41,6 +44,15 @@ public final class OfflineReader {
                     page.items().forEach(action);
                 }
             }
+        }
+    }
+
+    /** Opening the tables replaces some of their files, which the node's user might then be unable to read. */
+    private static void checkOwner(Path path) throws IOException {
+        UserPrincipal owner = Files.getOwner(DataDirectory.getFormatFile(path));
+        if (!owner.equals(Files.getOwner(Path.of("/proc/self")))) {
+            throw new IOException(
+                    "%s belongs to user %s; run the command as that user".formatted(path, owner.getName()));
         }
     }
 }

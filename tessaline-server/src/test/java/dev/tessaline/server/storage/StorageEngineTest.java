@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 class StorageEngineTest {
@@ -211,5 +212,16 @@ class StorageEngineTest {
         assertThat(headers)
                 .containsExactlyInAnyOrderElementsOf(
                         records.stream().map(KeyedValue::getHeader).toList());
+    }
+
+    @Test
+    @EnabledIfSystemProperty(named = "user.name", matches = "root")
+    void listingRefusesTheDirectoryOfAnotherUser() throws IOException {
+        new TestStore(directory).close();
+        Files.setAttribute(directory.resolve("FORMAT"), "unix:uid", 65_534);
+
+        assertThatThrownBy(() -> OfflineReader.forEachHeader(directory, _ -> {}))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("run the command as that user");
     }
 }

@@ -150,7 +150,7 @@ public final class DataDirectory implements Closeable {
         return root.resolve("DAMAGE");
     }
 
-    private static Path getFormatFile(Path root) {
+    public static Path getFormatFile(Path root) {
         return root.resolve("FORMAT");
     }
 
