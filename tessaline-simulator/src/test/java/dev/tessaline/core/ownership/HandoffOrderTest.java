@@ -46,7 +46,7 @@ class HandoffOrderTest {
     }
 
     @Test
-    void joinerOfBusyClusterReceivesFourRangesAtATime() {
+    void joinerReceivesFourRangesAtATime() {
         SimulatedCluster cluster = createBusyCluster();
         SimulatedNode joiner = cluster.join("a4");
         IntSummaryStatistics pendingCounts = new IntSummaryStatistics();

@@ -130,6 +130,10 @@ class AvailabilityTest {
                 cluster.getNetwork().drop(packet -> packet.lane() == Lane.BULK);
                 cluster.join("a3");
                 cluster.runFor(Duration.ofSeconds(30));
+                // Between an abort and the next attempt, no range is pending.
+                long startedCount = countStartedHandoffs();
+                cluster.runUntil("a handoff starts again", () -> countStartedHandoffs() > startedCount);
+                cluster.runFor(Duration.ofMillis(500));
             }
             case A3_RECEIVING_FROM_DEAD_A1 -> {
                 startStalledJoins("a3");
@@ -144,6 +148,10 @@ class AvailabilityTest {
         cluster.getNetwork().drop(packet -> packet.lane() == Lane.BULK && packet.type() > DESCRIBE_COPY_TYPE);
         List.of(names).forEach(cluster::join);
         cluster.runFor(Duration.ofSeconds(4));
+    }
+
+    private long countStartedHandoffs() {
+        return cluster.getNodes().sumCounter("ownership_events", "event", "handoff_started");
     }
 
     private boolean tryWrites() {

@@ -11,8 +11,8 @@ import java.util.Comparator;
 
 /**
  * Limits the ranges that this node receives at a time. The first member of a new group has up to 80 sources, and a pending node gets
- * every write of its ranges in small batches from all their coordinators. So it reports the other ranges as deferred, and an owner
- * that serves clients waits. Safety does not depend on it. Confined to the control loop.
+ * every write of its ranges in small batches from all their coordinators. So it reports the other ranges as deferred, and their
+ * owners wait. Safety does not depend on it. Confined to the control loop.
  */
 final class HandoffAdmission {
     private static final int MAX_ADMITTED_COUNT = 4;

@@ -95,7 +95,7 @@ final class HandoffSender implements RangeProcedure {
             work.waitFor(MoveKind.HANDOFF_OUT, WaitCause.TARGET_DISK, range.target);
         } else if (range.isFenced()) {
             work.waitFor(MoveKind.HANDOFF_OUT, WaitCause.TAKEOVER, range.target);
-        } else if (rangeTransfer.isServingClients() && (report.deferring() || awaitOtherRack(range))) {
+        } else if (report.deferring() || (rangeTransfer.isServingClients() && awaitOtherRack(range))) {
             work.waitFor(MoveKind.HANDOFF_OUT, WaitCause.HANDOFF_QUEUE, range.target);
         } else if (!delayExpired || work.sender != SenderState.ADMITTED || range.getStage() != Stage.RECORDED) {
             if (delayExpired && work.sender == SenderState.IDLE) {
