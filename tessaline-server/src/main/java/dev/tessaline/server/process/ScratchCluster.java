@@ -1,8 +1,11 @@
 package dev.tessaline.server.process;
 
+import dev.tessaline.core.node.admin.NodeAdmin;
+import dev.tessaline.core.node.context.AdminException;
 import dev.tessaline.core.node.status.InitProgress;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
+import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.EventLog;
@@ -20,6 +23,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A throwaway cluster within this process, for the {@link WarmUp}. Its nodes listen on loopback under random secrets, so
@@ -41,6 +45,7 @@ final class ScratchCluster implements Closeable {
     private final List<NodeRuntime> founders = new ArrayList<>();
     private final ResourceScope resources = new ResourceScope();
     private final ResourceScope joinerResources = resources.add(new ResourceScope());
+    private @Nullable NodeRuntime leaver;
 
     /** @param failureHandler receives what a task of an event loop throws */
     ScratchCluster(Path directory, Consumer<Throwable> failureHandler) {
@@ -75,12 +80,29 @@ final class ScratchCluster implements Closeable {
         return password;
     }
 
-    void addJoiner() throws IOException {
-        startNode(0, chooseAddress(), joinerResources);
+    /** Starts two joiners in different racks. {@link #advanceMoves} makes the first leave again, and then stops both. */
+    void addJoiners() throws IOException {
+        leaver = startNode(0, chooseAddress(), joinerResources);
+        startNode(1, chooseAddress(), joinerResources);
     }
 
-    void stopJoiner() throws IOException {
-        joinerResources.close();
+    /** Takes the joiners' next step if it is due, and returns whether they have stopped. */
+    boolean advanceMoves() throws IOException {
+        NodeRuntime runtime = leaver;
+        if (runtime == null) {
+            return true;
+        }
+        List<Member> members = founders.getFirst().getNode().getClusterView().getMembers();
+        if (members.stream().anyMatch(member -> member.state().isDeparted())) {
+            leaver = null;
+            joinerResources.close();
+        } else if (members.size() > founders.size()
+                && members.stream().allMatch(member -> member.state() == NodeState.NORMAL)) {
+            runtime.getLoops()
+                    .getControlLoop()
+                    .execute(() -> startLeave(runtime.getNode().getAdmin()));
+        }
+        return false;
     }
 
     /** Briefly blocks the data loops of the founder with {@code index} modulo their count. */
@@ -103,6 +125,16 @@ final class ScratchCluster implements Closeable {
                 .getControlLoop()
                 .execute(() ->
                         runtime.getNode().getAdmin().initialize(Member.RACK_COUNT, TokenScheme.GROUPED, ignoreResult));
+    }
+
+    private void startLeave(NodeAdmin admin) {
+        try {
+            if (admin.isReady()) {
+                admin.startLeave(_ -> {});
+            }
+        } catch (AdminException failure) {
+            failureHandler.accept(failure);
+        }
     }
 
     private NodeRuntime startNode(int rack, NodeAddress address, ResourceScope scope) throws IOException {

@@ -16,7 +16,7 @@ public final class TrainingRun {
         try (ScratchCluster cluster = new ScratchCluster(
                 Path.of(arguments[0]), _ -> Runtime.getRuntime().halt(1))) {
             cluster.start();
-            cluster.addJoiner();
+            cluster.addJoiners();
             Thread.sleep(DURATION);
         }
     }

@@ -26,12 +26,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Synthetic requests must not touch real data, so they go to a {@link ScratchCluster}, which runs the same classes over
  * real sockets and files. The compiler discards its code when a branch runs for the first time, so that cluster also goes
- * through a join, pauses and a stop. See journal/tail-latency.md.
+ * through two joins, a leave, pauses and a stop. See journal/tail-latency.md.
  */
 final class WarmUp implements Closeable {
     private static final Duration PEER_CONNECTION_DELAY = Duration.ofMillis(300);
     private static final Duration STEP_DURATION = Duration.ofMillis(500);
-    private static final int LAST_JOINER_STEP = 6;
 
     /** The scratch cluster must not take the last disk space from the real writes. */
     private static final long MIN_FREE_BYTES = 1L << 30;
@@ -147,7 +146,7 @@ final class WarmUp implements Closeable {
 
     private void runSteps(ScratchCluster cluster, WarmUpClient client, long deadlineNanos)
             throws IOException, InterruptedException {
-        cluster.addJoiner();
+        cluster.addJoiners();
         int idleStepCount = 0;
         for (int step = 1; idleStepCount < REQUIRED_IDLE_STEP_COUNT && isBefore(deadlineNanos); step++) {
             long initialCompilationMillis = getCompilationMillis();
@@ -156,11 +155,9 @@ final class WarmUp implements Closeable {
             for (long endNanos = System.nanoTime() + STEP_DURATION.toNanos(); isBefore(endNanos); ) {
                 runPacedPipelines(client);
             }
-            if (step == LAST_JOINER_STEP) {
-                cluster.stopJoiner();
-            }
+            boolean movesEnded = cluster.advanceMoves();
             boolean idle = getCompilationMillis() - initialCompilationMillis <= MAX_IDLE_COMPILATION_MILLIS;
-            idleStepCount = idle ? idleStepCount + 1 : 0;
+            idleStepCount = idle && movesEnded ? idleStepCount + 1 : 0;
         }
     }
 
