@@ -14,6 +14,7 @@ import dev.tessaline.server.storage.directory.DiskProof;
 import dev.tessaline.server.storage.directory.ResourceScope;
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class ScratchCluster implements Closeable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final int MAX_POLL_COUNT = 200;
+    private static final int MAX_ADDRESS_ATTEMPTS = 20;
     private static final int MIN_UNPRIVILEGED_PORT = 1024;
 
     /** The last one outlasts the backlog of stores that a coordinator keeps for a replica. */
@@ -158,10 +160,32 @@ final class ScratchCluster implements Closeable {
         return runtime;
     }
 
-    /** Returns an address of unprivileged ports, one of which the kernel reports as free. */
+    /** Returns an address of unprivileged ports that are free. */
     private static NodeAddress chooseAddress() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.ofLiteral(NodeOptions.LOOPBACK_HOST))) {
-            return createAddress(socket.getLocalPort());
+        for (int attempt = 0; attempt < MAX_ADDRESS_ATTEMPTS; attempt++) {
+            NodeAddress address = createAddress(bindAndRelease(0));
+            if (hasFreePorts(address)) {
+                return address;
+            }
+        }
+        throw new IOException("no address had three free ports in %d attempts".formatted(MAX_ADDRESS_ATTEMPTS));
+    }
+
+    static boolean hasFreePorts(NodeAddress address) throws IOException {
+        try {
+            for (int port : List.of(address.port(), address.getPeerPort(), address.getHttpPort())) {
+                bindAndRelease(port);
+            }
+            return true;
+        } catch (BindException _) {
+            return false;
+        }
+    }
+
+    /** Returns the port that was bound, which the kernel chooses if {@code port} is 0. */
+    private static int bindAndRelease(int port) throws IOException {
+        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.ofLiteral(NodeOptions.LOOPBACK_HOST))) {
+            return socket.getLocalPort();
         }
     }
 

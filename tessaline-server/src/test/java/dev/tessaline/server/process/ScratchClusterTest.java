@@ -3,6 +3,10 @@ package dev.tessaline.server.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.ring.NodeAddress;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -15,5 +19,14 @@ class ScratchClusterTest {
         assertThat(address.port()).isGreaterThanOrEqualTo(1024);
         assertThat(address.getHttpPort()).isLessThanOrEqualTo(65_535);
         assertThat(freePort).isIn(address.port(), address.getHttpPort());
+    }
+
+    @Test
+    void rejectsAnAddressWhoseHttpPortIsInUse() throws IOException {
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            NodeAddress address = new NodeAddress("127.0.0.1", socket.getLocalPort() - NodeAddress.HTTP_PORT_OFFSET);
+
+            assertThat(ScratchCluster.hasFreePorts(address)).isFalse();
+        }
     }
 }
