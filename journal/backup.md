@@ -92,33 +92,8 @@ A report is stored just above the record that it replaces. If that record
 had an event time in the future, reports stay ignored until then. Lifting them over it would need a query for each `SETNEWER`, so we
 only warn; the limit on event times bounds the wait.
 
-### Writes of a job that has ended
+Writes that outlive their job are in [ended-jobs.md](ended-jobs.md).
 
-We believed that `--match` needed no proof of its own, since it sent ordinary writes. But a node that was paused went on with its batch
-after the command had ended, and 23-350 of 30,000 keys reverted. These options were argued, and only the last was built.
-
-| Option | Verdict |
-|---|---|
-| A deadline or a lease per batch | Wrong: a node can pause after the check, also with its clocks. |
-| A job epoch in each store, which replicas persist and refuse once the job has ended | Not enough. The paused node is a replica that missed the end: it stores locally, and repair spreads the record. A killed command ends no epoch. It also needs new wire and disk formats. |
-| The purge fence as that epoch | Raising it needs all three replicas. |
-| Fix the version just above the record that was read, and prove by challenge and response that the read preceded the job's end | Built (`KeyReplacer`). Replicas already compare, persist and move versions. |
-
-Two jobs that read the same record would tie, so a replacement is stored twice, and the second version exceeds the first of any other
-job. That is three rounds per changed key, as before. Clients' writes step 3 microseconds above what they find, to leave the room.
-At first a key that was behind its backup went straight to the backup's timestamp. Seed 1071 showed that a paused job then beats a later one with
-an older backup. Now only the second version of a report does so, and the first announces it through its event time. Seeds 959 and 1967
-showed the same for an absent key, where a value started from the purged round and a report from its event time. Both now start from the round.
-Two jobs can still see different rounds if a purge step has reached only one replica; we found no order for that which terminates.
-
-`import` had the same fault: it failed over, and the paused node later ran the `SET`s in its socket. `IMPORTRECORD` carries a fence,
-at first 3 s before the import began, and stores just above it. For a key that is later, it returns the timestamp, and the command repeats
-the record with that. A first fence of 0 would need no clock, but would send every overwriting value twice.
-
-One order is left to event times. After a job that did not succeed, a paused node's store can still hide a report that it would also
-have hidden had it been prompt: one that is not later than the backup's, or a `RESTOREREPORT` that shares the timestamp of a key that was restored before.
-After `abandon-restore`, a partly loaded report with a future event time can also beat a later SET. Two imports can tie, and the fence of
-`import` assumes that cluster times differ by under 3 s. None of these is fixed.
 ## Pacing
 
 Three nodes of 2 cores with 5 GB each, at 33,750 requests/s; p99 without a backup was 4-6 ms.

@@ -22,6 +22,7 @@ public final class BackupService {
     private final SharedRanges sharedRanges;
     private final Throttle sendThrottle;
     private final LocalRestore restore;
+    private final RestoreAbandonment abandonment;
     private final LastBackupTime lastBackupTime;
     private final List<KeyReplacer> replacers;
     private int nextReplacerIndex;
@@ -38,6 +39,7 @@ public final class BackupService {
         this.sharedRanges = repair.getSharedRanges();
         this.sendThrottle = repair.getSendThrottle();
         this.restore = new LocalRestore(context, context.copy().getRestoreMarker(), barrier);
+        this.abandonment = new RestoreAbandonment(context, localProcess, sharedRanges, restore);
         this.lastBackupTime = new LastBackupTime(metadata, context.environment().metrics());
         this.replacers = replacers;
     }
@@ -58,6 +60,10 @@ public final class BackupService {
 
     public LocalRestore getRestore() {
         return restore;
+    }
+
+    public RestoreAbandonment getAbandonment() {
+        return abandonment;
     }
 
     /** Runs {@link KeyReplacer#replaceKeys} on the next data loop. */

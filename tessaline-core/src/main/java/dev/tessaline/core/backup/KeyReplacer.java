@@ -1,20 +1,17 @@
 package dev.tessaline.core.backup;
 
-import dev.tessaline.core.replication.Coordinator;
-import dev.tessaline.core.replication.RequestException;
+import dev.tessaline.core.repair.protocol.RepairException;
+import dev.tessaline.core.replication.JobRead;
+import dev.tessaline.core.replication.JobWriter;
+import dev.tessaline.core.replication.ReservationKeys;
 import dev.tessaline.core.replication.StoredRecord;
-import dev.tessaline.core.replication.Versions;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.Completions;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.store.KeyedValue;
-import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
-import dev.tessaline.core.time.ClusterClock;
-import dev.tessaline.core.time.TimeBounds;
-import dev.tessaline.core.wire.Empty;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -28,18 +25,8 @@ import org.jspecify.annotations.Nullable;
  * Gives keys of a live cluster the state that a backup holds, through one data loop's coordinator. A key that has that state
  * already is only read.
  *
- * <p>A node can pause at any instant, and resume after its job has ended. What fences its stores out then is their version,
- * which replicas compare, persist and move like any other:
- *
- * <ol>
- *   <li>The node reads the key, which leaves its record on a quorum.
- *   <li>It obtains a {@linkplain WritePermits permit}. So the read precedes the end of the job, and a client's write after that
- *       end finds that record or a later one, and goes {@link Versions#WRITE_STEP_MICROS} higher.
- *   <li>It stores the backup's record under a provisional version that is less far above the record. However late the store
- *       arrives, it loses to that write, or meets the purge fence if the write was a DEL.
- *   <li>It obtains another permit, and stores the record under a higher version. That one exceeds whatever a paused node of
- *       an earlier job, with another backup, may have derived from the same read.
- * </ol>
+ * <p>It takes a batch of keys through the steps of {@link JobWriter}. One {@linkplain WritePermits permit} proves for all of them
+ * that the job was still running after their reservations were made.
  */
 public final class KeyReplacer {
     private static final int MAX_RUNNING_KEY_COUNT = 64;
@@ -49,8 +36,7 @@ public final class KeyReplacer {
 
     private final EventLoop loop;
     private final ReplacerCalls calls;
-    private final ClusterClock clock;
-    private final Coordinator coordinator;
+    private final JobWriter writer;
 
     /**
      * The totals of some replacements.
@@ -84,11 +70,10 @@ public final class KeyReplacer {
         }
     }
 
-    public KeyReplacer(Environment environment, ClusterClock clock, Coordinator coordinator, Duration requestTimeout) {
+    public KeyReplacer(Environment environment, JobWriter writer, Duration requestTimeout) {
         this.loop = environment.loop();
         this.calls = new ReplacerCalls(environment, requestTimeout);
-        this.clock = clock;
-        this.coordinator = coordinator;
+        this.writer = writer;
     }
 
     /** Any thread may call this method, and {@code callback} runs on the data loop. A failure may have replaced some keys. */
@@ -104,9 +89,8 @@ public final class KeyReplacer {
         @Nullable
         Result result;
 
-        /** What the last read planned. */
-        @Nullable
-        Replacement replacement;
+        /** That of the last read. */
+        JobWriter.@Nullable Reservation reservation;
 
         boolean done;
 
@@ -116,28 +100,8 @@ public final class KeyReplacer {
     }
 
     private void readKey(KeyState state, Selection selection, Completion completion) {
-        VersionedValue expected = state.expected.value();
-        Consumer<StoredRecord> onRead = stored -> {
-            TimeBounds now = clock.getTime();
-            if (!now.isKnown()) {
-                completion.onComplete(RequestException.createClusterTimeError());
-                return;
-            }
-            VersionedValue current = stored.value();
-            boolean same = Replacement.hasSameState(current, expected, now);
-            boolean excluded = !same && !selection.includes(stored);
-            if (state.result == null) {
-                state.result = same || excluded
-                        ? Result.UNCHANGED_KEY
-                        : new Result(
-                                1, 1, current == null ? 0 : current.version().timestampMicros());
-            }
-            state.replacement =
-                    excluded || selection.dryRun() ? null : Replacement.planReplacement(stored, expected, now);
-            state.done = state.replacement == null;
-            completion.onComplete(null);
-        };
-        coordinator.readRecord(state.expected.key(), calls.createCall(onRead, failure -> {
+        Consumer<JobRead> onRead = read -> reserveVersion(state, read, selection, completion);
+        writer.readKey(state.expected.key(), calls.createCall(onRead, failure -> {
             if (ReplacerCalls.isOverloaded(failure)) {
                 loop.schedule(RETRY_DELAY, () -> readKey(state, selection, completion));
             } else {
@@ -146,19 +110,41 @@ public final class KeyReplacer {
         }));
     }
 
-    private void storeKey(KeyState state, boolean provisional, Completion completion) {
-        Replacement replacement = Objects.requireNonNull(state.replacement);
+    private void reserveVersion(KeyState state, JobRead read, Selection selection, Completion completion) {
         VersionedValue expected = state.expected.value();
-        Version version = provisional ? replacement.provisionalVersion() : replacement.finalVersion();
-        Consumer<Empty> onStored = _ -> {
-            state.done = !provisional;
+        StoredRecord stored = read.getStoredRecord();
+        boolean same = read.hasSameState(expected);
+        // The store of an ended job may change the timestamp of a key that is being replaced.
+        boolean excluded = !same && state.reservation == null && !selection.includes(stored);
+        if (state.result == null) {
+            state.result = same || excluded
+                    ? Result.UNCHANGED_KEY
+                    : new Result(1, 1, stored.value() == null ? 0 : stored.getTimestampMicros());
+        }
+        state.done = excluded || selection.dryRun() || !read.needsWrite(expected);
+        if (state.done) {
+            completion.onComplete(null);
+            return;
+        }
+        Consumer<JobWriter.Reservation> onReserved = reservation -> {
+            state.reservation = reservation;
             completion.onComplete(null);
         };
-        coordinator.storeRecord(
+        writer.reserveVersion(
                 state.expected.key(),
-                new VersionedValue(version, expected.value(), expected.expiresAtMillis()),
-                replacement.sourceReplicatedRound(),
-                calls.createCall(onStored, completion::onComplete));
+                read,
+                expected,
+                calls.createDeadlineNanos(),
+                Callback.of(onReserved, completion::onComplete));
+    }
+
+    private void storeKey(KeyState state, Completion completion) {
+        JobWriter.Reservation reservation = Objects.requireNonNull(state.reservation);
+        writer.storeRecord(
+                state.expected.key(), state.expected.value(), reservation, calls.createDeadlineNanos(), failure -> {
+                    state.done = failure == null && reservation.conclusive();
+                    completion.onComplete(failure);
+                });
     }
 
     /** Takes keys through the steps together, so that they share their permits. A key whose step fails starts again. */
@@ -172,30 +158,26 @@ public final class KeyReplacer {
         private @Nullable Exception lastFailure;
 
         Batch(List<KeyedValue> records, Selection selection, WritePermits permits, Callback<Result> callback) {
-            records.forEach(record -> remainingKeys.add(new KeyState(record)));
+            records.stream()
+                    .filter(record -> !ReservationKeys.isReservationKey(record.key()))
+                    .forEach(record -> remainingKeys.add(new KeyState(record)));
             this.selection = selection;
             this.permits = permits;
             this.callback = callback;
         }
 
         void startAttempt() {
-            runStep(
-                    remainingKeys,
-                    (key, completion) -> readKey(key, selection, completion),
-                    readKeys -> storeKeys(readKeys, true));
+            runStep(remainingKeys, (key, completion) -> readKey(key, selection, completion), this::storeKeys);
         }
 
-        private void storeKeys(List<KeyState> keys, boolean provisional) {
+        private void storeKeys(List<KeyState> keys) {
             if (keys.isEmpty()) {
                 finishAttempt();
                 return;
             }
             Completion onPermitted = Completions.continueWith(
                     failure -> callback.onFailure(Objects.requireNonNull(failure)),
-                    () -> runStep(
-                            keys,
-                            (key, completion) -> storeKey(key, provisional, completion),
-                            storedKeys -> storeKeys(storedKeys, false)));
+                    () -> runStep(keys, KeyReplacer.this::storeKey, _ -> finishAttempt()));
             permits.requestPermit(failure -> loop.execute(() -> onPermitted.onComplete(failure)));
         }
 
@@ -243,7 +225,8 @@ public final class KeyReplacer {
             } else if (failedAttemptCount < MAX_ATTEMPT_COUNT) {
                 loop.schedule(RETRY_DELAY, this::startAttempt);
             } else {
-                callback.onFailure(Objects.requireNonNull(lastFailure));
+                callback.onFailure(Objects.requireNonNullElseGet(
+                        lastFailure, () -> new RepairException("another job keeps writing the same keys")));
             }
         }
     }

@@ -34,6 +34,8 @@ public final class LocalRestore {
     private final RestoreMarker marker;
     private final DataPlaneBarrier barrier;
     private final List<RangeRestore> rangeRestores = new ArrayList<>();
+    private final List<Completion> stopWaiters = new ArrayList<>();
+    private int runningOperationCount;
 
     LocalRestore(PullContext context, RestoreMarker marker, DataPlaneBarrier barrier) {
         this.context = context;
@@ -108,9 +110,10 @@ public final class LocalRestore {
         }
     }
 
-    /** Returns a load that the caller must close. Its operations fail unless the restore of {@code backupId} has begun. */
+    /** Returns a load that the caller must close. Its operations fail unless the restore of {@code backupId} has begun. The
+     * caller must then obtain a {@linkplain WritePermits permit}, or requests that were delayed could load after an abandonment. */
     public RangeRestore openRange(String backupId, TokenRange range) {
-        var restore = new RangeRestore(context, marker, barrier, range);
+        var restore = new RangeRestore(context, marker, barrier, range, this::trackOperation);
         RangeSet ranges = restore.getRanges();
         rangeRestores.removeIf(RangeRestore::isAborted);
         rangeRestores.add(restore);
@@ -139,6 +142,30 @@ public final class LocalRestore {
         return context.copy().findRanges(getLoadedRanges(), PurgeProtocol::isStable);
     }
 
+    /** Aborts the unfinished loads, and completes once none of their writes is in progress. */
+    void stopLoads(Completion onStopped) {
+        rangeRestores.forEach(RangeRestore::close);
+        if (runningOperationCount == 0) {
+            onStopped.onComplete(null);
+        } else {
+            stopWaiters.add(onStopped);
+        }
+    }
+
+    /** Returns a completion that ends an operation of a load, which {@link #stopLoads} waits for. */
+    private Completion trackOperation(Completion completion) {
+        runningOperationCount++;
+        return failure -> {
+            if (--runningOperationCount == 0) {
+                List<Completion> waiters = List.copyOf(stopWaiters);
+                stopWaiters.clear();
+                waiters.forEach(waiter -> waiter.onComplete(null));
+            }
+            completion.onComplete(failure);
+        };
+    }
+
+    /** Every replica must have loaded its ranges, or merged them by {@link RestoreAbandonment}. */
     public void finish(String backupId, Completion onDurable) {
         if (backupId.equals(getBackupId())) {
             // Clearing comes first, so that the aborted ranges stay readable.

@@ -14,6 +14,7 @@ import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.RecordLoader;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ public final class RangeRestore implements LocalCopy.Writer {
     private final long markerEpoch;
     private final DataPlaneBarrier barrier;
     private final TokenRange range;
+    private final UnaryOperator<Completion> operationTracker;
     private @Nullable Load load;
     private @Nullable Exception abortCause;
     private boolean finished;
@@ -56,7 +58,13 @@ public final class RangeRestore implements LocalCopy.Writer {
         }
     }
 
-    RangeRestore(PullContext context, RestoreMarker marker, DataPlaneBarrier barrier, TokenRange range) {
+    RangeRestore(
+            PullContext context,
+            RestoreMarker marker,
+            DataPlaneBarrier barrier,
+            TokenRange range,
+            UnaryOperator<Completion> operationTracker) {
+        this.operationTracker = operationTracker;
         this.context = context;
         this.marker = marker;
         this.markerEpoch = marker.getEpoch();
@@ -65,7 +73,8 @@ public final class RangeRestore implements LocalCopy.Writer {
     }
 
     /** Adds {@code records}, which are in the range, in key order and not empty. It is fastest if they follow the earlier ones. */
-    public void append(List<KeyedValue> records, Completion completion) {
+    public void append(List<KeyedValue> records, Completion outcome) {
+        Completion completion = operationTracker.apply(outcome);
         marker.recordActivity();
         if (load != null
                 && (records.getFirst().key().compareTo(load.lastKey) <= 0
@@ -78,7 +87,8 @@ public final class RangeRestore implements LocalCopy.Writer {
     }
 
     /** The last operation. Success means that every record is durable, and the range then counts as loaded. */
-    public void finish(Completion completion) {
+    public void finish(Completion outcome) {
+        Completion completion = operationTracker.apply(outcome);
         commitLoad(Completions.continueWith(completion, () -> {
             finished = true;
             if (!isAborted()) {

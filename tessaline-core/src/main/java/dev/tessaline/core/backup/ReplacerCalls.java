@@ -27,9 +27,13 @@ final class ReplacerCalls {
         return failure instanceof RequestException refusal && refusal.getKind() == RequestException.Kind.OVERLOADED;
     }
 
+    long createDeadlineNanos() {
+        return environment.clock().getTimeNanos() + timeoutNanos;
+    }
+
     <T extends @Nullable Object> ClientCall<T> createCall(
             Consumer<T> resultHandler, Consumer<Exception> failureHandler) {
-        long deadlineNanos = environment.clock().getTimeNanos() + timeoutNanos;
+        long deadlineNanos = createDeadlineNanos();
         return new ClientCall<T>() {
             private int reservedBytes;
 

@@ -46,8 +46,9 @@ public final class Coordinator implements KeyValueService {
         maxQueryNanos = timeoutNanos - storeNanos;
         minWriteBackNanos = timeoutNanos / MIN_WRITE_BACK_TIME_DIVISOR;
         clusterClock = context.clusterClock();
+        var rounds = new RoundTable(context, environment, transport, dispatcher, localReplica);
         operations = new Operation.Context(
-                new RoundTable(context, environment, transport, dispatcher, localReplica),
+                rounds,
                 new TimeAdmission(clusterClock, environment, context.settings()),
                 new Versions(environment),
                 environment
@@ -55,7 +56,8 @@ public final class Coordinator implements KeyValueService {
                         .registerCounter(
                                 "reports_ignored",
                                 "Acknowledged reports that were older than the record of their key."),
-                new QueryResult());
+                new QueryResult(),
+                new JobWriter(this, rounds));
         queue = new KeyQueue(operations, environment.random().nextLong());
     }
 
@@ -90,22 +92,22 @@ public final class Coordinator implements KeyValueService {
 
     @Override
     public void importRecord(Key key, ImportedRecord record, ClientCall<ImportedRecord.Outcome> call) {
-        var request = new CallRequest<ImportedRecord.Outcome>(key, call);
-        request.prepareSet(record.expiresAtMillis(), false);
-        request.getRecord().shareValue(record.value());
-        request.exclusiveOperation = batch -> new ImportOperation(operations, batch, request, record);
-        submit(request);
+        new RecordImport(getJobWriter(), operations.timeAdmission(), key, record, call).start();
+    }
+
+    public JobWriter getJobWriter() {
+        return operations.jobWriter();
     }
 
     /** Reads the record of {@code key} without regard to the time. */
-    public void readRecord(Key key, ClientCall<StoredRecord> call) {
+    void readRecord(Key key, ClientCall<StoredRecord> call) {
         var request = new CallRequest<StoredRecord>(key, call);
         request.exclusiveOperation = batch -> new ReadRecordOperation(operations, batch, request);
         submit(request);
     }
 
     /** Stores {@code value}, whose version follows from a {@link #readRecord} under {@code sourceReplicatedRound}. */
-    public void storeRecord(Key key, VersionedValue value, long sourceReplicatedRound, ClientCall<Empty> call) {
+    void storeRecord(Key key, VersionedValue value, long sourceReplicatedRound, ClientCall<Empty> call) {
         var request = new CallRequest<Empty>(key, call);
         request.prepareSet(VersionedValue.NO_EXPIRY, false);
         request.getRecord().setRecord(value);

@@ -6,16 +6,16 @@ import java.util.OptionalLong;
  * The arguments of IMPORTRECORD.
  *
  * @param eventTimeMillis present for a report
- * @param fenceMicros the record replaces nothing with a higher timestamp, except by a later event time
+ * @param reservation empty at first, and then that of the last {@link Reserved}
  */
-@SuppressWarnings("ArrayRecordComponent") // Instances are never compared, and nobody modifies the array.
-public record ImportedRecord(byte[] value, long expiresAtMillis, OptionalLong eventTimeMillis, long fenceMicros) {
+@SuppressWarnings("ArrayRecordComponent") // Instances are never compared, and nobody modifies the arrays.
+public record ImportedRecord(byte[] value, long expiresAtMillis, OptionalLong eventTimeMillis, byte[] reservation) {
     /** What became of a record. */
     public sealed interface Outcome {}
 
     /** The key holds the record if {@code stored}, and otherwise keeps a value that is later than the report. */
     public record Finished(boolean stored) implements Outcome {}
 
-    /** Nothing was stored, because the key has a timestamp above the fence. */
-    public record Fenced(long timestampMicros) implements Outcome {}
+    /** The job must send the record again with {@code reservation}, which proves that it is still running. */
+    public record Reserved(byte[] reservation) implements Outcome {}
 }

@@ -49,7 +49,7 @@ public interface KeyValueService {
      */
     void restoreReport(Key key, EventTimeWrite report, ClientCall<Boolean> call);
 
-    /** Stores {@code record}, unless its fence or a later report prevents that. */
+    /** Reserves a version for {@code record}, or stores it under its reservation. */
     void importRecord(Key key, ImportedRecord record, ClientCall<ImportedRecord.Outcome> call);
 
     /**

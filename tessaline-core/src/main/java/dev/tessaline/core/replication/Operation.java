@@ -19,7 +19,8 @@ abstract class Operation {
             TimeAdmission timeAdmission,
             Versions versions,
             Metrics.Counter ignoredReports,
-            QueryResult queryResult) {}
+            QueryResult queryResult,
+            JobWriter jobWriter) {}
 
     final RoundTable rounds;
     final KeyQueue.Batch batch;

@@ -4,6 +4,7 @@ import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.replication.quorum.ReplicaReply;
 import dev.tessaline.core.replication.quorum.ReplySet;
 import dev.tessaline.core.store.RecordBuffer;
+import dev.tessaline.core.time.TimeBounds;
 
 /** What a query quorum holds for one key. One instance serves a coordinator, so it is valid only during the call that gets it. */
 final class QueryResult {
@@ -65,8 +66,8 @@ final class QueryResult {
     }
 
     /** The result is durable only once a quorum stores the latest record. */
-    StoredRecord toStoredRecord() {
-        return new StoredRecord(latest.toRecord(), sourceReplicatedRound, purgedRound);
+    StoredRecord toStoredRecord(TimeBounds time) {
+        return new StoredRecord(latest.toRecord(), sourceReplicatedRound, purgedRound, time);
     }
 
     private static boolean isLater(RecordBuffer candidate, RecordBuffer other) {

@@ -19,7 +19,8 @@ final class ReadRecordOperation extends Operation {
     @Override
     void handleQueryResult(QueryResult result) {
         RecordBuffer latest = result.getLatest();
-        request.setResult(result.toStoredRecord());
+        updateTime();
+        request.setResult(result.toStoredRecord(now));
         if (result.isStoredByQuorum()) {
             batch.complete();
         } else {

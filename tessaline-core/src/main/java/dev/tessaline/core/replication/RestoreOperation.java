@@ -1,8 +1,11 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.Version;
 import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Restores one report from a backup. It queries first: a value yields to the report only as it would to SETNEWER, but a
@@ -12,6 +15,10 @@ import java.util.Objects;
 final class RestoreOperation extends Operation {
     private final CallRequest<Boolean> request;
     private final RecordBuffer report;
+    private final JobWriter jobWriter;
+
+    /** Is read only if the key holds a restored report, whose timestamp this one could share. */
+    private @Nullable Reservations reservations;
 
     /** The version is chosen at the first query only: a record that was stored under two versions could take effect twice. */
     private boolean versionChosen;
@@ -20,6 +27,7 @@ final class RestoreOperation extends Operation {
         super(context, batch);
         this.request = request;
         this.report = request.getRecord();
+        this.jobWriter = context.jobWriter();
     }
 
     @Override
@@ -31,6 +39,10 @@ final class RestoreOperation extends Operation {
     void handleQueryResult(QueryResult result) {
         RecordBuffer found = result.getLatest();
         if (!versionChosen) {
+            if (reservations == null && found.hasValue() && Versions.isRestored(found.getVersion())) {
+                readReservations();
+                return;
+            }
             if (!admitBatch(found.isAbsent() ? null : found)) {
                 return;
             }
@@ -41,6 +53,15 @@ final class RestoreOperation extends Operation {
         }
         getStoreRound()
                 .startAfterQuery(StoreRound.Kind.QUERIED_REPORT, SetNewerOperation.selectLater(report, found), result);
+    }
+
+    private void readReservations() {
+        Consumer<Reservations> onRead = result -> {
+            reservations = result;
+            repeatQuery();
+        };
+        jobWriter.readReservations(
+                batch.getKey().toKey(), request.queryDeadlineNanos, Callback.of(onRead, _ -> handleQueryTimeout()));
     }
 
     private Version chooseVersion(RecordBuffer found) {
@@ -55,8 +76,12 @@ final class RestoreOperation extends Operation {
         if (isSameReport(found)) {
             return found.getVersion();
         }
-        // Restored reports with one timestamp are ordered by their event times.
-        return Versions.isRestored(found.getVersion()) ? Versions.createRestoredVersion(version, foundMicros) : version;
+        return Versions.isRestored(found.getVersion())
+                ? Versions.createVersionBeside(
+                        version,
+                        found.getVersion(),
+                        Objects.requireNonNull(reservations).getLatestMicros())
+                : version;
     }
 
     private boolean isSameReport(RecordBuffer record) {

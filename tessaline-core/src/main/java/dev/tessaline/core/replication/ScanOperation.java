@@ -97,6 +97,9 @@ final class ScanOperation {
     }
 
     private void classifyKey(Key key, List<RecordHeader> copies, TimeBounds now) {
+        if (ReservationKeys.isReservationKey(key)) {
+            return;
+        }
         if (copies.size() == 2
                 && copies.stream()
                         .noneMatch(copy -> copy.tombstone() || Expiry.mayBeExpired(copy.expiresAtMillis(), now))) {

@@ -1,11 +1,13 @@
 package dev.tessaline.core.replication;
 
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
+import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.time.ClusterClock;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,12 +23,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class SetNewerOperation extends Operation {
     private final Metrics.Counter ignoredReports;
+    private final JobWriter jobWriter;
     private @Nullable KeyRequest newest;
     private int ignoredCount;
 
     SetNewerOperation(Context context, KeyQueue.Batch batch) {
         super(context, batch);
         this.ignoredReports = context.ignoredReports();
+        this.jobWriter = context.jobWriter();
     }
 
     /** A tombstone pending erasure still rejects an earlier report here, because an ordinary copy of it may remain. */
@@ -117,9 +121,16 @@ final class SetNewerOperation extends Operation {
                 && !Versions.isRestored(record.getVersion())
                 && version.timestampMicros() / 1000
                         > timeAdmission.getMaxEventTimeMillis(now) + ClusterClock.TOLERANCE.toMillis()) {
-            Version restored = Versions.createRestoredVersion(record.getVersion(), version.timestampMicros());
-            record.setVersion(restored.timestampMicros(), restored.writeId(), record.getExpiresAtMillis());
-            storeReport(Objects.requireNonNull(newest));
+            Consumer<Reservations> storeBeside = reservations -> {
+                Version restored =
+                        Versions.createVersionBeside(record.getVersion(), version, reservations.getLatestMicros());
+                record.setVersion(restored.timestampMicros(), restored.writeId(), record.getExpiresAtMillis());
+                storeReport(Objects.requireNonNull(newest));
+            };
+            jobWriter.readReservations(
+                    batch.getKey().toKey(),
+                    batch.getFirst().getDeadlineNanos(),
+                    Callback.of(storeBeside, _ -> batch.failAfterStore()));
         } else {
             ignoredCount = batch.countRequests();
             handleStored(record);

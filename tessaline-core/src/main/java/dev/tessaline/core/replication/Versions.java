@@ -54,12 +54,23 @@ public final class Versions {
     }
 
     /** Returns a version that keeps the event time of {@code report}, but is ordered at {@code minTimestampMicros}. */
-    public static Version createRestoredVersion(Version report, long minTimestampMicros) {
+    static Version createRestoredVersion(Version report, long minTimestampMicros) {
         long eventTimeMillis = report.timestampMicros() / MICROS_PER_MILLI;
         long hash = report.writeId() & ((1L << RESTORED_HASH_BITS) - 1);
         return new Version(
                 minTimestampMicros + (minTimestampMicros % MICROS_PER_MILLI == 0 ? 1 : 0),
                 WriteKind.REPORT.createWriteId((eventTimeMillis << RESTORED_HASH_BITS) | hash));
+    }
+
+    /**
+     * Returns the version of {@code report} for a key that holds the restored report {@code found}. They share a timestamp, within
+     * which event times decide. A later report moves above {@code reservedMicros}, under which a job may store the key.
+     */
+    static Version createVersionBeside(Version report, Version found, long reservedMicros) {
+        Version version = createRestoredVersion(report, found.timestampMicros());
+        return version.compareTo(found) > 0 && reservedMicros >= found.timestampMicros()
+                ? createRestoredVersion(report, reservedMicros + 1)
+                : version;
     }
 
     /** Returns the unique bits of a write id that every repetition of a write shares. */

@@ -2,7 +2,9 @@ package dev.tessaline.server.cli;
 
 import dev.tessaline.server.backup.job.BackupCluster;
 import dev.tessaline.server.backup.job.BackupJob;
+import dev.tessaline.server.backup.job.JobException;
 import dev.tessaline.server.client.NodeClient;
+import dev.tessaline.server.resp.protocol.CommandException;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -12,8 +14,13 @@ import picocli.CommandLine.Command;
         description = "End an unfinished restore permanently. The keys that it has not loaded then read as absent.")
 final class BackupAbandonRestoreCommand extends ClientCommand {
     @Override
-    void runCommand(NodeClient client) throws IOException {
-        List<String> backupIds = BackupJob.abandonRestores(new BackupCluster(client, this::createClient));
+    void runCommand(NodeClient client) throws IOException, InterruptedException {
+        List<String> backupIds;
+        try {
+            backupIds = BackupJob.abandonRestores(new BackupCluster(client, this::createClient));
+        } catch (JobException failure) {
+            throw new CommandException(String.valueOf(failure.getMessage()));
+        }
         System.out.println(
                 backupIds.isEmpty()
                         ? "No restore is unfinished."

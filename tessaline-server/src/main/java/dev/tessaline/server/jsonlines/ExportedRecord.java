@@ -2,7 +2,6 @@ package dev.tessaline.server.jsonlines;
 
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.server.client.NodeClient;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -35,16 +34,16 @@ record ExportedRecord(byte[] key, byte[] value, long expiresAtMillis, long event
         return new ExportedRecord(key, (byte[]) fields.get(0), (Long) fields.get(1), (Long) fields.get(2));
     }
 
-    /** Returns the command that stores this record. */
-    List<byte[]> toCommand(long fenceMicros) {
-        return NodeClient.createCommand("IMPORTRECORD", key, fenceMicros, value, eventTimeMillis, expiresAtMillis);
+    /** Returns the command that reserves a version for this record. */
+    List<byte[]> toCommand() {
+        return NodeClient.createCommand("IMPORTRECORD", key, "", value, eventTimeMillis, expiresAtMillis);
     }
 
-    /** Returns {@code command} with the fence that {@code reply} asks for, or nothing if the command is done. */
-    static Optional<List<byte[]>> raiseFence(List<byte[]> command, @Nullable Object reply) {
-        if (reply instanceof Long result && result < 0) {
+    /** Returns {@code command} with the reservation in {@code reply}, or nothing if the command is done. */
+    static Optional<List<byte[]>> confirmReservation(List<byte[]> command, @Nullable Object reply) {
+        if (reply instanceof byte[] reservation) {
             List<byte[]> repetition = new ArrayList<>(command);
-            repetition.set(2, Long.toString(-result).getBytes(StandardCharsets.US_ASCII));
+            repetition.set(2, reservation);
             return Optional.of(repetition);
         }
         return Optional.empty();

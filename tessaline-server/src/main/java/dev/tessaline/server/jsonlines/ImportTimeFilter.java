@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Compares the times of imported records with the cluster's time, so that this machine's clock does not matter. */
 final class ImportTimeFilter {
+    /** Leaves a margin for the difference between this estimate of the time and a node's. */
+    private static final long MIN_REPORT_AGE_MILLIS = ClusterClock.MAX_WRITER_SKEW_MICROS / 1000 + 100;
+
     private final long startMillis;
     private final long startNanos = System.nanoTime();
     private final long maxLeadMillis;
@@ -34,15 +37,21 @@ final class ImportTimeFilter {
         }
     }
 
-    /** Returns a timestamp below that of every write that follows this import. */
-    long getFenceMicros() {
-        return startMillis * 1000 - ClusterClock.MAX_WRITER_SKEW_MICROS;
+    /**
+     * Waits until a report of the last seconds can be stored at its event time, since a job writes only at timestamps that every
+     * later SET exceeds. An event time in the future is not awaited.
+     */
+    void awaitEventTime(ExportedRecord record) throws InterruptedException {
+        long ageMillis = getTimeMillis() - record.eventTimeMillis();
+        if (-ClusterClock.TOLERANCE.toMillis() <= ageMillis && ageMillis < MIN_REPORT_AGE_MILLIS) {
+            Thread.sleep(MIN_REPORT_AGE_MILLIS - ageMillis);
+        }
     }
 
     /** Returns what to store for {@code record}, or null if it has expired. */
     @Nullable
     ExportedRecord filterRecord(ExportedRecord record, long lineNumber) {
-        long nowMillis = startMillis + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+        long nowMillis = getTimeMillis();
         if (record.isExpired(nowMillis)) {
             progress.countExpiredRecord();
             return null;
@@ -61,6 +70,10 @@ final class ImportTimeFilter {
                 lineNumber,
                 "event_time_ms is further ahead than --max-event-time-lead-ms allows, so it was lowered to the present time");
         return record.withEventTime(nowMillis);
+    }
+
+    private long getTimeMillis() {
+        return startMillis + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     }
 
     private static long parseNumber(Object reply) {

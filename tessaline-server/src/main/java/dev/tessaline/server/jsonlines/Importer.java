@@ -17,14 +17,16 @@ public final class Importer {
         JsonLinesReader reader = new JsonLinesReader(input);
         ImportTimeFilter timeFilter = ImportTimeFilter.fetchFromCluster(settings, progress);
         try (ParallelPipelines writers = new ParallelPipelines(
-                settings, (command, reply) -> countReply(command, reply, progress), ExportedRecord::raiseFence)) {
+                settings,
+                (command, reply) -> countReply(command, reply, progress),
+                ExportedRecord::confirmReservation)) {
             for (ExportedRecord record = readRecord(reader, writers);
                     record != null;
                     record = readRecord(reader, writers)) {
                 ExportedRecord filtered = timeFilter.filterRecord(record, reader.getLineNumber());
                 if (filtered != null) {
-                    writers.submitCommand(
-                            filtered.toCommand(timeFilter.getFenceMicros()), OptionalLong.of(reader.getLineNumber()));
+                    timeFilter.awaitEventTime(record);
+                    writers.submitCommand(filtered.toCommand(), OptionalLong.of(reader.getLineNumber()));
                 }
             }
             writers.awaitCompletion();

@@ -47,11 +47,11 @@ final class ConditionalWrite<T> extends ServiceCall<T> {
                 request.getBytes(VALUE_INDEX),
                 Math.max(VersionedValue.NO_EXPIRY, request.getLong(5)),
                 eventTimeMillis == -1 ? OptionalLong.empty() : OptionalLong.of(eventTimeMillis),
-                Math.max(0, request.getLong(2)));
+                request.getBytes(2));
         ConditionalWrite.<ImportedRecord.Outcome>submit(
                 request, (service, key, call) -> service.importRecord(key, record, call), outcome -> switch (outcome) {
                     case ImportedRecord.Finished(boolean stored) -> Reply.ofInteger(stored ? 1 : 0);
-                    case ImportedRecord.Fenced(long timestampMicros) -> Reply.ofInteger(-timestampMicros);
+                    case ImportedRecord.Reserved(byte[] reservation) -> Reply.ofBytes(reservation);
                 });
     }
 

@@ -1,14 +1,10 @@
 package dev.tessaline.simulator.client;
 
-import dev.tessaline.core.backup.BackupService;
-import dev.tessaline.core.backup.KeyReplacer;
-import dev.tessaline.core.backup.WritePermits;
 import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.WriteResult;
-import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Version;
@@ -21,6 +17,7 @@ import dev.tessaline.simulator.node.NodeRegistry;
 import dev.tessaline.simulator.node.SimulatedNode;
 import dev.tessaline.simulator.time.Scheduler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -32,16 +29,22 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Restores keys as {@code backup restore --match} does, while the nodes that do the work pause. Once a job has succeeded or
- * given up, it writes the key again, and checks that this write stays.
+ * Writes keys as {@code backup restore --match} and {@code import} do, while the nodes that do the work pause or get their permits
+ * late. Once a job has succeeded or given up, it writes the key again, and checks that this write stays.
  */
 public final class RestoreClient implements NodeObserver {
+    /** After {@link #stop}, every delayed permit arrives and takes effect within this time. */
+    public static final Duration MAX_DRAIN_DURATION = Duration.ofSeconds(12);
+
     private static final int MAX_INTERVAL_MILLIS = 4000;
     private static final int MAX_TASK_COUNT = 3;
+    private static final int MAX_JOB_COUNT = 4;
+    private static final int MAX_PERMIT_DELAY_MILLIS = 8000;
     private static final int MAX_EVENT_TIME_LEAD_MILLIS = 120_000;
     private static final int READ_COUNT_AFTER_PAUSES = 3;
 
     private final NodeRegistry nodes;
+    private final CheckedClient client;
     private final Connections connections;
     private final Function<SimulatedNode, Duration> pauser;
     private final Scheduler scheduler;
@@ -54,6 +57,7 @@ public final class RestoreClient implements NodeObserver {
     /** {@code pauser} may pause a node, and returns for how long. */
     public RestoreClient(NodeRegistry nodes, CheckedClient client, Function<SimulatedNode, Duration> pauser) {
         this.nodes = nodes;
+        this.client = client;
         this.connections = client.getConnections();
         this.pauser = pauser;
         this.scheduler = nodes.getSimulation().getScheduler();
@@ -106,41 +110,100 @@ public final class RestoreClient implements NodeObserver {
     private final class KeyHistory {
         private final Key key;
         private Duration pauseEndTime = Duration.ZERO;
+        private final List<VersionedValue> backups = new ArrayList<>();
         private byte valueCount;
+        private int jobCount;
 
         KeyHistory(Key key) {
             this.key = key;
         }
 
         void start() {
-            Runnable restore =
-                    () -> new Job(createRecord(), _ -> writeAfterJob()).startTask(1 + random.nextInt(MAX_TASK_COUNT));
-            long eventTimeMillis =
-                    nodes.getSimulation().getTrueTimeMillis() + random.nextInt(MAX_EVENT_TIME_LEAD_MILLIS);
-            var report = new EventTimeWrite(eventTimeMillis, createValue());
-            switch (random.nextInt(4)) {
-                case 0 -> restore.run();
-                case 1 -> writeValue(null, restore);
-                case 2 -> writeValue(createValue(), restore);
-                default ->
-                    RestoreClient.this.<WriteResult>sendRequest(
-                            (service, call) -> service.setNewer(key, report, call), _ -> restore.run());
+            Runnable startJob = () -> startJob(_ -> writeAfterJob());
+            long futureMillis = nodes.getSimulation().getTrueTimeMillis() + random.nextInt(MAX_EVENT_TIME_LEAD_MILLIS);
+            switch (random.nextInt(5)) {
+                case 0 -> startJob.run();
+                case 1 -> writeValue(null, startJob);
+                case 2 -> writeValue(createValue(), startJob);
+                case 3 -> startJob(_ -> startJob.run());
+                default -> sendReport(futureMillis, startJob);
             }
         }
 
         private void writeAfterJob() {
-            if (random.nextInt(3) == 0) {
-                VersionedValue record = createRecord();
-                new Job(record, successful -> {
-                            if (successful) {
-                                checkValue(record.value(), READ_COUNT_AFTER_PAUSES);
-                            }
-                        })
-                        .startTask(MAX_TASK_COUNT);
-            } else {
-                byte[] value = random.nextBoolean() ? createValue() : null;
-                writeValue(value, () -> checkValue(value, READ_COUNT_AFTER_PAUSES));
+            switch (jobCount < MAX_JOB_COUNT ? random.nextInt(5) : 0) {
+                case 0, 1 -> {
+                    byte[] value = random.nextBoolean() ? createValue() : null;
+                    writeValue(value, () -> checkValue(value, READ_COUNT_AFTER_PAUSES));
+                }
+                case 2 -> sendReport(drawPastTimeMillis(), this::startLastJob);
+                default -> startLastJob();
             }
+        }
+
+        private void startLastJob() {
+            startJob(successful -> {
+                if (successful) {
+                    checkValue(backups.getLast().value(), READ_COUNT_AFTER_PAUSES);
+                } else {
+                    writeAfterJob();
+                }
+            });
+        }
+
+        /** Some jobs have the backup of the first one, and so may find the key unchanged. */
+        private void startJob(Consumer<Boolean> onEnded) {
+            jobCount++;
+            backups.add(!backups.isEmpty() && random.nextInt(3) == 0 ? backups.getFirst() : createRecord());
+            var job = new SimulatedJob(
+                    random.nextInt(3) == 0 ? SimulatedJob.Kind.IMPORT : SimulatedJob.Kind.RESTORE,
+                    new KeyedValue(key, backups.getLast()),
+                    client,
+                    this::carryPermit,
+                    onEnded);
+            startTasks(job, 1 + random.nextInt(MAX_TASK_COUNT));
+        }
+
+        /** Hands the key to another node when one is slow. */
+        private void startTasks(SimulatedJob job, int remainingCount) {
+            if (job.hasEnded() || stopped || remainingCount == 0) {
+                job.endJob(false);
+                return;
+            }
+            drawNode().ifPresent(node -> {
+                offerPause(node);
+                job.startTask(node);
+            });
+            scheduler.schedule(drawInterval().dividedBy(4), () -> startTasks(job, remainingCount - 1));
+        }
+
+        /** To the protocol, a late permit is a pause just after the node has received it. */
+        private void carryPermit(SimulatedNode node, Runnable delivery) {
+            offerPause(node);
+            if (!stopped && random.nextInt(3) == 0) {
+                Duration delay = Duration.ofMillis(random.nextInt(MAX_PERMIT_DELAY_MILLIS));
+                extendPauses(delay);
+                scheduler.schedule(delay, delivery);
+            } else {
+                delivery.run();
+            }
+        }
+
+        private void offerPause(SimulatedNode node) {
+            if (!stopped) {
+                extendPauses(pauser.apply(node));
+            }
+        }
+
+        private void extendPauses(Duration duration) {
+            pauseEndTime =
+                    Collections.max(List.of(pauseEndTime, scheduler.getTime().plus(duration)));
+        }
+
+        private void sendReport(long eventTimeMillis, Runnable onSuccess) {
+            var report = new EventTimeWrite(eventTimeMillis, createValue());
+            RestoreClient.this.<WriteResult>sendRequest(
+                    (service, call) -> service.setNewer(key, report, call), _ -> onSuccess.run());
         }
 
         private void writeValue(byte @Nullable [] value, Runnable onSuccess) {
@@ -176,71 +239,21 @@ public final class RestoreClient implements NodeObserver {
             return new byte[] {++valueCount, (byte) random.nextInt()};
         }
 
-        private VersionedValue createRecord() {
-            long timeMillis = nodes.getSimulation().getTrueTimeMillis()
+        /** Returns a time that is in the past by every clock. */
+        private long drawPastTimeMillis() {
+            return nodes.getSimulation().getTrueTimeMillis()
                     - Duration.ofDays(3650).toMillis()
-                    - random.nextInt(1000);
+                    - random.nextInt(10_000);
+        }
+
+        private VersionedValue createRecord() {
+            long timeMillis = drawPastTimeMillis();
             return random.nextBoolean()
                     ? new EventTimeWrite(timeMillis, createValue()).toRecord(0)
                     : new VersionedValue(
                             new Version(timeMillis * 1000, WriteKind.PLAIN.createWriteId(0)),
                             createValue(),
                             VersionedValue.NO_EXPIRY);
-        }
-
-        /** The command's side of a restore. It hands the key to another node when one is slow. */
-        private final class Job {
-            private final VersionedValue record;
-            private final Consumer<Boolean> onEnded;
-            private boolean ended;
-
-            Job(VersionedValue record, Consumer<Boolean> onEnded) {
-                this.record = record;
-                this.onEnded = onEnded;
-            }
-
-            void startTask(int remainingCount) {
-                if (ended || stopped || remainingCount == 0) {
-                    endJob(false);
-                } else {
-                    drawNode().ifPresent(this::runTask);
-                    scheduler.schedule(drawInterval().dividedBy(4), () -> startTask(remainingCount - 1));
-                }
-            }
-
-            private void runTask(SimulatedNode node) {
-                BackupService service = node.getNode().getBackupService();
-                WritePermits permits = completion -> {
-                    if (!ended) {
-                        offerPause(node);
-                        completion.onComplete(null);
-                    }
-                };
-                offerPause(node);
-                node.getHost()
-                        .getProcess()
-                        .getControlLoop()
-                        .eventLoop()
-                        .execute(() -> service.replaceKeys(
-                                List.of(new KeyedValue(key, record)),
-                                KeyReplacer.Selection.ALL,
-                                permits,
-                                Callback.of(_ -> endJob(true), _ -> {})));
-            }
-
-            private void offerPause(SimulatedNode node) {
-                if (!stopped) {
-                    pauseEndTime = Collections.max(
-                            List.of(pauseEndTime, scheduler.getTime().plus(pauser.apply(node))));
-                }
-            }
-
-            private void endJob(boolean successful) {
-                if (!ended) {
-                    ended = true;
-                    onEnded.accept(successful);
-                }
-            }
         }
     }
 }

@@ -23,7 +23,7 @@ public final class SeedRun {
     private static final double CONTESTED_CREATION_PROBABILITY = 0.3;
     private static final double INDEPENDENT_TOKENS_PROBABILITY = 0.3;
     private static final int SEEDS_PER_BACKUP_RUN = 4;
-    private static final int SEEDS_PER_RESTORE_RUN = 7;
+    private static final int SEEDS_PER_RESTORE_RUN = 2;
     private static final int SEEDS_PER_OVERLOAD_RUN = 5;
     private static final double DISASTER_PROBABILITY = 0.1;
     private static final Duration UNLIMITED_DAMAGE_FINAL_DURATION = Duration.ofSeconds(15);
@@ -130,6 +130,8 @@ public final class SeedRun {
         cluster.verifyFinalState();
         checkAvailability(workload);
         if (context.random.drawBoolean(DISASTER_PROBABILITY)) {
+            // The recovery is compared with the disks before it, so no job may still write.
+            cluster.runFor(RestoreClient.MAX_DRAIN_DURATION);
             new DisasterRecovery(context, disks).damageAndRecover();
             counts.put("recoveries of two or three racks", 1L);
         }

@@ -4,18 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.backup.LocalRestore;
 import dev.tessaline.core.backup.RangeRestore;
+import dev.tessaline.core.backup.RestoreAbandonment;
+import dev.tessaline.core.replication.ClientCall;
+import dev.tessaline.core.replication.context.ReplicationSettings;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.Completions;
 import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.simulator.client.SimulatedCall;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
@@ -28,6 +36,7 @@ final class RestoreDriver {
     private final SimulatedCluster cluster;
     private final List<KeyedValue> records;
     private int runningCount;
+    private boolean stopped;
 
     RestoreDriver(SimulatedCluster cluster, List<KeyedValue> records) {
         this.cluster = cluster;
@@ -39,6 +48,14 @@ final class RestoreDriver {
         return node.getNode().getBackupService().getRestore();
     }
 
+    static <T> ClientCall<T> createCall(SimulatedNode node, Callback<T> callback) {
+        return new SimulatedCall<>(
+                node.getHost().getProcess().getDataLoops().getFirst().environment(),
+                ReplicationSettings.DEFAULT.requestTimeout(),
+                VersionedValue.MAX_VALUE_BYTES,
+                callback);
+    }
+
     void begin() {
         cluster.getNodes().getRunningMembers().forEach(node -> getRestore(node).begin(BACKUP_ID, 0, _ -> {}));
         cluster.runFor(Duration.ofSeconds(1));
@@ -46,14 +63,30 @@ final class RestoreDriver {
 
     /** Loads until every rack has restored the ring, and then finishes. */
     void complete() {
-        for (int roundCount = 0; !isRestored(); roundCount++) {
+        for (int roundCount = 0; !isRingCovered(node -> getRestore(node).getRestoredRanges()); roundCount++) {
             assertThat(roundCount).as("rounds of the restore").isLessThan(100);
             cluster.runFor(Duration.ofSeconds(1));
             runningCount = 0;
             cluster.getNodes().getRunningMembers().forEach(this::startLoads);
             var _ = cluster.getSimulation().getScheduler().runUntil(() -> runningCount == 0, ROUND_TIMEOUT);
         }
-        cluster.getNodes().getRunningMembers().forEach(node -> getRestore(node).finish(BACKUP_ID, _ -> {}));
+        finishRestore();
+    }
+
+    void abandon() {
+        stopped = true;
+        List<SimulatedNode> loadingNodes = new ArrayList<>(cluster.getNodes().getRunningMembers());
+        List.copyOf(loadingNodes).forEach(node -> getAbandonment(node).stopLoads(_ -> loadingNodes.remove(node)));
+        cluster.runUntil("the loads have stopped", loadingNodes::isEmpty);
+        for (int roundCount = 0; !isRingCovered(node -> getAbandonment(node).getMergedRanges()); roundCount++) {
+            assertThat(roundCount).as("rounds of the abandonment").isLessThan(500);
+            cluster.getNodes()
+                    .getRunningMembers()
+                    .forEach(node -> getAbandonment(node).startMerge());
+            cluster.runFor(Duration.ofMillis(200));
+        }
+        finishRestore();
+        cluster.runFor(Duration.ofMillis(100));
     }
 
     void startLoads(SimulatedNode node) {
@@ -63,17 +96,25 @@ final class RestoreDriver {
         restore.begin(BACKUP_ID, 0, _ -> loadRanges(restore, ranges.getRanges().iterator()));
     }
 
-    private boolean isRestored() {
+    private static RestoreAbandonment getAbandonment(SimulatedNode node) {
+        return node.getNode().getBackupService().getAbandonment();
+    }
+
+    private void finishRestore() {
+        cluster.getNodes().getRunningMembers().forEach(node -> getRestore(node).finish(BACKUP_ID, _ -> {}));
+    }
+
+    private boolean isRingCovered(Function<SimulatedNode, RangeSet> ranges) {
         return IntStream.range(0, Member.RACK_COUNT)
                 .allMatch(rack -> cluster.getNodes().getRunningMembers().stream()
                         .filter(node -> node.getRack() == rack)
-                        .map(node -> getRestore(node).getRestoredRanges())
+                        .map(ranges)
                         .reduce(RangeSet.EMPTY, RangeSet::union)
                         .equals(RangeSet.ALL));
     }
 
     private void loadRanges(LocalRestore restore, Iterator<TokenRange> ranges) {
-        if (!ranges.hasNext()) {
+        if (stopped || !ranges.hasNext()) {
             runningCount--;
             return;
         }

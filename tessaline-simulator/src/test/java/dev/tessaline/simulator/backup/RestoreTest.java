@@ -6,7 +6,6 @@ import dev.tessaline.core.backup.KeyReplacer;
 import dev.tessaline.core.backup.LocalRestore;
 import dev.tessaline.core.backup.RangeReader;
 import dev.tessaline.core.backup.RangeRestore;
-import dev.tessaline.core.backup.WritePermits;
 import dev.tessaline.core.health.Problem;
 import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.node.status.ProblemFinder;
@@ -20,15 +19,14 @@ import dev.tessaline.core.replication.context.ReplicationSettings;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Callback;
-import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
-import dev.tessaline.simulator.client.SimulatedCall;
 import dev.tessaline.simulator.client.WorkloadSettings;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.disk.SimulatedDisk;
+import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.node.SimulatedNode;
 import dev.tessaline.simulator.time.Scheduler;
 import java.time.Duration;
@@ -37,7 +35,6 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -45,7 +42,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class RestoreTest {
     private static final long EVENT_TIME_MILLIS = 1_000_000;
@@ -290,34 +286,51 @@ class RestoreTest {
         assertThat(readKey(key)).isNull();
     }
 
+    @Test
+    void aSetAfterAnAbandonmentSupersedesAFutureReportThatOneReplicaLoaded() {
+        beginRestore(1, 3);
+        long futureMillis = cluster.getSimulation().getTrueTimeMillis() + 60_000;
+        driver = new RestoreDriver(
+                cluster, List.of(new KeyedValue(key, createReport(futureMillis).toRecord(0))));
+        NetworkRule partition = cluster.partition("c1");
+        driver.startLoads(cluster.getNode("c1"));
+        cluster.runUntil("c1 has loaded the key", () -> cluster.getNode("c1").getStoredValue(key) != null);
+        cluster.getSimulation().getScheduler().schedule(Duration.ofSeconds(3), partition::remove);
+
+        driver.abandon();
+        cluster.<WriteResult>runCommand(
+                "set",
+                callback -> cluster.getNode("a1")
+                        .getNode()
+                        .getCoordinator(0)
+                        .set(key, new byte[] {7}, Expiry.NONE, createCall("a1", callback)));
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(readKey(key).value()).containsExactly(7);
+    }
+
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void aStoreOfAnEndedJobLosesToALaterJobWithAnOlderBackup(int delayedPermitNumber) {
-        cluster = SimulatedCluster.create(1, 3);
-        List<Completion> permits = new ArrayList<>();
-        var laterRecord =
-                new KeyedValue(key, createReport(EVENT_TIME_MILLIS + 5000).toRecord(0));
-        WritePermits delayingPermits = permit -> {
-            permits.add(permit);
-            if (permits.size() != delayedPermitNumber) {
-                permit.onComplete(permits.size() < delayedPermitNumber ? null : new CancellationException());
-            }
-        };
-        cluster.getNode("b1")
-                .getNode()
-                .getBackupService()
-                .replaceKeys(
-                        List.of(laterRecord),
-                        KeyReplacer.Selection.ALL,
-                        delayingPermits,
-                        Callback.of(_ -> {}, _ -> {}));
-        cluster.runUntil("the permit is in transit", () -> permits.size() == delayedPermitNumber);
+    @MethodSource("getSeeds")
+    void allReplicasHoldTheSameRecordsWhenAnAbandonmentEnds(long seed) {
+        beginRestore(seed, 6);
+        RandomGenerator random = cluster.getSimulation().createRandom();
+        cluster.getNodes()
+                .getAllNodes()
+                .forEach(node -> node.getDisk().setLatency(Duration.ofMillis(1 + random.nextInt(40))));
+        cluster.join("b3");
+        List.of("a1", "b2", "c1").forEach(name -> driver.startLoads(cluster.getNode(name)));
+        cluster.runFor(Duration.ofMillis(random.nextInt(500)));
 
-        replaceKey(value);
-        permits.getLast().onComplete(null);
-        cluster.runFor(Duration.ofSeconds(1));
+        driver.abandon();
 
-        assertThat(Versions.getEventTimeMillis(readKey(key).version())).hasValue(EVENT_TIME_MILLIS);
+        for (KeyedValue record : records) {
+            assertThat(cluster.getNodes().getRunningMembers().stream()
+                            .filter(node ->
+                                    node.getState(record.key().getToken()).voting())
+                            .map(node -> node.getStoredValue(record.key()))
+                            .distinct())
+                    .hasSize(1);
+        }
     }
 
     private static EventTimeWrite createReport(long eventTimeMillis) {
@@ -400,15 +413,6 @@ class RestoreTest {
     }
 
     private <T> ClientCall<T> createCall(String nodeName, Callback<T> callback) {
-        return new SimulatedCall<>(
-                cluster.getNode(nodeName)
-                        .getHost()
-                        .getProcess()
-                        .getDataLoops()
-                        .getFirst()
-                        .environment(),
-                ReplicationSettings.DEFAULT.requestTimeout(),
-                VersionedValue.MAX_VALUE_BYTES,
-                callback);
+        return RestoreDriver.createCall(cluster.getNode(nodeName), callback);
     }
 }

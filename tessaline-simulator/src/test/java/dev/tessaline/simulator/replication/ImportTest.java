@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tessaline.core.replication.ImportedRecord;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.simulator.environment.NetworkRule;
+import dev.tessaline.simulator.replication.StaticCluster.TestNode;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -12,13 +14,13 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** The order and the fence of IMPORTRECORD. */
+/** The order and the reservations of IMPORTRECORD. */
 class ImportTest extends CoordinatorFixture {
-    private static final long FENCE_MICROS = (START_MILLIS - 3000) * 1000;
+    private static final byte[] NO_RESERVATION = {};
 
     @Test
     void aPipelinedReadSeesTheImportedRecord() {
-        var outcome = startImport(OptionalLong.empty());
+        var outcome = startImport(first, "imported", reserveVersion(first, "imported"));
         var value = first.get(KEY);
 
         assertThat(cluster.awaitResult(outcome)).isEqualTo(new ImportedRecord.Finished(true));
@@ -26,30 +28,65 @@ class ImportTest extends CoordinatorFixture {
     }
 
     @Test
-    void aRecordAboveTheFenceIsOnAQuorumBeforeItsTimestampIsReported() {
+    void theReplacedRecordIsOnAQuorumBeforeAVersionIsReserved() {
         network.partition(List.of(third.host));
-        first.plantRecord(KEY, FENCE_MICROS + 1, "later");
+        first.plantRecord(KEY, START_MILLIS * 1000, "replaced");
 
-        assertThat(cluster.awaitResult(startImport(OptionalLong.empty())))
-                .isEqualTo(new ImportedRecord.Fenced(FENCE_MICROS + 1));
+        reserveVersion(first, "imported");
+
         assertThat(second.getStoredRecord(KEY).value())
                 .asString(StandardCharsets.UTF_8)
-                .isEqualTo("later");
+                .isEqualTo("replaced");
+    }
+
+    @Test
+    void aLaterJobWinsAlthoughOnlyTheEndedOneSawAHalfDonePurge() {
+        List.of(first, second, third).forEach(node -> node.replicatedRound = 5_000_000);
+        first.purgedRound = 5_000_000;
+        NetworkRule partition = network.partition(List.of(third.host));
+        byte[] endedReservation = reserveVersion(first, "ended");
+        partition.remove();
+        partition = network.partition(List.of(first.host));
+
+        ImportedRecord.Outcome outcome = new ImportedRecord.Reserved(NO_RESERVATION);
+        while (outcome instanceof ImportedRecord.Reserved(byte[] reservation)) {
+            outcome = cluster.awaitResult(startImport(third, "later", reservation));
+        }
+        partition.remove();
+        cluster.awaitResult(startImport(first, "ended", endedReservation));
+
+        assertThat(cluster.awaitResult(first.get(KEY))).isEqualTo("later");
+    }
+
+    @Test
+    void aReservationForAnotherValueIsRefused() {
+        var outcome = startImport(first, "other", reserveVersion(first, "imported"));
+
+        assertThat(cluster.awaitFailure(outcome)).isEqualTo(RequestException.Kind.ERR);
+        assertThat(cluster.awaitResult(first.get(KEY))).isNull();
     }
 
     @Test
     void aRefusedReportReleasesItsKey() {
+        var record = new ImportedRecord(
+                new byte[1],
+                VersionedValue.NO_EXPIRY,
+                OptionalLong.of(START_MILLIS + Duration.ofHours(1).toMillis()),
+                NO_RESERVATION);
         var outcome =
-                startImport(OptionalLong.of(START_MILLIS + Duration.ofHours(1).toMillis()));
-        var value = first.get(KEY);
+                first.<ImportedRecord.Outcome>startRequest(call -> first.coordinator.importRecord(KEY, record, call));
 
         assertThat(cluster.awaitFailure(outcome)).isEqualTo(RequestException.Kind.ERR);
-        assertThat(cluster.awaitResult(value)).isNull();
+        assertThat(cluster.awaitResult(first.get(KEY))).isNull();
     }
 
-    private CompletableFuture<ImportedRecord.Outcome> startImport(OptionalLong eventTimeMillis) {
+    private byte[] reserveVersion(TestNode node, String value) {
+        return ((ImportedRecord.Reserved) cluster.awaitResult(startImport(node, value, NO_RESERVATION))).reservation();
+    }
+
+    private CompletableFuture<ImportedRecord.Outcome> startImport(TestNode node, String value, byte[] reservation) {
         var record = new ImportedRecord(
-                "imported".getBytes(StandardCharsets.UTF_8), VersionedValue.NO_EXPIRY, eventTimeMillis, FENCE_MICROS);
-        return first.startRequest(call -> first.coordinator.importRecord(KEY, record, call));
+                value.getBytes(StandardCharsets.UTF_8), VersionedValue.NO_EXPIRY, OptionalLong.empty(), reservation);
+        return node.startRequest(call -> node.coordinator.importRecord(KEY, record, call));
     }
 }

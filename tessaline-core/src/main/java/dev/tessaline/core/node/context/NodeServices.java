@@ -110,8 +110,7 @@ public final class NodeServices {
         List<KeyReplacer> replacers = IntStream.range(0, dataLoops.size())
                 .mapToObj(index -> new KeyReplacer(
                         dataLoops.get(index).environment(),
-                        clusterTime,
-                        coordinators.get(index),
+                        coordinators.get(index).getJobWriter(),
                         settings.replication().requestTimeout()))
                 .toList();
         backup = new BackupService(repair, context.localProcess(), barrier, context.metadata(), replacers);

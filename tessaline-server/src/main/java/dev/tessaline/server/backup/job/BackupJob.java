@@ -1,6 +1,8 @@
 package dev.tessaline.server.backup.job;
 
 import dev.tessaline.core.backup.KeyReplacer;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.server.backup.format.Manifest;
 import dev.tessaline.server.backup.format.PartVerifier;
 import dev.tessaline.server.backup.repository.MissingFilesException;
@@ -9,19 +11,25 @@ import dev.tessaline.server.backup.store.ConcurrentIo;
 import dev.tessaline.server.backup.store.ObjectStore;
 import dev.tessaline.server.backup.store.StoreLocation;
 import dev.tessaline.server.backup.task.BackupRequest;
+import dev.tessaline.server.backup.task.MemberList;
 import dev.tessaline.server.backup.task.ReplicaSummary;
 import dev.tessaline.server.backup.task.Task;
 import dev.tessaline.server.backup.task.TaskStatus;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.DoubleAdder;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -31,6 +39,7 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
     private static final int MIN_TASKS_PER_NODE = 16;
 
     private static final int MAX_COMMIT_ATTEMPT_COUNT = 3;
+    private static final Duration MERGE_POLL_INTERVAL = Duration.ofMillis(200);
 
     /** Creates a backup, which reuses the files of the latest one unless {@code full}. */
     public Manifest createBackup(BackupCluster cluster, boolean full) throws IOException, InterruptedException {
@@ -120,8 +129,20 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
     }
 
     /** Ends every unfinished restore, so that the keys that it has not loaded read as absent. Returns the backup ids. */
-    public static List<String> abandonRestores(BackupCluster cluster) throws IOException {
-        List<String> backupIds = findRestoringIds(inspectMembers(cluster));
+    public static List<String> abandonRestores(BackupCluster cluster) throws IOException, InterruptedException {
+        Collection<ReplicaSummary> summaries = inspectMembers(cluster);
+        List<String> backupIds = findRestoringIds(summaries);
+        if (backupIds.isEmpty()) {
+            return backupIds;
+        }
+        if (summaries.stream().anyMatch(summary -> summary.mergedRanges() == null)) {
+            throw new JobException(
+                    "abandon-restore needs release 0.5.0 or later on every node; finish the upgrade first");
+        }
+        sendToAllMembers(cluster, new BackupRequest(BackupRequest.Kind.STOP_LOADS));
+        while (!mergeLoads(cluster)) {
+            Thread.sleep(MERGE_POLL_INTERVAL);
+        }
         for (String backupId : backupIds) {
             finishRestore(cluster, backupId);
         }
@@ -139,6 +160,17 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
         return phase.getResults().stream()
                 .map(TaskStatus.Result::replacements)
                 .reduce(KeyReplacer.Result.EMPTY, KeyReplacer.Result::add);
+    }
+
+    /** Continues the merges of an abandonment, and returns whether they cover the ring in each rack. */
+    private static boolean mergeLoads(BackupCluster cluster) throws IOException {
+        Map<Integer, RangeSet> mergedByRack = new ConcurrentHashMap<>();
+        sendToAllMembers(
+                cluster,
+                new BackupRequest(BackupRequest.Kind.MERGE_LOADS),
+                (member, summary) -> mergedByRack.merge(
+                        member.rack(), RangeSet.of(Objects.requireNonNull(summary.mergedRanges())), RangeSet::union));
+        return Collections.frequency(mergedByRack.values(), RangeSet.ALL) == Member.RACK_COUNT;
     }
 
     private static void checkNoDamage(Manifest backup, Stream<String> damage) {
@@ -201,15 +233,22 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
     private static Collection<ReplicaSummary> sendToAllMembers(BackupCluster cluster, BackupRequest request)
             throws IOException {
         Queue<ReplicaSummary> summaries = new ConcurrentLinkedQueue<>();
+        sendToAllMembers(cluster, request, (_, summary) -> summaries.add(summary));
+        return summaries;
+    }
+
+    private static void sendToAllMembers(
+            BackupCluster cluster, BackupRequest request, BiConsumer<MemberList.Row, ReplicaSummary> replyHandler)
+            throws IOException {
         try {
             ConcurrentIo.forEach(
-                    cluster.refreshMembers(), member -> summaries.add(cluster.fetchSummary(member, request)));
+                    cluster.refreshMembers(),
+                    member -> replyHandler.accept(member, cluster.fetchSummary(member, request)));
         } catch (IOException failure) {
             throw new IOException(
                     "%s%nRunning or abandoning a restore without --match needs every node; repeat the command when all are up."
                             .formatted(failure.getMessage()),
                     failure);
         }
-        return summaries;
     }
 }

@@ -1,6 +1,7 @@
 package dev.tessaline.server.backup.task;
 
 import dev.tessaline.core.backup.LocalRestore;
+import dev.tessaline.core.backup.RestoreAbandonment;
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.node.Node;
@@ -22,6 +23,7 @@ public final class BackupEndpoint implements Closeable {
     private final LocalProcess localProcess;
     private final Executor controlLoop;
     private final LocalRestore restore;
+    private final RestoreAbandonment abandonment;
     private final TaskRunner tasks;
 
     public BackupEndpoint(TaskSettings settings, Node node, LocalProcess localProcess, Executor controlLoop) {
@@ -30,6 +32,7 @@ public final class BackupEndpoint implements Closeable {
         this.localProcess = localProcess;
         this.controlLoop = controlLoop;
         this.restore = node.getBackupService().getRestore();
+        this.abandonment = node.getBackupService().getAbandonment();
         this.tasks = new TaskRunner(settings, node.getBackupService(), controlLoop);
     }
 
@@ -50,6 +53,12 @@ public final class BackupEndpoint implements Closeable {
                 String backupId = requireBackupId(request);
                 yield summarizeAfter(completion -> restore.begin(backupId, request.initialPurgedRound(), completion));
             }
+            case STOP_LOADS -> summarizeAfter(abandonment::stopLoads);
+            case MERGE_LOADS ->
+                summarizeAfter(completion -> {
+                    abandonment.startMerge();
+                    completion.onComplete(null);
+                });
             case FINISH_RESTORE -> {
                 String backupId = requireBackupId(request);
                 yield summarizeAfter(completion -> restore.finish(backupId, completion));
@@ -67,9 +76,9 @@ public final class BackupEndpoint implements Closeable {
     }
 
     private CompletableFuture<TaskStatus> pollTask(Task task, @Nullable Long answeredChallenge) {
-        if (task.kind() == Task.Kind.REPLACE && answeredChallenge == null) {
+        if ((task.kind() == Task.Kind.REPLACE || task.kind() == Task.Kind.LOAD) && answeredChallenge == null) {
             return CompletableFuture.completedFuture(
-                    TaskRunner.createFailure("--match needs the command of release 0.5.0 or later", true));
+                    TaskRunner.createFailure("a restore needs the command of release 0.5.0 or later", true));
         }
         return tasks.pollTask(task, Objects.requireNonNullElse(answeredChallenge, PermitExchange.NO_CHALLENGE));
     }
@@ -117,6 +126,7 @@ public final class BackupEndpoint implements Closeable {
                 restore.getInitialPurgedRound(),
                 restore.getPurgedRound(),
                 restore.getLoadedRanges().getRanges(),
-                restore.getRestoredRanges().getRanges());
+                restore.getRestoredRanges().getRanges(),
+                abandonment.getMergedRanges().getRanges());
     }
 }

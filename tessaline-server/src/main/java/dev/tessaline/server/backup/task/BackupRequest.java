@@ -39,9 +39,11 @@ public record BackupRequest(
     public enum Kind {
         /** Replies with a {@link MemberList}. */
         LIST_MEMBERS,
-        /** Replies with a {@link ReplicaSummary}, as the next three do. */
+        /** Replies with a {@link ReplicaSummary}, as the next five do. */
         INSPECT,
         BEGIN_RESTORE,
+        STOP_LOADS,
+        MERGE_LOADS,
         FINISH_RESTORE,
         RECORD_BACKUP,
         /** Starts the task unless it is running. Replies with a {@link TaskStatus} when it ends or needs a permit, or after a second. */

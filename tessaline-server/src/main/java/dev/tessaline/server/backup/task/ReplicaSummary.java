@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param taskSlotCount the tasks that it runs at a time
  * @param runningBackupIds the backups whose command has polled it in the last seconds; null from release 0.4.0
  * @param restoringId the backup of its unfinished restore
+ * @param mergedRanges those in which the restore may be abandoned; null from release 0.4.0
  */
 public record ReplicaSummary(
         String clusterId,
@@ -25,4 +26,5 @@ public record ReplicaSummary(
         long initialPurgedRound,
         long purgedRound,
         List<TokenRange> loadedRanges,
-        List<TokenRange> restoredRanges) {}
+        List<TokenRange> restoredRanges,
+        @Nullable List<TokenRange> mergedRanges) {}

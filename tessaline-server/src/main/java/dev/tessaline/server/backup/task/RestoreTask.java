@@ -26,6 +26,7 @@ record RestoreTask(Task task, TaskControl control, ObjectStore store) {
         RangeRestore restore =
                 control.openResource(() -> control.getService().getRestore().openRange(task.backupId(), task.tokens()));
         try {
+            control.awaitCompletion(control.getPermits()::requestPermit);
             forEachChunk(
                     _ -> true, records -> control.awaitCompletion(completion -> restore.append(records, completion)));
             control.awaitCompletion(restore::finish);

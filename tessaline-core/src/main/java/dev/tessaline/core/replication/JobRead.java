@@ -1,0 +1,119 @@
+package dev.tessaline.core.replication;
+
+import dev.tessaline.core.store.Version;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.store.WriteKind;
+import dev.tessaline.core.time.ClusterClock;
+import java.util.OptionalLong;
+
+/** What a {@link JobWriter} has read of one key, and the version that follows from it. The time of the read is known. */
+public final class JobRead {
+    /** The write id of a client's SET or DEL is even. */
+    private static final long JOB_WRITE_BIT = 1;
+
+    private final StoredRecord stored;
+    private final Reservations reservations;
+
+    JobRead(StoredRecord stored, Reservations reservations) {
+        this.stored = stored;
+        this.reservations = reservations;
+    }
+
+    public StoredRecord getStoredRecord() {
+        return stored;
+    }
+
+    Reservations getReservations() {
+        return reservations;
+    }
+
+    /** Returns whether the key reads like {@code expected}. */
+    public boolean hasSameState(VersionedValue expected) {
+        VersionedValue current = stored.value();
+        return (current == null || isAbsent(current))
+                ? isAbsent(expected)
+                : Versions.hasSameContents(current, expected);
+    }
+
+    /** A key that reads like {@code expected} may still precede an ended job's store, lack a report history, or depend on the clock. */
+    public boolean needsWrite(VersionedValue expected) {
+        VersionedValue current = stored.value();
+        boolean needsHistory = expected.version().hasReportHistory();
+        long storedMicros = current == null ? 0 : stored.getTimestampMicros();
+        if (!hasSameState(expected) || reservations.getOpenMicros() >= storedMicros) {
+            return true;
+        }
+        if (current == null || current.version().isPendingErasure()) {
+            return needsHistory;
+        }
+        if (mayTieWithAnotherJob(current.version())) {
+            return true;
+        }
+        boolean rejectsLateReports = current.version().hasReportHistory()
+                && stored.getTimestampMicros() / 1000 >= expected.version().timestampMicros() / 1000;
+        return isAbsent(current) && (!current.isTombstone() || (needsHistory && !rejectsLateReports));
+    }
+
+    boolean isAbsent(VersionedValue record) {
+        return record.isTombstone() || Expiry.isExpired(record.expiresAtMillis(), stored.time());
+    }
+
+    /**
+     * Returns the lowest version for {@code expected} that exceeds the key's record, reaches its open reservations, and rejects
+     * the reports that {@code expected} rejected. Every node that repeats a write derives the same one.
+     */
+    Version chooseVersion(VersionedValue expected) {
+        VersionedValue current = stored.value();
+        boolean hasHistory = expected.version().hasReportHistory()
+                || (current != null && current.version().hasReportHistory());
+        // A tombstone may remain on the third replica until its erasure, but it loses to every report history.
+        long aboveRecordMicros = current == null && hasHistory ? 0 : stored.getTimestampMicros() + 1;
+        long timestampMicros =
+                Math.max(Math.max(aboveRecordMicros, reservations.getOpenMicros()), getReportBoundMicros(expected));
+        byte[] value = expected.value();
+        long hash = value == null ? 0 : Versions.hashContents(value, expected.expiresAtMillis());
+        OptionalLong eventTimeMillis = getEventTimeMillis(expected);
+        if (eventTimeMillis.isPresent()) {
+            var report = new Version(eventTimeMillis.getAsLong() * 1000, WriteKind.REPORT.createWriteId(hash));
+            return value != null && report.timestampMicros() == timestampMicros
+                    ? report
+                    : Versions.createRestoredVersion(report, timestampMicros);
+        }
+        // Whole milliseconds are left to reports, which event times and hashes order.
+        return new Version(
+                timestampMicros + (timestampMicros % 1000 == 0 ? 1 : 0),
+                hasHistory
+                        ? WriteKind.AFTER_REPORT.createWriteId(hash | JOB_WRITE_BIT)
+                        : WriteKind.PLAIN.createWriteId(hash));
+    }
+
+    /** Returns the time up to which {@code expected} rejects reports, but one that every later SET or DEL exceeds. */
+    private long getReportBoundMicros(VersionedValue expected) {
+        if (!expected.version().hasReportHistory()) {
+            return 0;
+        }
+        OptionalLong eventTimeMillis = getEventTimeMillis(expected);
+        return Math.min(
+                eventTimeMillis.isPresent()
+                        ? eventTimeMillis.getAsLong() * 1000
+                        : expected.version().timestampMicros(),
+                stored.time().earliestMicros() - ClusterClock.MAX_WRITER_SKEW_MICROS);
+    }
+
+    /**
+     * Concurrent jobs can reserve one timestamp, and one then closes both reservations. The versions of plain values are ordered
+     * like their reservations, so the other job's store loses. Those with a report history need not be.
+     */
+    private static boolean mayTieWithAnotherJob(Version version) {
+        return Versions.isRestored(version)
+                || (version.getKind() == WriteKind.AFTER_REPORT && (version.writeId() & JOB_WRITE_BIT) != 0);
+    }
+
+    /** A tombstone is restored as a report that has expired. */
+    private static OptionalLong getEventTimeMillis(VersionedValue record) {
+        return record.isTombstone()
+                ? OptionalLong.of(
+                        Math.min(record.version().timestampMicros() / 1000, EventTimeWrite.MAX_EVENT_TIME_MILLIS))
+                : Versions.getEventTimeMillis(record.version());
+    }
+}

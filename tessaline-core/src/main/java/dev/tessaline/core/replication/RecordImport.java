@@ -1,0 +1,152 @@
+package dev.tessaline.core.replication;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.tessaline.core.replication.JobWriter.Reservation;
+import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.Version;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.store.WriteKind;
+import dev.tessaline.core.time.TimeBounds;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one IMPORTRECORD through a {@link JobWriter}. The node keeps no state: it answers with the reservation, and stores the
+ * record when the command repeats that.
+ *
+ * <pre>
+ * timestamp: 8 | write id: 8 | source replicated round: 8 | conclusive: 1 | hash of those, the key and the record: 8
+ * </pre>
+ */
+final class RecordImport {
+    private static final int RESERVATION_BYTES = 4 * Long.BYTES + 1;
+
+    private final JobWriter writer;
+    private final TimeAdmission timeAdmission;
+    private final Key key;
+    private final ImportedRecord record;
+    private final ClientCall<ImportedRecord.Outcome> call;
+    private boolean possiblyApplied;
+
+    RecordImport(
+            JobWriter writer,
+            TimeAdmission timeAdmission,
+            Key key,
+            ImportedRecord record,
+            ClientCall<ImportedRecord.Outcome> call) {
+        this.writer = writer;
+        this.timeAdmission = timeAdmission;
+        this.key = key;
+        this.record = record;
+        this.call = call;
+    }
+
+    void start() {
+        if (record.reservation().length == 0) {
+            readKey();
+            return;
+        }
+        Reservation reservation = decodeReservation(record.reservation());
+        if (reservation == null) {
+            reportError("reservation must be empty, or the last reply for the same key and record");
+            return;
+        }
+        possiblyApplied = true;
+        var value = new VersionedValue(reservation.version(), record.value(), record.expiresAtMillis());
+        writer.storeRecord(key, value, reservation, call.getDeadlineNanos(), failure -> {
+            if (failure == null && reservation.conclusive()) {
+                call.onSuccess(new ImportedRecord.Finished(true));
+            } else {
+                readKey();
+            }
+        });
+    }
+
+    private void readKey() {
+        writer.readKey(key, call, Callback.of(this::handleRead, this::reportFailure));
+    }
+
+    private void handleRead(JobRead read) {
+        VersionedValue found = read.getStoredRecord().value();
+        TimeBounds now = read.getStoredRecord().time();
+        if (record.eventTimeMillis().isEmpty()) {
+            var plainVersion = new Version(0, WriteKind.PLAIN.createWriteId(0));
+            reserveVersion(read, new VersionedValue(plainVersion, record.value(), record.expiresAtMillis()));
+            return;
+        }
+        long eventTimeMillis = record.eventTimeMillis().getAsLong();
+        long maxMillis = timeAdmission.getMaxEventTimeMillis(now);
+        if (eventTimeMillis < 0 || eventTimeMillis > maxMillis) {
+            reportError("event_time_ms must be in [0, %d], got %d".formatted(maxMillis, eventTimeMillis));
+            return;
+        }
+        VersionedValue report = new EventTimeWrite(
+                        eventTimeMillis, record.value(), Expiry.ofUnixTime(record.expiresAtMillis()))
+                .toRecord(0);
+        if (found == null || read.isAbsent(found)) {
+            reserveVersion(read, report);
+        } else if (Expiry.mayBeExpired(found.expiresAtMillis(), now)) {
+            reportFailure(RequestException.createClusterTimeError());
+        } else if (read.hasSameState(report) ? read.needsWrite(report) : isLater(report.version(), found.version())) {
+            reserveVersion(read, report);
+        } else {
+            call.onSuccess(new ImportedRecord.Finished(read.hasSameState(report)));
+        }
+    }
+
+    /** A restored report is compared by its event time. */
+    private static boolean isLater(Version report, Version found) {
+        Version version =
+                Versions.isRestored(found) ? Versions.createRestoredVersion(report, found.timestampMicros()) : report;
+        return version.compareTo(found) > 0;
+    }
+
+    private void reserveVersion(JobRead read, VersionedValue expected) {
+        writer.reserveVersion(
+                key,
+                read,
+                expected,
+                call.getDeadlineNanos(),
+                Callback.of(
+                        reservation -> call.onSuccess(new ImportedRecord.Reserved(encodeReservation(reservation))),
+                        this::reportFailure));
+    }
+
+    private void reportError(String message) {
+        call.onFailure(new RequestException(RequestException.Kind.ERR, message));
+    }
+
+    private void reportFailure(Exception cause) {
+        call.onFailure(possiblyApplied ? new RequestException(RequestException.Kind.UNCERTAIN) : cause);
+    }
+
+    private byte[] encodeReservation(Reservation reservation) {
+        ByteBuffer buffer = ByteBuffer.allocate(RESERVATION_BYTES)
+                .putLong(reservation.version().timestampMicros())
+                .putLong(reservation.version().writeId())
+                .putLong(reservation.sourceReplicatedRound())
+                .put((byte) (reservation.conclusive() ? 1 : 0));
+        long hash = Hashing.xxh3_64()
+                .hashStream()
+                .putBytes(buffer.array())
+                .putByteArray(key.getBytes())
+                .putByteArray(record.value())
+                .putLong(record.expiresAtMillis())
+                .putOptionalLong(record.eventTimeMillis())
+                .getAsLong();
+        return buffer.putLong(hash).array();
+    }
+
+    /** Returns null unless {@code bytes} is a reservation for this key and record. */
+    private @Nullable Reservation decodeReservation(byte[] bytes) {
+        if (bytes.length != RESERVATION_BYTES) {
+            return null;
+        }
+        ByteBuffer buffer = ByteBuffer.wrap(bytes);
+        var reservation =
+                new Reservation(new Version(buffer.getLong(), buffer.getLong()), buffer.getLong(), buffer.get() != 0);
+        return Arrays.equals(encodeReservation(reservation), bytes) ? reservation : null;
+    }
+}

@@ -1,0 +1,60 @@
+package dev.tessaline.core.replication;
+
+import com.dynatrace.hash4j.hashing.HashValue128;
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.tessaline.core.ring.KeyTokens;
+import dev.tessaline.core.store.Key;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/**
+ * Names the keys that hold the reservations of a {@link JobWriter}. They are in the hash slot of the key that they protect.
+ *
+ * <pre>
+ * "\0tessaline-reservation" | '{' | tag: 2 bytes | '}' | report history: 0 or 1 | hash of the key: 16 bytes
+ * </pre>
+ */
+public final class ReservationKeys {
+    private static final byte[] PREFIX = "\0tessaline-reservation{".getBytes(StandardCharsets.US_ASCII);
+    private static final int KEY_BYTES = PREFIX.length + Character.BYTES + 2 + 2 * Long.BYTES;
+
+    private ReservationKeys() {}
+
+    /** Is initialized by the first job. */
+    private static final class SlotTags {
+        static final char[] TAGS = createTags();
+
+        private static char[] createTags() {
+            char[] tags = new char[KeyTokens.SLOT_COUNT];
+            for (int tag = 0; tag <= Character.MAX_VALUE; tag++) {
+                byte[] bytes = {'{', (byte) (tag >> Byte.SIZE), (byte) tag, '}'};
+                if (bytes[1] != '}' && bytes[2] != '}') {
+                    tags[KeyTokens.computeSlot(bytes)] = (char) tag;
+                }
+            }
+            return tags;
+        }
+    }
+
+    public static boolean isReservationKey(Key key) {
+        byte[] bytes = key.getBytes();
+        return bytes.length == KEY_BYTES && Arrays.equals(bytes, 0, PREFIX.length, PREFIX, 0, PREFIX.length);
+    }
+
+    /**
+     * A key's timestamps start anew if its first report follows a purge, so versions with a report history have their own
+     * reservation. Otherwise the tombstone of an earlier reservation could supersede theirs.
+     */
+    static Key createReservationKey(Key key, boolean hasReportHistory) {
+        HashValue128 hash = Hashing.xxh3_128().hashBytesTo128Bits(key.getBytes());
+        return Key.of(ByteBuffer.allocate(KEY_BYTES)
+                .put(PREFIX)
+                .putChar(SlotTags.TAGS[KeyTokens.getSlot(key.getToken())])
+                .put((byte) '}')
+                .put((byte) (hasReportHistory ? 1 : 0))
+                .putLong(hash.getMostSignificantBits())
+                .putLong(hash.getLeastSignificantBits())
+                .array());
+    }
+}

@@ -1,0 +1,103 @@
+package dev.tessaline.simulator.client;
+
+import dev.tessaline.core.backup.BackupService;
+import dev.tessaline.core.backup.KeyReplacer;
+import dev.tessaline.core.backup.WritePermits;
+import dev.tessaline.core.replication.ImportedRecord;
+import dev.tessaline.core.replication.Versions;
+import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.simulator.node.SimulatedNode;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** The command's side of {@code backup restore --match} or {@code import}, for one key. Several nodes may work on it. */
+public final class SimulatedJob {
+    /** The command. */
+    public enum Kind {
+        RESTORE,
+        IMPORT
+    }
+
+    private final Kind kind;
+    private final KeyedValue record;
+    private final Connections connections;
+    private final BiConsumer<SimulatedNode, Runnable> permitCarrier;
+    private final Consumer<Boolean> onEnded;
+    private boolean ended;
+
+    /**
+     * Creates a job without tasks.
+     *
+     * @param permitCarrier runs the delivery of a permit that the job has sent to a node, at once or later
+     * @param onEnded is told whether the key now holds the record
+     */
+    public SimulatedJob(
+            Kind kind,
+            KeyedValue record,
+            CheckedClient client,
+            BiConsumer<SimulatedNode, Runnable> permitCarrier,
+            Consumer<Boolean> onEnded) {
+        this.kind = kind;
+        this.record = record;
+        this.connections = client.getConnections();
+        this.permitCarrier = permitCarrier;
+        this.onEnded = onEnded;
+    }
+
+    public boolean hasEnded() {
+        return ended;
+    }
+
+    public void startTask(SimulatedNode node) {
+        if (kind == Kind.IMPORT) {
+            importRecord(node, new byte[0]);
+        } else {
+            replaceKey(node);
+        }
+    }
+
+    /** The job sends no further permit, but those that it has sent may still arrive. */
+    public void endJob(boolean successful) {
+        if (!ended) {
+            ended = true;
+            onEnded.accept(successful);
+        }
+    }
+
+    private void replaceKey(SimulatedNode node) {
+        BackupService service = node.getNode().getBackupService();
+        WritePermits permits = completion -> sendPermit(node, () -> completion.onComplete(null));
+        node.getHost()
+                .getProcess()
+                .getControlLoop()
+                .eventLoop()
+                .execute(() -> service.replaceKeys(
+                        List.of(record), KeyReplacer.Selection.ALL, permits, Callback.of(_ -> endJob(true), _ -> {})));
+    }
+
+    private void importRecord(SimulatedNode node, byte[] reservation) {
+        VersionedValue value = record.value();
+        var arguments = new ImportedRecord(
+                Objects.requireNonNull(value.value()),
+                value.expiresAtMillis(),
+                Versions.getEventTimeMillis(value.version()),
+                reservation);
+        connections.<ImportedRecord.Outcome>sendRequest(
+                node, new Call(0), (service, call) -> service.importRecord(record.key(), arguments, call), outcome -> {
+                    switch (outcome) {
+                        case ImportedRecord.Finished(boolean stored) -> endJob(stored);
+                        case ImportedRecord.Reserved(byte[] next) -> sendPermit(node, () -> importRecord(node, next));
+                    }
+                });
+    }
+
+    private void sendPermit(SimulatedNode node, Runnable delivery) {
+        if (!ended) {
+            permitCarrier.accept(node, delivery);
+        }
+    }
+}
