@@ -1,5 +1,6 @@
-// Relays calls from StockClientsIT to ioredis or node-redis with default settings.
-// Usage: node node-clients.js ioredis|node-redis PLAIN|CLUSTER HOST PORT [KEY_PREFIX]
+// Relays calls from StockClientsIT to ioredis or node-redis.
+// TUNED_CLUSTER has the settings that docs/clients.md recommends, and the other modes have the defaults.
+// Usage: node node-clients.js ioredis|node-redis PLAIN|CLUSTER|TUNED_CLUSTER HOST PORT [KEY_PREFIX]
 // Each input line is a JSON array [operation, argument...]; each output line is {"result": ...} or {"error": ...}.
 import { createInterface } from "node:readline";
 import { Cluster, Redis } from "ioredis";
@@ -7,10 +8,12 @@ import { createClient, createCluster } from "redis";
 
 const [library, mode, host, portText, keyPrefix = ""] = process.argv.slice(2);
 const address = { host, port: Number(portText) };
+const TIMEOUTS = { socketTimeout: 2500, connectTimeout: 1000 };
 const logError = (error) => console.error(error.message);
 
 function connectIoredis() {
-  const client = mode === "CLUSTER" ? new Cluster([address], { keyPrefix }) : new Redis({ ...address, keyPrefix });
+  const settings = mode === "TUNED_CLUSTER" ? { slotsRefreshInterval: 5000, redisOptions: TIMEOUTS } : {};
+  const client = mode === "PLAIN" ? new Redis({ ...address, keyPrefix }) : new Cluster([address], { ...settings, keyPrefix });
   client.on("error", logError);
   return {
     get: (key) => client.get(key),
@@ -23,8 +26,12 @@ function connectIoredis() {
 }
 
 async function connectNodeRedis() {
+  const defaults = { pingInterval: 1000, socket: { ...TIMEOUTS, reconnectStrategy: 200 } };
+  const settings = mode === "TUNED_CLUSTER" ? { topologyRefreshOnReconnectionAttemptStrategy: 500, defaults } : {};
   const client =
-    mode === "CLUSTER" ? createCluster({ rootNodes: [{ socket: address }], keyPrefix }) : createClient({ socket: address, keyPrefix });
+    mode === "PLAIN"
+      ? createClient({ socket: address, keyPrefix })
+      : createCluster({ ...settings, rootNodes: [{ socket: address }], keyPrefix });
   await client.on("error", logError).connect();
   return {
     get: (key) => client.get(key),

@@ -1,6 +1,6 @@
-"""Relays calls from StockClientsIT to redis-py with default settings, in the protocol of node-clients.js.
+"""Relays calls from StockClientsIT to redis-py, in the protocol of node-clients.js.
 
-Usage: python3 python_client.py PLAIN|CLUSTER HOST PORT
+Usage: python3 python_client.py PLAIN|CLUSTER|TUNED_CLUSTER HOST PORT
 """
 
 import json
@@ -11,8 +11,9 @@ import redis
 
 def main():
     mode, host, port = sys.argv[1:]
-    client_class = redis.RedisCluster if mode == "CLUSTER" else redis.Redis
-    client = client_class(host=host, port=int(port), decode_responses=True)
+    client_class = redis.Redis if mode == "PLAIN" else redis.RedisCluster
+    settings = {"socket_timeout": 2.5, "socket_connect_timeout": 1} if mode == "TUNED_CLUSTER" else {}
+    client = client_class(host=host, port=int(port), decode_responses=True, **settings)
     operations = {
         "get": client.get,
         "set": lambda key, value: client.set(key, value) and "OK",

@@ -71,7 +71,7 @@ final class ClientSession {
     }
 
     boolean isClusterClient() {
-        return mode == StockClient.Mode.CLUSTER;
+        return mode != StockClient.Mode.PLAIN;
     }
 
     /** Writes and reads back new keys. Returns the first error of the library; a wrong answer fails the test. */

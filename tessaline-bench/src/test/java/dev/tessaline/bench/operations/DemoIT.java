@@ -110,7 +110,7 @@ class DemoIT {
     }
 
     private static void checkJavaClients(NodeAddress address) throws IOException {
-        for (StockClient.Mode mode : StockClient.Mode.values()) {
+        for (StockClient.Mode mode : List.of(StockClient.Mode.PLAIN, StockClient.Mode.CLUSTER)) {
             try (StockClient jedis = new JedisClient(address, mode);
                     StockClient lettuce = new LettuceClient(address, mode)) {
                 jedis.checkCommands("jedis:" + mode);

@@ -1,6 +1,7 @@
 package dev.tessaline.bench.operations;
 
 import dev.tessaline.core.ring.NodeAddress;
+import java.time.Duration;
 import java.util.Set;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLSocketFactory;
@@ -15,12 +16,20 @@ import redis.clients.jedis.UnifiedJedis;
 import redis.clients.jedis.params.SetParams;
 import redis.clients.jedis.util.PrefixedKeyArgumentPreProcessor;
 
-final class JedisClient implements StockClient {
-    private final UnifiedJedis jedis;
+class JedisClient implements StockClient {
+    final UnifiedJedis jedis;
 
     JedisClient(NodeAddress address, Mode mode) {
         HostAndPort node = new HostAndPort(address.host(), address.port());
-        jedis = mode == Mode.CLUSTER ? RedisClusterClient.create(node) : RedisClient.create(node);
+        jedis = switch (mode) {
+            case PLAIN -> RedisClient.create(node);
+            case CLUSTER -> RedisClusterClient.create(node);
+            case TUNED_CLUSTER ->
+                RedisClusterClient.builder()
+                        .nodes(Set.of(node))
+                        .topologyRefreshPeriod(Duration.ofSeconds(5))
+                        .build();
+        };
     }
 
     private JedisClient(UnifiedJedis jedis) {

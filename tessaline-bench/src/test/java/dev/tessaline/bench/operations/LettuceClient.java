@@ -5,9 +5,13 @@ import io.lettuce.core.AbstractRedisClient;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisURI;
 import io.lettuce.core.SetArgs;
+import io.lettuce.core.SocketOptions;
+import io.lettuce.core.cluster.ClusterClientOptions;
+import io.lettuce.core.cluster.ClusterTopologyRefreshOptions;
 import io.lettuce.core.cluster.RedisClusterClient;
 import io.lettuce.core.cluster.api.sync.RedisClusterCommands;
 import io.lettuce.core.protocol.CommandArgs;
+import java.time.Duration;
 
 final class LettuceClient implements StockClient {
     private final AbstractRedisClient client;
@@ -15,8 +19,14 @@ final class LettuceClient implements StockClient {
 
     LettuceClient(NodeAddress address, Mode mode) {
         RedisURI uri = RedisURI.create(address.host(), address.port());
-        if (mode == Mode.CLUSTER) {
+        if (mode == Mode.TUNED_CLUSTER) {
+            uri.setTimeout(Duration.ofMillis(2500));
+        }
+        if (mode != Mode.PLAIN) {
             RedisClusterClient clusterClient = RedisClusterClient.create(uri);
+            if (mode == Mode.TUNED_CLUSTER) {
+                clusterClient.setOptions(createRecommendedOptions());
+            }
             client = clusterClient;
             commands = clusterClient.connect().sync();
         } else {
@@ -24,6 +34,17 @@ final class LettuceClient implements StockClient {
             client = plainClient;
             commands = plainClient.connect().sync();
         }
+    }
+
+    private static ClusterClientOptions createRecommendedOptions() {
+        return ClusterClientOptions.builder()
+                .socketOptions(SocketOptions.builder()
+                        .connectTimeout(Duration.ofSeconds(1))
+                        .build())
+                .topologyRefreshOptions(ClusterTopologyRefreshOptions.builder()
+                        .enablePeriodicRefresh(Duration.ofSeconds(5))
+                        .build())
+                .build();
     }
 
     @Override

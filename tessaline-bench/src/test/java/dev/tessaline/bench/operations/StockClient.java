@@ -2,11 +2,13 @@ package dev.tessaline.bench.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-/** A Redis client library with default settings. A failed call throws a runtime exception. */
+/** A Redis client library, with default settings unless its mode names others. A failed call throws a runtime exception. */
 interface StockClient extends AutoCloseable {
     enum Mode {
         PLAIN,
-        CLUSTER
+        CLUSTER,
+        /** A cluster client with the settings that docs/clients.md recommends. */
+        TUNED_CLUSTER
     }
 
     String get(String key);

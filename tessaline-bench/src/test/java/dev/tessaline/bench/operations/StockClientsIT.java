@@ -31,6 +31,7 @@ import redis.clients.jedis.Jedis;
 @Tag("external")
 class StockClientsIT {
     private static final Duration NEW_NODE_DISCOVERY_LIMIT = Duration.ofMinutes(1);
+    private static final List<Mode> DEFAULT_MODES = List.of(Mode.PLAIN, Mode.CLUSTER);
     static final String PYTHON = System.getProperty("tessaline.python", "/usr/bin/python3");
 
     private final List<ClientSession> sessions = new ArrayList<>();
@@ -47,7 +48,7 @@ class StockClientsIT {
     void clientsWorkThroughJoinAndDeath() throws Exception {
         try (LocalCluster cluster = LocalCluster.start(ClusterSettings.createSmall(directory), 3)) {
             NodeAddress address = cluster.getNode(0).getAddress();
-            connectClients(address);
+            connectClients(address, DEFAULT_MODES);
             sessions.forEach(session -> session.getClient().checkCommands(session + ":commands"));
             checkReportsAreRouted(cluster);
             checkReportsArePrefixed(address);
@@ -81,12 +82,39 @@ class StockClientsIT {
         }
     }
 
-    private void connectClients(NodeAddress address) throws IOException {
+    @Test
+    void clientsWithTheRecommendedSettingsFindAJoinerAndLeaveASilentNode() throws Exception {
+        try (LocalCluster cluster = LocalCluster.start(ClusterSettings.createSmall(directory), 3)) {
+            NodeAddress address = cluster.getNode(0).getAddress();
+            connectClients(address, List.of(Mode.TUNED_CLUSTER));
+            sessions.add(new ClientSession("jedis-pipeline", Mode.TUNED_CLUSTER, new JedisPipelineClient(address)));
+
+            NodeProcess joiner = cluster.addNode("r1");
+            assertThat(ClientSession.collectErrorsDuring(sessions, () -> {
+                        joiner.start();
+                        cluster.waitUntilSettled(TIMEOUT);
+                    }))
+                    .isEmpty();
+            waitUntilClusterClientsUse(joiner);
+
+            NodeProcess silent = cluster.getNode(1);
+            ClientSession.collectErrorsDuring(sessions, () -> {
+                silent.pause();
+                cluster.waitUntilDown(cluster.getNode(0), silent, TIMEOUT);
+            });
+            for (ClientSession session : sessions) {
+                Polling.waitUntilPasses(TIMEOUT, session::runRound);
+                session.checkAcknowledgedKeys();
+            }
+        }
+    }
+
+    private void connectClients(NodeAddress address, List<Mode> modes) throws IOException {
         Map<String, List<String>> scripts = Map.of(
                 "redis-py", List.of(PYTHON, "python_client.py"),
                 "ioredis", List.of("node", "node-clients.js", "ioredis"),
                 "node-redis", List.of("node", "node-clients.js", "node-redis"));
-        for (Mode mode : Mode.values()) {
+        for (Mode mode : modes) {
             sessions.add(new ClientSession("jedis", mode, new JedisClient(address, mode)));
             sessions.add(new ClientSession("lettuce", mode, new LettuceClient(address, mode)));
             for (Map.Entry<String, List<String>> script : scripts.entrySet()) {
@@ -133,7 +161,7 @@ class StockClientsIT {
     private void checkReportsArePrefixed(NodeAddress address) throws IOException {
         checkReportIsPrefixed(address, "jedis:", JedisClient.createPrefixing(address, "jedis:"));
         for (String library : List.of("ioredis", "node-redis")) {
-            for (Mode mode : Mode.values()) {
+            for (Mode mode : DEFAULT_MODES) {
                 String prefix = library + ":" + mode + ":";
                 List<String> script = List.of("node", "node-clients.js", library);
                 checkReportIsPrefixed(
