@@ -55,7 +55,6 @@ final class ConnectionPool implements Transport {
     private final Queue<PeerConnection> unflushedConnections = new ArrayDeque<>();
     private final ArrayDeque<WireWriter> spareFrames = new ArrayDeque<>();
     private byte[] receiveBuffer = new byte[REUSED_BUFFER_BYTES];
-    private final TurnPacer pacer = new TurnPacer();
     private Cancellable activityTimer = () -> {};
     private long queuedBytes;
 
@@ -75,7 +74,7 @@ final class ConnectionPool implements Transport {
 
     @Override
     public void reportLoad(int requestCount, long roundTripNanos) {
-        pacer.recordLoad(requestCount, roundTripNanos);
+        loop.getPacer().recordLoad(requestCount, roundTripNanos);
     }
 
     MessageDispatcher getDispatcher() {
@@ -225,7 +224,7 @@ final class ConnectionPool implements Transport {
         while (!unflushedConnections.isEmpty()) {
             unflushedConnections.remove().flush();
         }
-        loop.execute(pacer::finishTurn);
+        loop.execute(loop::finishTurn);
     }
 
     /** Dispatches the messages of a received frame and returns their count. */

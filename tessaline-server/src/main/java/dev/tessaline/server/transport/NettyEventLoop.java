@@ -6,12 +6,14 @@ import io.netty.util.concurrent.ScheduledFuture;
 import java.time.Duration;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /** Runs core tasks on a Netty event loop. A task that throws has violated an invariant, which is fatal. */
 public final class NettyEventLoop implements EventLoop {
     private final io.netty.channel.EventLoop nettyLoop;
     private final Consumer<Throwable> fatalErrorHandler;
+    private final TurnPacer pacer = new TurnPacer(System.nanoTime());
 
     NettyEventLoop(io.netty.channel.EventLoop nettyLoop, Consumer<Throwable> fatalErrorHandler) {
         this.nettyLoop = nettyLoop;
@@ -20,6 +22,15 @@ public final class NettyEventLoop implements EventLoop {
 
     public io.netty.channel.EventLoop getNettyLoop() {
         return nettyLoop;
+    }
+
+    /** Only this loop may use the result. */
+    public TurnPacer getPacer() {
+        return pacer;
+    }
+
+    void finishTurn() {
+        LockSupport.parkNanos(pacer.finishTurn(System.nanoTime()));
     }
 
     public void reportFatalError(Throwable cause) {

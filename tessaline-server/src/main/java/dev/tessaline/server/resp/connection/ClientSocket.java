@@ -108,6 +108,9 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
             return;
         }
         receivedInput = true;
+        if (connection.getUnansweredCount() == 0) {
+            connection.getAdmission().getLoop().eventLoop().getPacer().recordUnpipelinedInput();
+        }
         long arrivalNanos = server.getClock().getTimeNanos();
         reader.addInput(input, arrivalNanos);
         task.runNow(arrivalNanos);

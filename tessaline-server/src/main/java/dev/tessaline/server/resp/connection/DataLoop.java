@@ -3,19 +3,19 @@ package dev.tessaline.server.resp.connection;
 import dev.tessaline.core.replication.KeyRequest;
 import dev.tessaline.core.replication.ObjectPool;
 import dev.tessaline.core.runtime.Clock;
-import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.server.resp.diagnostics.HotKeyMonitor;
 import dev.tessaline.server.resp.limits.OperationWindow;
 import dev.tessaline.server.resp.limits.TurnScheduler;
 import dev.tessaline.server.resp.protocol.ReplyEncoder;
 import dev.tessaline.server.resp.session.RespSettings;
+import dev.tessaline.server.transport.NettyEventLoop;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
 /** What the connections of one data loop share. Other threads use only {@code eventLoop} and {@code hotKeys}. */
 public record DataLoop(
         int index,
-        EventLoop eventLoop,
+        NettyEventLoop eventLoop,
         TurnScheduler scheduler,
         OperationWindow window,
         ObjectPool<Request> requestPool,
@@ -32,7 +32,7 @@ public record DataLoop(
     /** A value is sent to up to three peers, and each copy takes memory outside the client buffers. */
     private static final int WINDOW_DIVISOR = 4;
 
-    static DataLoop create(int index, int loopCount, EventLoop eventLoop, Clock clock, RespSettings settings) {
+    static DataLoop create(int index, int loopCount, NettyEventLoop eventLoop, Clock clock, RespSettings settings) {
         long bufferBytes = settings.maxBufferedBytes() / loopCount;
         int maxPooledCount =
                 Math.clamp(bufferBytes / BUFFER_BYTES_PER_POOLED_OBJECT, 1, ClientConnection.MAX_UNANSWERED_COMMANDS);
