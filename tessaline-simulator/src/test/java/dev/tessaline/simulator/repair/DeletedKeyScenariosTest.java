@@ -31,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DeletedKeyScenariosTest {
     private static final int QUERY_TYPE = RequestBatch.QUERY_TYPE;
     private static final int STORE_TYPE = RequestBatch.STORE_TYPE;
+    private static final int DESCRIBE_TYPE = 112;
     private static final int READ_CHUNK_TYPE = 113;
     private static final int PURGE_STEP_TYPE = 118;
     private static final int LAST_PURGE_STEP = 3;
@@ -68,6 +69,27 @@ class DeletedKeyScenariosTest {
         lostChunks.remove();
 
         verifyKeysStayAbsent();
+    }
+
+    @Test
+    void anOwnerThatCatchesUpKeepsNewStoresButNoLateOne() {
+        SimulatedNode node = cluster.getNode("c1");
+        NetworkRule lateStores = writeKeysAndHoldStoresTo("c1");
+        deleteAndPurgeKeys();
+        NetworkRule lostPulls = cluster.getNetwork()
+                .drop(packet -> packet.requestType() > DESCRIBE_TYPE && packet.requestType() < PURGE_STEP_TYPE);
+        node.restart();
+        cluster.runFor(Duration.ofSeconds(2));
+
+        lateStores.release();
+        assertThat(cluster.set("b1", "vehicle").isSuccessful()).isTrue();
+        cluster.runFor(Duration.ofMillis(100));
+
+        assertThat(node.getState(VEHICLE.getToken()).voting()).isFalse();
+        assertThat(node.getStoredValue(VEHICLE)).isNotNull();
+        assertThat(KEYS).allMatch(key -> node.getStoredValue(Key.of(key)) == null);
+        lostPulls.remove();
+        cluster.verifyFinalState();
     }
 
     @Test

@@ -194,6 +194,11 @@ final class StaticCluster {
         }
 
         @Override
+        public long getCatchUpRound(long token) {
+            return Long.MAX_VALUE;
+        }
+
+        @Override
         public long getPurgedRound(long token) {
             return purgedRound;
         }

@@ -235,6 +235,7 @@ public final class LocalCopy {
         salvagedRanges = salvagedRanges.subtract(ranges);
         cursors.removeCursorsOfAllPeers((_, covered) -> covered.intersect(ranges));
         bounds.update(ranges, _ -> PurgeBounds.INITIAL);
+        bounds.setCatchUpRound(ranges, Long.MAX_VALUE);
         Completion step = Completions.joinAll(3, failure -> {
             pendingErasures.remove(ranges);
             feed.forgetLocalWrites(ranges);

@@ -70,6 +70,7 @@ final class SnapshotAttempt implements RangePull.Listener {
             context.copy().resetRanges(outdated, onFinished);
         } else {
             forgetLostPurges();
+            keepStoresDuringCatchUp();
             startPulls();
         }
     }
@@ -91,6 +92,18 @@ final class SnapshotAttempt implements RangePull.Listener {
         context.copy().inheritBounds(Intervals.select(sourceBounds, ranges));
         listener.onMerged(ranges);
         finishRanges(ranges);
+    }
+
+    /** No purge round advances while an owner does not vote, so a voting source's replicated round bounds every purged round. */
+    private void keepStoresDuringCatchUp() {
+        for (Interval<CopyState> source : description.states()) {
+            RangeSet ranges = context.copy().findOwnedRanges(RangeSet.of(source.range()));
+            if (source.value().replica().voting() && !ranges.isEmpty()) {
+                context.copy()
+                        .getBounds()
+                        .setCatchUpRound(ranges, source.value().bounds().replicatedRound());
+            }
+        }
     }
 
     private void startPulls() {

@@ -18,4 +18,10 @@ public interface PurgeFence {
     long getReplicatedRound(long token);
 
     long getPurgedRound(long token);
+
+    /**
+     * Returns a bound on every purged round for as long as this owner does not vote, or {@link Long#MAX_VALUE} if none is known. Its
+     * own rounds may be those of an old disk.
+     */
+    long getCatchUpRound(long token);
 }

@@ -1,6 +1,7 @@
 package dev.tessaline.core.replication.replica;
 
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
+import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.replication.context.ReplicationContext;
 import dev.tessaline.core.replication.context.RequestHealth;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
@@ -113,8 +114,8 @@ final class StoreServer {
             RecordBuffer record = request.getRecord();
             attempt.begin(request, context.ranges());
             attempt.newReport = request.isNewReport();
-            attempt.status = admitStore(request, attempt.state);
-            if (attempt.status == ReplyStatus.STORED) {
+            attempt.status = attempt.state.acceptsStores() ? admitStore(request) : ReplyStatus.NOT_OWNER;
+            if (attempt.status == ReplyStatus.STORED || keepsDuringCatchUp(request, attempt.state)) {
                 request.addRecordTo(records);
             }
             if (attempt.needsPresentRecord()) {
@@ -127,11 +128,17 @@ final class StoreServer {
             }
         }
 
-        private ReplyStatus admitStore(ReplicaRequest request, ReplicaState state) {
+        /** An owner that does not vote yet refuses a store but writes it, or it would fall behind as fast as it catches up. */
+        private boolean keepsDuringCatchUp(ReplicaRequest request, ReplicaState state) {
+            return !state.voting()
+                    && state.role() == Role.OWNER
+                    && request.getRecord().getTimestampMicros()
+                            > context.purgeFence().getCatchUpRound(request.getToken())
+                    && admitStore(request) == ReplyStatus.STORED;
+        }
+
+        private ReplyStatus admitStore(ReplicaRequest request) {
             long timestampMicros = request.getRecord().getTimestampMicros();
-            if (!state.acceptsStores()) {
-                return ReplyStatus.NOT_OWNER;
-            }
             if (context.loadFence().refusesWrite(request.getToken(), timestampMicros)) {
                 return ReplyStatus.STORAGE_FAILED;
             }
