@@ -133,7 +133,7 @@ public final class Router {
         Peer minor = route.minorOwner();
         if (minor != null) {
             for (Peer owner : route.owners()) {
-                if (!owner.equals(minor) && getPenaltyNanos(owner, token) > 0) {
+                if (!owner.equals(minor) && (getPenaltyNanos(owner, token) > 0 || isSlowOwner(route, owner))) {
                     return null;
                 }
             }
@@ -168,18 +168,19 @@ public final class Router {
 
     /** Returns 0 for an owner that a query has no reason to avoid, and otherwise less than any penalty for a timeout. */
     private int rankQueryCost(Route route, Peer owner, boolean read) {
-        if (read && owner.equals(route.handoffOwner())) {
+        if (isSlowOwner(route, owner)) {
             return 2;
         }
-        if (route.minorOwner() != null) {
-            return owner.equals(route.minorOwner()) ? 1 : 0;
-        }
+        return owner.equals(route.minorOwner()) || (read && owner.equals(route.handoffOwner())) ? 1 : 0;
+    }
+
+    private boolean isSlowOwner(Route route, Peer owner) {
         for (Peer other : route.owners()) {
             if (owner.isSlowerThan(other, outbox.getTimeNanos())) {
-                return 1;
+                return true;
             }
         }
-        return 0;
+        return false;
     }
 
     private long getPenaltyNanos(Peer owner, long token) {
