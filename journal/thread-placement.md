@@ -1,0 +1,54 @@
+# Thread placement
+
+## Problem
+
+Three nodes of 4 cores peaked at 1.0-1.3 M requests/s, but held a p99 of 10 ms only up to 510,000-600,000. We suspected the collector and the
+key count's scans.
+
+A timeline of p99 per 50 ms, beside each thread's run time and run-queue time from `/proc/PID/task/*/schedstat`, showed otherwise. At
+750,000-900,000/s the median was 3 ms, and spikes of 30-40 ms came several times per second, most of them without any burst of CPU time. The
+commit thread spent a fifth of its runnable time in a run queue, although one of the four CPUs was free on average. Our reading is that the kernel wakes it,
+or a loop, on the CPU of another busy thread, and leaves it there. We did not trace the scheduler.
+
+## What was tried
+
+The placement was changed from outside every 5 s within one run, so all modes of a table share the process, the compiled code and the host. Figures are
+p99 in ms, one per period, on a quiet 32-vCPU EPYC machine with 1 M keys and `--memory 3g`.
+
+| Placement, with `--keep-cpus-awake` | 750,000/s | 900,000/s |
+|---|---|---|
+| None (first run) | 18, 22 | 34, 26 |
+| Only the loops pinned | 35, 16 | 152, 34 |
+| Background threads `SCHED_IDLE` | 13, 9.5 | 11, 9.3 |
+| Loops pinned; all others on the fourth CPU, the background at nice 10 | 6.2, 4.8 | 7.6, 5.5 |
+| None (second run) | 14, 5.8 | 21, 6.0 |
+| Background at nice 10 | 6.6, 5.5 | 8.5, 6.9 |
+| Loops and commit thread pinned, background `SCHED_IDLE` | 4.5, 4.1 | 5.6, 4.4 |
+
+The idle-priority loops of that option could have been the cause, so we repeated it without them, at 950,000/s:
+
+| Placement | p99 |
+|---|---|
+| None | 22, 65, 52 |
+| Background at nice 10 | 40, 25, 36, 24 |
+| Loops and commit thread pinned | 9.6, 239, 39 |
+| Both | 8.1, 10.6, 13 |
+
+The first periods of that run, and all of the run before it, are left out: see "A cold start above capacity" below.
+
+So both halves are needed. Pinning only the loops is the worst choice, because the commit thread then waits behind a loop that cannot move. With
+both, 1,200,000/s had a p99 of 6.7, 8.9 and 94 ms. Confining the background to the fourth CPU gained nothing more, and would limit compactions and moves to one core.
+
+[tail-latency.md](tail-latency.md) had tried lower priorities alone, on nodes of 2 cores at a sixth of this rate, and found nothing. Its verdicts on
+collectors were reached with these spikes in every run.
+
+## What is built
+
+`ThreadPlacement` pins only if the process has exactly one CPU per busy thread, and no quota. With more CPUs, several nodes on one machine would all pick the
+same ones. Nodes of 8 cores were not measured with pinning.
+
+- **The compilers keep their priority.** At nice 10, an overloaded cold node still ran slow tiers of `LogEntry` after 45 s, and served 560,000-750,000/s
+  against 810,000 (one run each, on a busy host).
+- **So does the control loop,** whose heartbeats must not wait behind other processes.
+- **`SCHED_IDLE` was not chosen,** because a saturated node would starve its collector.
+- A thread inherits the affinity of its creator, and pools, the JVM and RocksDB start threads on demand. One scan per second corrects all of them.
