@@ -3,7 +3,6 @@ package dev.tessaline.server.system;
 import java.io.Closeable;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -20,7 +19,10 @@ public final class ThreadPlacement implements Closeable {
     private static final String COMMIT_THREAD_NAME = "storage-commit";
     private static final String DATA_LOOP_PREFIX = "data-";
 
-    /** Threads that no request waits for. Slower compilers would keep an overloaded node cold. The kernel truncates names to 15 bytes. */
+    /** It starts the commit thread's writes, and would otherwise wait behind a data loop. */
+    private static final String SYNC_THREAD_PREFIX = "storage-sync";
+
+    /** Threads that no request waits for. The kernel truncates names to 15 bytes. */
     private static final List<String> BACKGROUND_PREFIXES = List.of(
             "ZWorker",
             "rocksdb:",
@@ -30,6 +32,11 @@ public final class ThreadPlacement implements Closeable {
             "storage-load",
             "storage-mainten",
             "backup-");
+
+    /** Compilers are background threads only after the first scans, because a node that starts under overload would stay cold. */
+    private static final List<String> COMPILER_PREFIXES = List.of("C1 Compiler", "C2 Compiler");
+
+    private static final int COLD_SCAN_COUNT = 30;
 
     /** Such a thread gets a tenth of a CPU on which a data loop is runnable. */
     private static final int BACKGROUND_NICE_INCREMENT = 10;
@@ -43,13 +50,14 @@ public final class ThreadPlacement implements Closeable {
     private final ScheduledExecutorService scanner = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("placement").daemon().factory());
 
-    private Set<NativeThread> placedThreads = Set.of();
+    private final List<NativeThread> busyThreads;
+    private long scanCount;
 
     /** Places the threads of the only node that is open in this process. Its data loops must have started. */
     public ThreadPlacement() {
         List<NativeThread> threads = NativeThread.listThreads();
         // The commit thread gets the first CPU, which usually handles the most interrupts.
-        List<NativeThread> busyThreads = Stream.of(COMMIT_THREAD_NAME, DATA_LOOP_PREFIX)
+        busyThreads = Stream.of(COMMIT_THREAD_NAME, DATA_LOOP_PREFIX)
                 .flatMap(prefix ->
                         threads.stream().filter(thread -> thread.readName().startsWith(prefix)))
                 .toList();
@@ -63,25 +71,28 @@ public final class ThreadPlacement implements Closeable {
                 cpu.set(cpus[index]);
                 busyThreads.get(index).setCpus(cpu);
             }
-            placedThreads = Set.copyOf(busyThreads);
             var _ = scanner.scheduleWithFixedDelay(
-                    this::placeNewThreads, 0, SCAN_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+                    this::placeOtherThreads, 0, SCAN_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
 
     /** A new thread inherits the CPU of a pinned thread that starts it, and the JVM and RocksDB start threads on demand. */
-    private void placeNewThreads() {
-        List<NativeThread> threads = NativeThread.listThreads();
-        for (NativeThread thread : threads) {
-            if (!placedThreads.contains(thread)) {
-                thread.setCpus(mainThread.getCpus());
-                if (BACKGROUND_PREFIXES.stream().anyMatch(thread.readName()::startsWith)) {
-                    thread.setNiceValue(mainThread.getNiceValue() + BACKGROUND_NICE_INCREMENT);
+    private void placeOtherThreads() {
+        boolean warm = ++scanCount > COLD_SCAN_COUNT;
+        BitSet allCpus = mainThread.getCpus();
+        int backgroundNiceValue = mainThread.getNiceValue() + BACKGROUND_NICE_INCREMENT;
+        for (NativeThread thread : NativeThread.listThreads()) {
+            if (!busyThreads.contains(thread) && !thread.equals(mainThread)) {
+                String name = thread.readName();
+                thread.setCpus(
+                        name.startsWith(SYNC_THREAD_PREFIX)
+                                ? busyThreads.getFirst().getCpus()
+                                : allCpus);
+                if (BACKGROUND_PREFIXES.stream().anyMatch(name::startsWith)
+                        || (warm && COMPILER_PREFIXES.stream().anyMatch(name::startsWith))) {
+                    thread.setNiceValue(backgroundNiceValue);
                 }
             }
-        }
-        if (!threads.isEmpty()) {
-            placedThreads = Set.copyOf(threads);
         }
     }
 
