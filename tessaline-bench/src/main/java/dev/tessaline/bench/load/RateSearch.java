@@ -11,6 +11,9 @@ import java.util.Optional;
  */
 public record RateSearch(double p99LimitMillis, Duration trialDuration, Duration confirmationDuration) {
     private static final int BISECTION_COUNT = 5;
+    /** One stall in these first trials would cost a quarter or a half of the result, so each gets a second attempt. */
+    private static final int REPEATED_TRIAL_COUNT = 2;
+
     private static final int MAX_CONFIRMATION_COUNT = 8;
     private static final double REDUCTION_FACTOR = 0.9;
 
@@ -20,7 +23,7 @@ public record RateSearch(double p99LimitMillis, Duration trialDuration, Duration
         double failingRate = peakRate;
         for (int trial = 0; trial < BISECTION_COUNT; trial++) {
             double rate = (passingRate + failingRate) / 2;
-            if (runAtRate(generator, "trial", rate, trialDuration).isP99Within(p99LimitMillis)) {
+            if (runTrial(generator, rate) || (trial < REPEATED_TRIAL_COUNT && runTrial(generator, rate))) {
                 passingRate = rate;
             } else {
                 failingRate = rate;
@@ -34,6 +37,10 @@ public record RateSearch(double p99LimitMillis, Duration trialDuration, Duration
             passingRate *= REDUCTION_FACTOR;
         }
         return Optional.empty();
+    }
+
+    private boolean runTrial(LoadGenerator generator, double rate) throws InterruptedException {
+        return runAtRate(generator, "trial", rate, trialDuration).isP99Within(p99LimitMillis);
     }
 
     private static PhaseResult runAtRate(LoadGenerator generator, String label, double rate, Duration duration)

@@ -4,7 +4,10 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import picocli.CommandLine.Option;
 
-/** The settings of a {@link ValkeyCluster}. journal/load-generator.md has the trials that chose the defaults. */
+/**
+ * The settings of a {@link ValkeyCluster}. On nodes of 4 cores, the defaults gave the highest rate at a p99 of 10 ms, and four shards the
+ * highest peak. journal/valkey-comparison.md has the trials.
+ */
 public final class ValkeyOptions {
     @Option(names = "--valkey-server", paramLabel = "FILE", description = "The valkey-server program.")
     String program = "valkey-server";
