@@ -78,6 +78,27 @@ overlap. The profile is now flat, and what remains would need rounds in arrays i
 | G1 with a 5 ms goal, open loop | p99 of 48-98 ms at 700,000-1,000,000/s, against 7-31 ms with ZGC. In a one-thread microbenchmark of this package, G1 took 1.3 µs per request and ZGC 1.8. | ZGC stays. |
 | Six loops on 8 cores | On real machines, batches of 18-24 requests and 10,000-13,000 packets/s per node | The default is now four. Moving connections between loops by load was not built. |
 
+Smaller steps cannot be told from the drift of a host. So each was put behind a temporary flag that changed every 300 ms within one closed-loop run, and the
+periods' rates were compared. Equal modes differed by up to 2%.
+
+| Step | Rate | Decision |
+|---|---|---|
+| Prefetching rounds in groups of 64, in two passes | +4.5% | Kept |
+| Prefetching the values and the rounds of local queries | +2.2% | Kept |
+| Prefetching 32 replies before they are written | +2.3% | Kept |
+| Prefetching pooled commands | +2.0% | Kept |
+| A separate pass for the index's table headers; more prefetching on the commit thread | -2.3%; 0% | Dropped |
+| All of the above | +6.1% | |
+| Allocating all objects of a key's rounds side by side | -0.4% | Dropped: the number of cache lines matters, not their addresses. |
+| A radix table for the range states; no hedge timers | 0%; 0.1% | Dropped |
+| Client turns of 0.5 ms instead of 2 ms | +1.5% | Dropped |
+| Padding the commit thread's counters away from the fields that loops read | -1.6%, +1.0% | Dropped |
+| No pacing of turns; none of commits; commits every 2 ms | -3.8%; -3.5%; -9.5% | Dropped |
+
+Rounds in arrays were not built. A round's objects are 7 of the 24-31 cache lines that a request touches, and its value is 9, so we estimate 5-10%. That would
+not reach 5 µs, and would replace the code that the argument for linearizability is written against. The larger gain was in the tail: see
+[thread-placement.md](thread-placement.md).
+
 Two wrong turns cost the most time. Two clusters on one disk looked like a collapse, but were both in the first lap of their logs, where
 the file grows and memory is first touched. And two loops seemed as fast as three only because four connections per node put half of
 the load on one loop.

@@ -34,7 +34,9 @@ The idle-priority loops of that option could have been the cause, so we repeated
 | Loops and commit thread pinned | 9.6, 239, 39 |
 | Both | 8.1, 10.6, 13 |
 
-The first periods of that run, and all of the run before it, are left out: see "A cold start above capacity" below.
+The first 15 s of that run, and a whole run before it, are left out. Their cold nodes fell behind during host contention and then served only 510,000-630,000/s
+under every placement, at 16 µs per request, with the control loop four times as busy as usual. We suspect the window, which had learned its base latency while cold,
+but did not profile that state. After the window's base was made to fall at once, cold nodes that were offered 2,000,000/s served 1,020,000-1,110,000 (one run, on a host that peaks near 1,150,000).
 
 So both halves are needed. Pinning only the loops is the worst choice, because the commit thread then waits behind a loop that cannot move. With
 both, 1,200,000/s had a p99 of 6.7, 8.9 and 94 ms. Confining the background to the fourth CPU gained nothing more, and would limit compactions and moves to one core.
@@ -47,8 +49,13 @@ collectors were reached with these spikes in every run.
 `ThreadPlacement` pins only if the process has exactly one CPU per busy thread, and no quota. With more CPUs, several nodes on one machine would all pick the
 same ones. Nodes of 8 cores were not measured with pinning.
 
-- **The compilers keep their priority.** At nice 10, an overloaded cold node still ran slow tiers of `LogEntry` after 45 s, and served 560,000-750,000/s
-  against 810,000 (one run each, on a busy host).
-- **So does the control loop,** whose heartbeats must not wait behind other processes.
+- **The compilers keep their priority for 30 s.** At nice 10 from the start, an overloaded cold node still ran slow tiers of `LogEntry` after 45 s, and served
+  560,000-750,000/s against 810,000 (on a busy host, with more steal time in the former runs). Later, a burst of C2 at nice 0 takes half of a loop's CPU.
+- **The sync thread shares the commit thread's CPU.** It had waited behind a loop for a sixth of the time. At 1,100,000/s, about 95% of that host's peak, this and the
+  compilers' priority together took the median p99 of ten periods from 36 to 13 ms.
+- **The control loop keeps its priority,** since its heartbeats must not wait behind other processes. Lowering it gained nothing in those runs.
 - **`SCHED_IDLE` was not chosen,** because a saturated node would starve its collector.
 - A thread inherits the affinity of its creator, and pools, the JVM and RocksDB start threads on demand. One scan per second corrects all of them.
+
+On 2 cores, one pinned loop peaked at 710,000-747,000/s and 5.2-5.5 µs, against 603,000-690,000 and 6.4-7.5 µs with two unpinned loops (500,000 keys, two runs each).
+One of its three open-loop runs could not hold 500,000/s, which two loops always did, and TLS or reads alone would leave a core idle. Two loops stay the default.
