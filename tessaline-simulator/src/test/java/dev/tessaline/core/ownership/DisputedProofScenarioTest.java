@@ -12,6 +12,7 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restarts after which the proof has lapsed by the wall clock, but not by the boot clock. */
@@ -78,10 +79,11 @@ class DisputedProofScenarioTest {
         scenario.assertKeyIsRefused(nodeB);
     }
 
-    /** The wall clocks are correct throughout, and the boot clocks show no time since the snapshot. */
+    /** The boot clock shows no time since the snapshot. A skew of the wall clock resembles a jump, except in the boot offset. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void snapshotServesNoOldValueOnAMachineThatWasPausedWhileItsDiskRanElsewhere(boolean witnessWasPausedToo) {
+    @CsvSource({"false, 0", "true, 0", "false, 5"})
+    void snapshotServesNoOldValueOnAMachineThatWasPausedWhileItsDiskRanElsewhere(
+            boolean witnessWasPausedToo, int skewSeconds) {
         scenario.writeKey(nodeA);
         nodeA.crash();
         nodeB.crash();
@@ -96,6 +98,7 @@ class DisputedProofScenarioTest {
         Duration pause =
                 scenario.cluster.getSimulation().getScheduler().getTime().minus(pauseStart);
         nodeA.getHost().delayBootClock(pause);
+        nodeA.getHost().setClockSkew(Duration.ofSeconds(skewSeconds));
         nodeB.getHost().delayBootClock(witnessWasPausedToo ? pause : Duration.ZERO);
         restoreOnFormerMachine.run();
         nodeA.start();

@@ -15,6 +15,7 @@ import static dev.tessaline.core.ownership.OwnershipScenario.matchTransferReques
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
+import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.ownership.message.RangeRequest;
 import dev.tessaline.core.ownership.settings.DiskTrust;
 import dev.tessaline.core.ownership.settings.OwnershipSettings;
@@ -64,6 +65,7 @@ class TakeoverScenarioTest {
         scenario.ownerB.restartWithDisk(SimulatedDisk::wipe);
         scenario.cluster.runFor(LONG_WAIT);
         assertThat(isVoting(scenario.ownerB)).isFalse();
+        assertThat(getRecord(scenario.ownerB).stage().getRole()).isEqualTo(Role.NONE);
 
         claimant.start();
         scenario.awaitVoting(scenario.ownerB);
