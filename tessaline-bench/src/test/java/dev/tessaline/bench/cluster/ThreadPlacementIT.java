@@ -33,11 +33,7 @@ class ThreadPlacementIT {
             unpinned.setOption("--data-loops", "1");
             cluster.startStoppedNodes();
             unpinned.waitUntilListening(LocalCluster.START_TIMEOUT);
-            Polling.waitUntil(
-                    "a background thread has a lower priority",
-                    LocalCluster.START_TIMEOUT,
-                    () -> readThreads(pinned).stream()
-                            .anyMatch(thread -> thread.name.startsWith("rocksdb") && thread.niceIncrement == 10));
+            waitUntilBackgroundIsLowered(pinned);
 
             assertThat(readThreads(pinned))
                     .filteredOn(thread -> thread.name.matches("data-.*|storage-commit"))
@@ -53,6 +49,31 @@ class ThreadPlacementIT {
                     .isNotEmpty()
                     .allMatch(thread -> thread.niceIncrement == 0 && thread.cpus.equals(cpus));
         }
+    }
+
+    @Test
+    void lowersBackgroundPrioritiesOnOneCpu() throws Exception {
+        String cpuList = CpuAffinity.readAllowedCpus().getFirst().toString();
+        var settings = new ClusterSettings(directory, "1g", List.of(cpuList), List.of(), "");
+        try (var cluster = new LocalCluster(settings, new LoopbackHosts(0))) {
+            NodeProcess node = cluster.addNode("r1");
+            cluster.startStoppedNodes();
+            node.waitUntilListening(LocalCluster.START_TIMEOUT);
+            waitUntilBackgroundIsLowered(node);
+
+            assertThat(readThreads(node))
+                    .filteredOn(thread -> thread.name.matches("(data|control)-.*|storage-commit"))
+                    .hasSize(3)
+                    .allMatch(thread -> thread.niceIncrement == 0);
+        }
+    }
+
+    private static void waitUntilBackgroundIsLowered(NodeProcess node) throws IOException, InterruptedException {
+        Polling.waitUntil(
+                "a background thread has a lower priority",
+                LocalCluster.START_TIMEOUT,
+                () -> readThreads(node).stream()
+                        .anyMatch(thread -> thread.name.startsWith("rocksdb") && thread.niceIncrement == 10));
     }
 
     private static List<ThreadState> readThreads(NodeProcess node) throws IOException {

@@ -218,8 +218,11 @@ public final class NodeOptions {
     }
 
     public Duration getMaxWarmUpDuration() {
-        return Duration.ofMillis(Objects.requireNonNullElse(
-                warmUpMillis, memoryBytes > SMALL_NODE_MAX_BYTES ? DEFAULT_WARM_UP_MILLIS : 0));
+        return Duration.ofMillis(Objects.requireNonNullElse(warmUpMillis, isSmallNode() ? 0 : DEFAULT_WARM_UP_MILLIS));
+    }
+
+    public boolean isSmallNode() {
+        return memoryBytes <= SMALL_NODE_MAX_BYTES;
     }
 
     public @Nullable String getReplacedName() {

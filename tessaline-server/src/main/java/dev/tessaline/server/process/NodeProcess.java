@@ -53,7 +53,7 @@ public final class NodeProcess {
                     options.getTuningOptions().getRestartOptions().getProofDirectory(), options.getName());
             NodeRuntime runtime =
                     new NodeRuntime(options, proofs::openProof, log, resources, stopCause::complete, this::haltProcess);
-            resources.add(new ThreadPlacement());
+            resources.add(new ThreadPlacement(options.isSmallNode()));
             runtime.start();
             return switch (stopCause.join()) {
                 case StopCause.Corruption(String message) -> {

@@ -12,7 +12,9 @@ import java.util.stream.Stream;
  * Gives each data loop and the commit thread a CPU of its own, if the process has exactly that many, and lowers the priority of
  * background threads.
  *
- * <p>Otherwise the kernel often queues two of those threads on one CPU for tens of milliseconds. With more CPUs it finds an idle one,
+ * <p>On one or two CPUs it only lowers those priorities.
+ *
+ * <p>Without this, the kernel often queues two of those threads on one CPU for tens of milliseconds. With more CPUs it finds an idle one,
  * and other nodes may share the machine, which would all choose the same CPUs. See journal/thread-placement.md.
  */
 public final class ThreadPlacement implements Closeable {
@@ -53,8 +55,12 @@ public final class ThreadPlacement implements Closeable {
     private final List<NativeThread> busyThreads;
     private long scanCount;
 
-    /** Places the threads of the only node that is open in this process. Its data loops must have started. */
-    public ThreadPlacement() {
+    /**
+     * Places the threads of the only node that is open in this process. Its data loops must have started.
+     *
+     * @param smallNode whether the node is of a size at which several share their CPUs
+     */
+    public ThreadPlacement(boolean smallNode) {
         List<NativeThread> threads = NativeThread.listThreads();
         // The commit thread gets the first CPU, which usually handles the most interrupts.
         busyThreads = Stream.of(COMMIT_THREAD_NAME, DATA_LOOP_PREFIX)
@@ -63,14 +69,17 @@ public final class ThreadPlacement implements Closeable {
                 .toList();
         int[] cpus = mainThread.getCpus().stream().toArray();
         // The JVM counts fewer processors under a CPU quota.
-        if (cpus.length >= MIN_CPU_COUNT
+        boolean pinned = cpus.length >= MIN_CPU_COUNT
                 && cpus.length == busyThreads.size()
-                && cpus.length == Runtime.getRuntime().availableProcessors()) {
+                && cpus.length == Runtime.getRuntime().availableProcessors();
+        if (pinned) {
             for (int index = 0; index < cpus.length; index++) {
                 var cpu = new BitSet();
                 cpu.set(cpus[index]);
                 busyThreads.get(index).setCpus(cpu);
             }
+        }
+        if (pinned || (cpus.length < MIN_CPU_COUNT && !smallNode)) {
             var _ = scanner.scheduleWithFixedDelay(
                     this::placeOtherThreads, 0, SCAN_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         }
