@@ -12,6 +12,8 @@ readonly MIN_HEAP_MIB=192
 readonly MIN_DIRECT_MIB=384
 # With less, allocation outruns ZGC under load.
 readonly MIN_ZGC_HEAP_MIB=384
+# Touching more would delay the start by many seconds.
+readonly MAX_INITIAL_HEAP_MIB=2048
 
 # Prints the memory setting from the arguments of `start`, or else from its config file.
 get_memory_setting() {
@@ -92,8 +94,12 @@ add_node_jvm_options() {
     export MALLOC_ARENA_MAX=${MALLOC_ARENA_MAX:-2}
   else
     # ZGC's pauses are under a millisecond, where G1's take up to hundreds on a young heap.
-    # Periodic collections keep reusing the same pages, since the first use of a page is slow.
-    jvm_options+=(-XX:+UseZGC -XX:-ZUncommit -XX:ZCollectionIntervalMinor=5 -Xms192m -XX:+AlwaysPreTouch)
+    # The first use of a page is slow in a virtual machine, and a heap that grows under load stalls the data loops. So it is
+    # touched at the start, and beyond that size periodic collections keep reusing the same pages.
+    jvm_options+=(-XX:+UseZGC -XX:-ZUncommit -XX:ZCollectionIntervalMinor=5 -XX:+AlwaysPreTouch)
+    # The JVM refuses an initial size above a maximum that the operator has chosen.
+    [[ ${TESSALINE_JAVA_OPTS:-} =~ -Xmx|MaxHeapSize ]] && heap_mib=$MIN_HEAP_MIB
+    jvm_options+=("-Xms$((heap_mib < MAX_INITIAL_HEAP_MIB ? heap_mib : MAX_INITIAL_HEAP_MIB))m")
     # Netty's default allocator keeps freeing and zeroing chunks, which took 2% of the CPU time.
     jvm_options+=(-Dio.netty.allocator.type=pooled)
     # Huge pages for storage's malloc avoid most TLB misses.
