@@ -32,7 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class SlotHints {
     private static final Duration UPDATE_INTERVAL = Duration.ofMillis(250);
     /** By then, a redirected client gets the new map from whichever node it asks. */
-    private static final Duration SETTLING_TIME = Duration.ofMillis(500);
+    private static final Duration SETTLING_TIME = Duration.ofMillis(1250);
+    /** A node that reduces its own share tells its peers directly, and its clients should not wait. */
+    private static final Duration SHEDDING_SETTLING_TIME = Duration.ofMillis(500);
 
     private static final Duration SETTLING_TIME_PER_MEMBER = Duration.ofMillis(2);
     /** A pause of two seconds makes a peer miss this many polls. */
@@ -59,7 +61,7 @@ public final class SlotHints {
     private volatile @Nullable HintHistory settledHistory;
 
     private volatile Set<NodeAddress> silentPeers = Set.of();
-    private volatile boolean unfit;
+    private volatile int localShare = SlotReport.FULL_SHARE;
     private volatile boolean updating;
     private volatile boolean updateRequested;
 
@@ -106,14 +108,14 @@ public final class SlotHints {
                 && !newest.wasLocalSince(slot, settled.getVersion())
                 && settled.getAddress(slot).equals(target)
                 && newest.getAddress(slot).equals(target)
-                && (unfit
+                && (isUnfit()
                         || !(silentPeers.contains(target)
                                 || reachability.getDisconnectedPeers().contains(target)));
     }
 
     /** Returns whether this node reports that it should get no requests. Any thread may call this method. */
     public boolean isUnfit() {
-        return unfit;
+        return localShare == 0;
     }
 
     /** Removes this node from its map, and redirects at once. Call it once the peers know that this node is stopping. */
@@ -184,7 +186,9 @@ public final class SlotHints {
             history = history.withMap(SlotAssigner.assignSlots(cluster.getTokenMap(), candidates));
             topology = createTopology();
         }
-        unfit = hasNoShare();
+        int share = getReport(getLocalMember()).share();
+        Duration settlingTime = share < localShare ? SHEDDING_SETTLING_TIME : SETTLING_TIME;
+        localShare = share;
         silentPeers = cluster.getMembers().stream()
                 .filter(member -> reports.getMissedPollCount(member.id()) > 0)
                 .map(Member::address)
@@ -193,7 +197,7 @@ public final class SlotHints {
         if ((changed || settledHistory == null) && cluster.findSlotReport(localId) != null) {
             HintHistory newest = history;
             controlLoop.schedule(
-                    SETTLING_TIME.plus(SETTLING_TIME_PER_MEMBER.multipliedBy(candidates.size())),
+                    settlingTime.plus(SETTLING_TIME_PER_MEMBER.multipliedBy(candidates.size())),
                     () -> settleMap(newest));
         }
     }
