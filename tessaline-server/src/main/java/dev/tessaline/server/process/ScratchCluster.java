@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ScratchCluster implements Closeable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final int LAST_RACK = Member.RACK_COUNT - 1;
     private static final int MAX_POLL_COUNT = 200;
     private static final int MAX_ADDRESS_ATTEMPTS = 20;
     private static final int MIN_UNPRIVILEGED_PORT = 1024;
@@ -46,6 +47,7 @@ final class ScratchCluster implements Closeable {
     private final List<NodeAddress> addresses = new ArrayList<>();
     private final List<NodeRuntime> founders = new ArrayList<>();
     private final ResourceScope resources = new ResourceScope();
+    private final ResourceScope lastFounderResources = resources.add(new ResourceScope());
     private final ResourceScope joinerResources = resources.add(new ResourceScope());
     private @Nullable NodeRuntime leaver;
 
@@ -59,7 +61,7 @@ final class ScratchCluster implements Closeable {
     void start() throws IOException, InterruptedException {
         for (int rack = 0; rack < Member.RACK_COUNT; rack++) {
             addresses.add(chooseAddress());
-            founders.add(startNode(rack, addresses.getLast(), resources));
+            founders.add(startNode(rack, addresses.getLast(), rack == LAST_RACK ? lastFounderResources : resources));
         }
         for (int pollCount = 0;
                 !founders.stream().allMatch(runtime -> runtime.getNode().isMember());
@@ -80,6 +82,12 @@ final class ScratchCluster implements Closeable {
 
     String getPassword() {
         return password;
+    }
+
+    /** Replaces the process of the last founder, which then catches up. Its clients must reconnect. */
+    void restartFounder() throws IOException {
+        lastFounderResources.close();
+        founders.set(LAST_RACK, startNode(LAST_RACK, addresses.getLast(), lastFounderResources));
     }
 
     /** Starts two joiners in different racks. {@link #advanceMoves} makes the first leave again, and then stops both. */

@@ -26,11 +26,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Synthetic requests must not touch real data, so they go to a {@link ScratchCluster}, which runs the same classes over
  * real sockets and files. The compiler discards its code when a branch runs for the first time, so that cluster also goes
- * through two joins, a leave, pauses and a stop. See journal/tail-latency.md.
+ * through two joins, a leave, a restart, pauses and a stop. See journal/tail-latency.md.
  */
 final class WarmUp implements Closeable {
     private static final Duration PEER_CONNECTION_DELAY = Duration.ofMillis(300);
     private static final Duration STEP_DURATION = Duration.ofMillis(500);
+    private static final int RESTART_STEP = 2;
 
     /** The scratch cluster must not take the last disk space from the real writes. */
     private static final long MIN_FREE_BYTES = 1L << 30;
@@ -150,6 +151,9 @@ final class WarmUp implements Closeable {
         int idleStepCount = 0;
         for (int step = 1; idleStepCount < REQUIRED_IDLE_STEP_COUNT && isBefore(deadlineNanos); step++) {
             long initialCompilationMillis = getCompilationMillis();
+            if (step == RESTART_STEP) {
+                cluster.restartFounder();
+            }
             cluster.pauseNode(step);
             client.reconnect();
             for (long endNanos = System.nanoTime() + STEP_DURATION.toNanos(); isBefore(endNanos); ) {
