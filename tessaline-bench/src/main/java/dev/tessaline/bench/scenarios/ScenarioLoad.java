@@ -1,5 +1,7 @@
 package dev.tessaline.bench.scenarios;
 
+import dev.tessaline.bench.cluster.Polling;
+import dev.tessaline.bench.cluster.NodeHttp;
 import dev.tessaline.bench.cluster.LocalCluster;
 import dev.tessaline.bench.cluster.NodeProcess;
 import dev.tessaline.bench.load.LatencyTarget;
@@ -15,6 +17,8 @@ import java.util.List;
 final class ScenarioLoad {
     /** Lets the requests in flight to a node complete before a scenario breaks that node. */
     private static final Duration DRAIN_DURATION = Duration.ofSeconds(1);
+
+    private static final String SHARE_METRIC_PREFIX = "tessaline_slot_share ";
 
     private final ScenarioRunner.Settings settings;
     private final LocalCluster cluster;
@@ -77,6 +81,21 @@ final class ScenarioLoad {
     void restartAndSettle() throws IOException, InterruptedException {
         cluster.startStoppedNodes();
         cluster.waitUntilSettled(settings.settleTimeout());
+    }
+
+    /** A node that was slow regains its slots after a backoff. A fault that began earlier would affect no client. */
+    void waitUntilSharesAreFull() throws IOException, InterruptedException {
+        for (NodeProcess node : cluster.getNodes()) {
+            Polling.waitUntil(node + " accepts all its slots", settings.settleTimeout(), () -> hasFullShare(node));
+        }
+    }
+
+    /** Releases before 0.5.0 have no such metric, and always accept all slots. */
+    private static boolean hasFullShare(NodeProcess node) throws InterruptedException {
+        return NodeHttp.fetchBody(node.getAddress(), "/metrics").stream()
+                .flatMap(String::lines)
+                .filter(line -> line.startsWith(SHARE_METRIC_PREFIX))
+                .allMatch(line -> Double.parseDouble(line.substring(SHARE_METRIC_PREFIX.length())) == 1);
     }
 
     /** Ends a phase in which no request to a node that is not avoided may have failed. */

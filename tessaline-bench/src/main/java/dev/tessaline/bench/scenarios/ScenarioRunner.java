@@ -69,7 +69,10 @@ public final class ScenarioRunner {
         prepareCluster();
         ResourceUse start = ResourceUse.read(testbed);
         load.start();
+        // Shows how far single seconds exceed the steady p99 on this machine without any event.
+        events.beginEvent("no fault", LatencyTarget.RESTART);
         load.hold();
+        events.endEvent();
         LatencySummary steady = load.expectNoFailures("steady").all();
         System.out.printf(
                 "RESULT steady: p99 %.1f ms, p99.9 %.1f ms; %s%n",
@@ -79,6 +82,7 @@ public final class ScenarioRunner {
         for (Scenario scenario : scenarios) {
             runScenario(scenario);
             if (events.hasOpenEvent() && settings.recoveryDuration().isPositive()) {
+                load.waitUntilSharesAreFull();
                 Thread.sleep(settings.recoveryDuration());
                 load.expectNoFailures("settled");
             }
