@@ -1,9 +1,9 @@
 package dev.tessaline.bench.scenarios;
 
-import dev.tessaline.bench.cluster.Polling;
-import dev.tessaline.bench.cluster.NodeHttp;
 import dev.tessaline.bench.cluster.LocalCluster;
+import dev.tessaline.bench.cluster.NodeHttp;
 import dev.tessaline.bench.cluster.NodeProcess;
+import dev.tessaline.bench.cluster.Polling;
 import dev.tessaline.bench.load.LatencyTarget;
 import dev.tessaline.bench.load.LoadGenerator;
 import dev.tessaline.bench.load.PhaseResult;
