@@ -41,9 +41,6 @@ class DiskFaultIT {
     /** More than the log of a 64m node holds, so that some records are in table files. */
     private static final int KEY_COUNT = 230_000;
 
-    /** The middle of a smaller table is in its properties, not its records. RocksDB reports that damage without a file name. */
-    private static final int MIN_DAMAGED_TABLE_BYTES = 8 << 10;
-
     @TempDir
     Path directory;
 
@@ -136,9 +133,7 @@ class DiskFaultIT {
 
     private static void overwriteMiddle(Path file) {
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-            if (channel.size() >= MIN_DAMAGED_TABLE_BYTES) {
-                channel.write(ByteBuffer.allocate(100), channel.size() / 2);
-            }
+            channel.write(ByteBuffer.allocate(100), channel.size() / 2);
         } catch (NoSuchFileException e) {
             System.out.println("A compaction has deleted " + e.getFile());
         } catch (IOException e) {

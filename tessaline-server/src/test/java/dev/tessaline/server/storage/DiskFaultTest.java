@@ -27,6 +27,8 @@ import dev.tessaline.server.storage.records.Checkpoint;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -115,6 +117,22 @@ class DiskFaultTest {
             assertThatThrownBy(() -> store.writeAll(RECORDS)).hasCauseInstanceOf(StorageException.class);
         }
         assertRecordsAreQuarantined();
+    }
+
+    @Test
+    void namesATableWithDamagedProperties() throws IOException {
+        writeRecords();
+        moveRecordsToTables();
+        Path table = TestFiles.findLargestFile(directory.resolve("records/tables"), ".sst");
+        try (FileChannel channel = FileChannel.open(table, StandardOpenOption.WRITE)) {
+            long offset = TestFiles.findOffset(table, "rocksdb.block.based".getBytes(StandardCharsets.UTF_8));
+            channel.write(ByteBuffer.allocate(100), offset);
+        }
+
+        assertRecordsAreQuarantined();
+        assertThat(directory.resolve("damaged/DAMAGE"))
+                .content()
+                .contains(table.getFileName().toString());
     }
 
     @Test

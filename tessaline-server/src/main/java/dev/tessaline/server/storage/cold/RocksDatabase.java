@@ -235,7 +235,7 @@ public final class RocksDatabase implements Closeable {
         boolean corrupt = (status != null && status.getCode() == Status.Code.Corruption)
                 || message.contains("No such file or directory");
         return corrupt && !ACCESS_FAILURE_PATTERN.matcher(message).find()
-                ? new CorruptionException(directory, message)
+                ? new CorruptionException(DamagedTables.findSource(directory, message), message)
                 : new IOException(message, error);
     }
 }
