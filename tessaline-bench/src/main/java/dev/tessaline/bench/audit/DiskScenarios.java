@@ -24,9 +24,6 @@ final class DiskScenarios {
 
     private static final int FLIPPED_BYTES_PER_FILE = 8;
 
-    /** A restart proof lapses 30 s after its last renewal, which on a busy host can precede the kill by seconds. */
-    private static final Duration MAX_PROVED_DOWNTIME = Duration.ofSeconds(25);
-
     private DiskScenarios() {}
 
     static void runDamage(AuditedCluster audit) throws IOException, InterruptedException {
@@ -87,45 +84,27 @@ final class DiskScenarios {
     private static void loseRecentWrites(
             AuditedCluster audit, NodeProcess node, String description, AuditedCluster.Action damage)
             throws IOException, InterruptedException {
-        long outdatedKillNanos = System.nanoTime();
         audit.killNodes(audit.getRack(1));
         sleepSeconds(5);
-        long currentKillNanos = System.nanoTime();
-        audit.killNodes(audit.getRack(2));
+        List<NodeProcess> current = audit.getRack(2);
+        audit.killNodes(current);
         audit.killNodes(List.of(node));
+        // Both racks restart at once, so that no proof lapses however slow the host is. The current one stays cut off.
+        PrivateNetwork network = audit.testbed.getNetwork();
+        PrivateNetwork.Partition partition =
+                network.createPartition(current, audit.cluster.getNodesExcept(current), PrivateNetwork.Loss.BOTH_WAYS);
+        audit.startNodes(audit.getRack(1));
+        audit.startNodes(current);
         damage.run();
         audit.recording.logEvent(node + " returns with " + description);
         node.start();
-        restartIntactRack(audit, audit.getRack(1), outdatedKillNanos);
         node.waitUntilListening(TIMEOUT);
         sleepSeconds(15);
         if (NodeHttp.isReady(node.getAddress())) {
             audit.recording.addViolation("%s is ready with %s and one witness".formatted(node, description));
         }
-        restartIntactRack(audit, audit.getRack(2), currentKillNanos);
+        network.healPartition(partition);
         audit.restoreCluster();
-    }
-
-    /** Starts {@code rack}, and confirms a disk as an operator would, but only if its proof can have lapsed since {@code killNanos}. */
-    private static void restartIntactRack(AuditedCluster audit, List<NodeProcess> rack, long killNanos)
-            throws IOException, InterruptedException {
-        audit.startNodes(rack);
-        for (NodeProcess node : rack) {
-            audit.cluster.waitUntilMember(node, TIMEOUT);
-        }
-        if (System.nanoTime() - killNanos < MAX_PROVED_DOWNTIME.toNanos()) {
-            return;
-        }
-        audit.recording.logEvent("confirm the disks of " + rack);
-        for (NodeProcess node : rack) {
-            Polling.waitUntil(
-                    "the disk of %s is confirmed".formatted(node),
-                    TIMEOUT,
-                    () -> audit.cluster
-                                    .startCommand(node, "confirm-disk", node.getName())
-                                    .awaitExit(TIMEOUT)
-                            == 0);
-        }
     }
 
     /** Moves two racks to small disks, and fills them in turn. */

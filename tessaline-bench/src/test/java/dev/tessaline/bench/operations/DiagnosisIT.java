@@ -131,6 +131,7 @@ class DiagnosisIT {
         try (var _ = PacketFilter.install(address.port(), List.of(inbound, PacketFilter.matchOutbound(address)))) {
             assertPageShows(cluster.getNode(0), "partition-majority", "n4 is DOWN");
             // The node's own connections have arbitrary source ports, and status asks over them too.
+            assertPageShows(isolated, "outbound-tcp-only", "at n4, TCP reaches .* heartbeats over UDP are missing");
             List<String> toPeers = new ArrayList<>();
             for (NodeAddress peer : cluster.getAddressesExcept(List.of(isolated))) {
                 toPeers.add(PacketFilter.matchInbound(peer));

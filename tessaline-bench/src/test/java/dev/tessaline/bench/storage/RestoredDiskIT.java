@@ -112,7 +112,8 @@ class RestoredDiskIT {
             NodeProcess witness = cluster.getNode(1);
             NodeProcess lagging = cluster.getNode(2);
             writeKeys(moved, "old");
-            lagging.kill();
+            // A killed node would lose its own proof meanwhile, and refuse the reads whatever the snapshot does.
+            lagging.pause();
             moved.terminate();
 
             // A proof belongs to a real path, so another path stands for another machine.
@@ -128,15 +129,18 @@ class RestoredDiskIT {
             NodeProcess.killAll(List.of(moved, witness));
             Files.delete(data);
             Files.move(snapshot, data);
-            for (NodeProcess node : List.of(moved, lagging)) {
-                node.start();
-                cluster.waitUntilMember(node, TIMEOUT);
+            moved.start();
+            lagging.resume();
+            cluster.waitUntilMember(moved, TIMEOUT);
+            // A trusted snapshot would vote after a few seconds.
+            for (int count = 0; count < 3; count++) {
+                assertReadsAreRefused(lagging);
             }
-            assertReadsAreRefused(lagging);
 
-            cluster.startStoppedNodes();
-            // The snapshot is rebuilt, and the lagging node was also stopped for longer than a proof lasts.
-            cluster.startCommand(lagging, "confirm-disk", lagging.getName()).awaitSuccess(TIMEOUT);
+            witness.start();
+            cluster.waitUntilMember(witness, TIMEOUT);
+            // The snapshot is rebuilt, and on a slow host the witness was stopped for longer than a proof lasts.
+            cluster.startCommand(witness, "confirm-disk", witness.getName()).awaitSuccess(TIMEOUT);
             cluster.waitUntilSettled(TIMEOUT);
             assertThat(readKeys(lagging)).containsOnly("new");
         }

@@ -23,20 +23,33 @@ import org.junit.jupiter.params.provider.EnumSource;
 class DiskConfirmationScenarioTest {
     private static final int CONFIRM_DISK_MESSAGE_TYPE = 10;
 
+    /** Added to {@code LONG_WAIT}, this gives the uptime of 32 s from which a confirmation takes effect at once. */
+    private static final Duration REMAINING_DELAY = Duration.ofSeconds(17);
+
     @Test
     void rebootedNodeServesWithOneWitnessOnlyAfterConfirmation() {
         OwnershipScenario scenario = new OwnershipScenario(3);
         Map<String, Integer> valueIds = rebootBesideDeadReplica(scenario);
+        scenario.cluster.runFor(REMAINING_DELAY);
         scenario.assertKeyIsRefused(scenario.ownerC);
 
         assertThat(confirmDisk(scenario, "c1")).isEqualTo(ConfirmationOutcome.NOT_NEEDED);
         assertThat(confirmDisk(scenario, "b1")).isEqualTo(ConfirmationOutcome.CONFIRMED);
-        scenario.cluster.runFor(DelayedConfirmation.DELAY);
+        scenario.cluster.runFor(LONG_WAIT);
         scenario.assertReadable(scenario.ownerC, valueIds);
 
         scenario.ownerB.restart();
         scenario.cluster.runFor(LONG_WAIT);
         scenario.assertReadable(scenario.ownerC, valueIds);
+    }
+
+    @Test
+    void earlyConfirmationTakesEffectOnceEveryEarlierProofHasLapsed() {
+        OwnershipScenario scenario = new OwnershipScenario(3);
+        Map<String, Integer> valueIds = rebootBesideDeadReplica(scenario);
+        confirmDisk(scenario, "b1");
+
+        assertServesOnlyAfterTheDelay(scenario, valueIds);
     }
 
     @Test
@@ -88,8 +101,7 @@ class DiskConfirmationScenarioTest {
     void trustedDiskServesAfterARebootButNotWhenKnownToBeOutdated() {
         OwnershipScenario scenario = createScenario(DiskTrust.ALWAYS);
         Map<String, Integer> valueIds = rebootBesideDeadReplica(scenario);
-        scenario.cluster.runFor(DelayedConfirmation.DELAY);
-        scenario.assertReadable(scenario.ownerC, valueIds);
+        assertServesOnlyAfterTheDelay(scenario, valueIds);
 
         DiskImage snapshot = scenario.ownerB.getDisk().getImage().copy();
         scenario.writeKey(scenario.ownerB);
@@ -107,11 +119,11 @@ class DiskConfirmationScenarioTest {
         Map<String, Integer> valueIds = scenario.writeKeys(scenario.ownerA);
         scenario.ownerA.crash();
         scenario.ownerB.restart();
-        scenario.cluster.runFor(LONG_WAIT);
+        scenario.cluster.runFor(LONG_WAIT.plus(REMAINING_DELAY));
         scenario.assertKeyIsRefused(scenario.ownerC);
 
         confirmDisk(scenario, "b1");
-        scenario.cluster.runFor(DelayedConfirmation.DELAY);
+        scenario.cluster.runFor(LONG_WAIT);
         scenario.assertReadable(scenario.ownerC, valueIds);
     }
 
@@ -140,6 +152,14 @@ class DiskConfirmationScenarioTest {
         scenario.ownerC.start();
         scenario.cluster.awaitSettled();
         scenario.assertReadable(scenario.ownerB, Map.of(OwnershipScenario.KEY, valueId));
+    }
+
+    /** Starts at an uptime of {@code LONG_WAIT}. */
+    private static void assertServesOnlyAfterTheDelay(OwnershipScenario scenario, Map<String, Integer> valueIds) {
+        scenario.cluster.runFor(REMAINING_DELAY);
+        assertThat(OwnershipScenario.isVoting(scenario.ownerB)).isFalse();
+        scenario.cluster.runFor(Duration.ofSeconds(5));
+        scenario.assertReadable(scenario.ownerC, valueIds);
     }
 
     private static OwnershipScenario createScenario(DiskTrust trust) {

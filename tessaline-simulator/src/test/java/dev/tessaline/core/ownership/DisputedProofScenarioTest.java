@@ -79,11 +79,11 @@ class DisputedProofScenarioTest {
         scenario.assertKeyIsRefused(nodeB);
     }
 
-    /** The boot clock shows no time since the snapshot. A skew of the wall clock resembles a jump, except in the boot offset. */
+    /** The wall clock of the former machine is correct throughout, and its boot clock shows no time since the snapshot. */
     @ParameterizedTest
-    @CsvSource({"false, 0", "true, 0", "false, 5"})
+    @CsvSource({"false, PT0S", "false, PT1H", "true, PT0S"})
     void snapshotServesNoOldValueOnAMachineThatWasPausedWhileItsDiskRanElsewhere(
-            boolean witnessWasPausedToo, int skewSeconds) {
+            boolean witnessWasPausedToo, Duration witnessSkew) {
         scenario.writeKey(nodeA);
         nodeA.crash();
         nodeB.crash();
@@ -98,8 +98,8 @@ class DisputedProofScenarioTest {
         Duration pause =
                 scenario.cluster.getSimulation().getScheduler().getTime().minus(pauseStart);
         nodeA.getHost().delayBootClock(pause);
-        nodeA.getHost().setClockSkew(Duration.ofSeconds(skewSeconds));
         nodeB.getHost().delayBootClock(witnessWasPausedToo ? pause : Duration.ZERO);
+        nodeB.getHost().setClockSkew(witnessSkew);
         restoreOnFormerMachine.run();
         nodeA.start();
         startAndConfirmDisk(nodeB);

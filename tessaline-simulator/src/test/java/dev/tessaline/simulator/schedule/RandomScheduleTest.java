@@ -33,6 +33,8 @@ class RandomScheduleTest {
                 .containsAll(Stream.of(FaultKind.values())
                         .map(kind -> "fault " + kind)
                         .toList());
+        assertThat(results).anyMatch(result -> result.counts().getOrDefault("claims withdrawn", 0L) > 0);
+        assertThat(results).anyMatch(result -> result.counts().getOrDefault("reads after a restore", 0L) > 0);
     }
 
     @ParameterizedTest
