@@ -1,5 +1,6 @@
 package dev.tessaline.bench.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.bench.cluster.ClusterSettings;
@@ -13,13 +14,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import redis.clients.jedis.Jedis;
 
 /**
- * Starts a cluster from data directories that an earlier version wrote. Never regenerate an archive to make this test pass:
+ * Starts a cluster from data directories and backups that an earlier version wrote. Never regenerate an archive to make this test pass:
  * a new format adds an archive, and must still open the old ones.
  */
 @Tag("slow")
@@ -52,6 +54,25 @@ class StoredFormatIT {
             }
             assertThat(cluster.getNodes())
                     .noneMatch(node -> Files.exists(node.getDataDirectory().resolve("damaged")));
+        }
+    }
+
+    /** Release 0.4.0 wrote these two backups, of which the second reuses files of the first. */
+    @Test
+    void restoresTheStoredBackup() throws Exception {
+        extractArchive("backup-1.zip");
+        try (var cluster = LocalCluster.start(ClusterSettings.createSmall(directory), 3)) {
+            cluster.startCommand(cluster.getNode(0), "backup", "restore", "--from=" + directory.resolve("backup"))
+                    .awaitSuccess(LocalCluster.START_TIMEOUT);
+
+            NodeAddress address = cluster.getNode(0).getAddress();
+            try (var client = new Jedis(address.host(), address.port())) {
+                for (String key : List.of("backup:event", "backup:deleted")) {
+                    client.sendCommand(() -> "SETNEWER".getBytes(UTF_8), key, "1699999999999", "outdated");
+                }
+                checkKeys(client, "backup");
+                assertThat(client.get("overwritten")).isEqualTo("new");
+            }
         }
     }
 
