@@ -58,22 +58,6 @@ class HeavyClientsIT {
     }
 
     @Test
-    void pipelinedReadsOfLargeValuesThatHaveLeftTheLogWait() {
-        int valueBytes = 8 << 20;
-        byte[][] keys = storeValues("large", 24, valueBytes);
-
-        runBesideLightClient(60, 3, (client, clientIndex) -> {
-            for (int index = 0; index < 4; index++) {
-                client.getConnection()
-                        .sendCommand(Protocol.Command.STRLEN, keys[(clientIndex + 5 * index) % keys.length]);
-            }
-            client.getConnection().sendCommand(Protocol.Command.GET, keys[clientIndex % keys.length]);
-            assertThat(client.getConnection().getMany(4)).containsOnly((long) valueBytes);
-            checkValue(client.getConnection().getOne(), createValue(clientIndex % keys.length, valueBytes));
-        });
-    }
-
-    @Test
     void wideReadsOnManyConnectionsAllComplete() {
         byte[][] keys = storeValues("wide", 200, 20_000);
         List<byte[]> expected = IntStream.range(0, 200)

@@ -8,6 +8,7 @@ import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.simulator.environment.NetworkConditions;
 import dev.tessaline.simulator.environment.Packet;
 import java.nio.charset.StandardCharsets;
@@ -91,6 +92,21 @@ class FlowControlTest extends CoordinatorFixture {
         createKeys(5000).stream().map(first::delete).toList().forEach(cluster::awaitResult);
 
         assertThat(first.host.getMetrics().getCount("coordinator_hedges")).isBetween(1L, 2500L);
+    }
+
+    @Test
+    void aSlowLocalReadOfALargeValueMakesNoOtherReplicaSendIt() {
+        String value = "x".repeat(VersionedValue.MAX_VALUE_BYTES);
+        cluster.awaitResult(first.set(KEY, value));
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        first.host.getDisk().setLatency(Duration.ofMillis(50));
+        List<Packet> largePackets = recordPackets(packet -> packet.payload().length > value.length());
+
+        for (int count = 0; count < 10; count++) {
+            assertThat(cluster.awaitResult(first.get(KEY))).hasSize(value.length());
+        }
+
+        assertThat(largePackets).isEmpty();
     }
 
     @Test

@@ -193,7 +193,8 @@ public abstract class Round {
         long backoffNanos = Math.max(hedgeDelayNanos, Math.min(nowNanos - startNanos, MAX_RETRY_DELAY_NANOS));
         retryNanos = nowNanos + Math.min(backoffNanos, deadlineNanos - nowNanos);
         long silenceNanos = Math.max(MIN_SILENCE_NANOS, 2 * hedgeDelayNanos);
-        long silenceStartNanos = nowNanos - silenceNanos - SILENCE_NANOS_PER_BYTE * request.estimateTransferBytes();
+        long transferNanos = SILENCE_NANOS_PER_BYTE * request.estimateTransferBytes();
+        long silenceStartNanos = nowNanos - silenceNanos - transferNanos;
         boolean progressing = false;
         for (int index = 0; index < contacts.size(); index++) {
             Contact contact = contacts.getContact(index);
@@ -208,6 +209,10 @@ public abstract class Round {
         }
         repeatRequests(polling, silenceStartNanos);
         retryCount++;
+        if (request.getKind() == RequestKind.QUERY && nowNanos - startNanos < transferNanos) {
+            // Every further replica would load and send the large value too, which triples the work of a slow cluster.
+            return;
+        }
         askDeferredNodes(null);
         boolean stalled = !progressing && nowNanos - startNanos >= silenceNanos;
         if (widened || stalled || table.tryHedge(request.getKind())) {
