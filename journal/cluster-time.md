@@ -65,9 +65,18 @@ and `EX 25` lasted 5-8 s. The samples are the same as when the restarted rack's 
 | Trust a rack in which several machines agree | One hypervisor can pause them all. |
 | The restarted node corroborates the kept time (chosen) | It persists cluster time minus each of its clocks, about once per boot. The monotonic offset survives a restart of the process, and the wall offset a reboot with a clock that was wrong before. |
 
-A remembered time never sets the time, so an outdated one costs only availability. Two racks whose monotonic clocks stop for the same
-duration, to within a second, still look like one jump of a wall clock. Random schedules had avoided the case, and now stop the wall
+A remembered time never sets the time, so an outdated one costs only availability. Random schedules had avoided the case, and now stop the wall
 clock of the faulty rack in every profile.
+
+### Two racks that stop equally long
+
+A rack that was suspended for as long as the other was paused still corroborated the old time, through its monotonic offset. The remembered time
+now follows the boot clock, which runs during a suspend, so that case is only bounded too.
+
+What remains is a pause that stops every clock of both running racks. If neither wall clock is corrected, no node has any evidence. If one is,
+each node reads exactly what it would read after that clock had jumped ahead: the same boot, monotonic and wall times, and the same messages. So one rule must
+serve both histories. Bounding the time would refuse every `SET` whenever one rack is down and another's clock is ahead, which `wrong-clocks` forbids.
+The kernel's NTP status does not separate them either: a rack that follows a wrong server is synchronized.
 
 ## Reports
 

@@ -29,8 +29,38 @@ despite five `OK`s, in three runs of 5,000 to 30,000 keys on a busy shared host.
 | Valkey Cluster, three primaries | 7, 14, 6 | 6, 5, 9 | 16-41 |
 | Valkey Cluster with replicas, and `CLUSTER FAILOVER` before each stop | 0, 0, 0 | 0, 0, 0 | 0 |
 
-We attribute the rest of the second column to the library, without having traced it: after a reload it sends a key's next `SET` to the new node while
-the previous one is unanswered on the former node. Valkey's failover holds all writes for a moment, and its commands take microseconds rather than a quorum round.
+Valkey's failover holds all writes for a moment, and its commands take microseconds rather than a quorum round.
+
+### The remaining keys
+
+A preloaded script recorded each attempt's node and times inside ioredis. Twelve rolling restarts with `SET`s 1 ms apart left 14 of 306,164 keys with an
+older value, 0 to 2 per run. All seven that were inspected had this form, with times in ms:
+
+| Value | Sent to the stopping node | `MOVED` read | Sent to the new node |
+|---|---|---|---|
+| 1 | 7.8 | 11.5 | 12.0 |
+| 2 | 8.8 | 13.4 | 13.5 |
+| 3 | 9.7 | 13.6 | 13.6 |
+| 4 | 10.8 | 13.6 | 13.6 |
+| 5 | | | **13.2** |
+
+The stopping node ran none of them, and the new node ran them in their order of arrival. ioredis changes its map at the first `MOVED`, and sends a new
+command ahead of those whose `MOVED` it has yet to read. So this is the library's reordering. Our guess had been a `SET` that overtakes a running one on the
+former node; no inspected key showed that. Holding the first `MOVED` for 20 ms would deliver a burst's redirects together, but stalls the whole connection and
+does nothing for a key that is written continuously. It was not built.
+
+### A target that changes
+
+A later write ran locally if the target had missed a poll or the slot had returned, and went to a third node if the slot had moved again.
+
+| Option | Verdict |
+|---|---|
+| Always repeat the first target | A target that is cut off sends the commands back, until the library gives up after 16 hops. |
+| Hold the later write, or answer `TRYAGAIN` | The first write can come back behind it. |
+| Repeat the target for 1 s after the reply is written, unless a redirected command comes back (chosen) | A command that has come back is the oldest of its slot, so running it keeps the order and ends the loop. |
+
+A checksum of the arguments recognizes that command. A client that takes over a second to read a reply, or itself repeats an identical command before
+reading it, can still be reordered if the target changes at that moment.
 
 ## Recognizing the client
 

@@ -86,3 +86,28 @@ the witness that had been down, it served 200 of 200 stale values.
 
 The lifetime of 30 s is both the longest stop after which one witness suffices, and the wait of `--trust-disk` after a reboot.
 The age is taken when the directory is locked, so a long recovery does not count. A lapsed proof still exposes an outdated directory.
+
+## A jump of the wall clock
+
+The first lease lapsed by the boot clock or the wall clock, since a hypervisor's pause stops the former. `bench faults` seeds 101 and 103 then
+stayed unavailable: a wall clock jumped by minutes while its node was down for 8 to 11 s, and another rack lost a disk before that node had
+caught up. The simulator missed it, because its proofs aged by the true time. They now age by the host's two clocks.
+
+| Option | Verdict |
+|---|---|
+| The boot clock alone | A paused machine whose wall clock is right would trust the snapshot. |
+| Cluster time | It follows the wall clocks, and those seeds step all of them. |
+| A witness states when it last heard from the node | In seed 103 every process was killed, so none knows. |
+| Trust the proof once the other witness has lost its disk | Passes the seeds, but a node whose clock is corrected during a restart still waits while a replica is only down. |
+| Delay the start until a peer has answered | A node without a running peer could not serve `recover` or a join. |
+| Compare boot clocks with other racks (chosen) | An offset between two boot clocks survives restarts and steps, and changes if either machine pauses or reboots. |
+
+The doubt is a third state of each range's mark, so it survives a second restart, and the check cannot clear a mark that a reboot has set.
+The saved offsets stay unchanged while any range is disputed; otherwise the next process would compare them with themselves.
+
+One case is indistinguishable from a jump beside a dead rack, and is trusted wrongly: two machines in different racks pause with all their clocks
+for the same duration, to within 0.75 s, and only the former machine's wall clock is then corrected. Requiring both other racks would close it,
+at the price of an outage after each such jump. The same pause without any correction already defeats a lease on one machine.
+
+Seeds 101 to 103 then passed unchanged, once each on virtual machines of 8 vCPUs: 2,045,476 requests, and at least five disputed starts, which peers
+resolved in 0.2 to 2.3 s. The first directed test missed the mutation that ignores the boot clocks, because its witness's wall clock was right.
