@@ -89,6 +89,13 @@ class HealthTest {
         assertThat(findProblems()).map(Problem::getLabel).containsExactly("NODE_UNREACHABLE of c2");
     }
 
+    @Test
+    void nodeThatCannotReachItsOwnPeerPortReportsItself() {
+        cluster.getNetwork().drop(packet -> packet.source().equals(packet.destination()));
+
+        assertThat(ProblemFinder.findProblems(cluster.getStatus("b1"))).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void blockedUdpIsNamedAndLeavesNodesReadyUntilTheyLackAQuorum(boolean onlyBetweenRacks) {

@@ -1,5 +1,8 @@
 package dev.tessaline.core.node.admin;
 
+import java.util.function.Function;
+import java.util.TreeMap;
+import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.MemberPoll;
@@ -79,7 +82,7 @@ final class StatusCollector {
         });
         context.rpc().register(NodeMessages.GET_OWNERSHIP, (_, _, reply) -> {
             if (started.getAsBoolean()) {
-                reply.accept(getServingStatus().withMostUrgentMoves(MAX_MOVES_PER_MEMBER));
+                reply.accept(serveOwnershipRequest());
             }
         });
     }
@@ -128,11 +131,13 @@ final class StatusCollector {
             List<Member> unsettledMembers = members.stream()
                     .filter(member -> !isSettled(summaries.get(member.id()), tokenMap))
                     .toList();
-            ownershipPoll.collectReplies(
+            collectReplies(
+                    ownershipPoll,
                     unsettledMembers.stream()
                             .filter(member -> summaries.containsKey(member.id()))
                             .toList(),
                     Empty.INSTANCE,
+                    _ -> serveOwnershipRequest(),
                     details -> onComplete.accept(new Replies(tokenMap, members, unsettledMembers, summaries, details)));
         });
     }
@@ -140,13 +145,31 @@ final class StatusCollector {
     private void collectHealth(List<Member> members, Consumer<Map<NodeId, HealthReply>> onComplete) {
         boolean countRecent = context.getTimeNanos() - lastPollNanos < MAX_KEY_COUNT_AGE.toNanos();
         HealthRequest request = new HealthRequest(countRecent ? polledKeyCount : HealthRequest.UNKNOWN_COUNT);
-        if (services.getPeerStatus().hasRefutedVerdict()) {
-            context.createPoll(NodeMessages.GET_HEALTH.withLane(Lane.CONTROL), POLL_TIMEOUT)
-                    .collectReplies(members, request, onComplete);
-        } else {
-            healthPoll.collectReplies(
-                    members.stream().filter(member -> view.isUp(member.id())).toList(), request, onComplete);
-        }
+        boolean overTcp = services.getPeerStatus().hasRefutedVerdict();
+        collectReplies(
+                overTcp ? context.createPoll(NodeMessages.GET_HEALTH.withLane(Lane.CONTROL), POLL_TIMEOUT) : healthPoll,
+                members.stream().filter(member -> overTcp || view.isUp(member.id())).toList(),
+                request,
+                this::serveHealthRequest,
+                onComplete);
+    }
+
+    /** This node answers without the network, so that it can report a firewall on its own peer port. */
+    private <Q extends Encodable, R extends Encodable> void collectReplies(
+            MemberPoll<Q, R> poll, List<Member> members, Q request, Function<Q, R> localServer, Consumer<Map<NodeId, R>> onComplete) {
+        NodeId localId = localProcess.getNodeId();
+        List<Member> peers = members.stream().filter(member -> !member.id().equals(localId)).toList();
+        poll.collectReplies(peers, request, peerReplies -> {
+            Map<NodeId, R> replies = new TreeMap<>(peerReplies);
+            if (peers.size() < members.size()) {
+                replies.put(localId, localServer.apply(request));
+            }
+            onComplete.accept(replies);
+        });
+    }
+
+    private OwnershipStatus serveOwnershipRequest() {
+        return getServingStatus().withMostUrgentMoves(MAX_MOVES_PER_MEMBER);
     }
 
     private record Replies(
