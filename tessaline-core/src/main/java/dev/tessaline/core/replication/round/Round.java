@@ -1,5 +1,6 @@
 package dev.tessaline.core.replication.round;
 
+import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.replication.protocol.Reply;
 import dev.tessaline.core.replication.protocol.ReplyStatus;
@@ -169,6 +170,9 @@ public abstract class Round {
         if (isRoundTripSample(contact)) {
             table.recordRoundTrip(table.getTimeNanos() - contact.sentNanos);
         }
+        if (status == ReplyStatus.FOUND && contact.position == Contact.UNTRACKED && reply.getRecord().getValueLength() > RecordBuffer.MAX_REUSED_VALUE_BYTES) {
+            contact.peer.recordLargeReply(table.getTimeNanos());
+        }
         replies = updated;
         contact.awaitingReply = false;
         peerTimeMillis = Math.max(peerTimeMillis, reply.getTimeMillis());
@@ -209,7 +213,7 @@ public abstract class Round {
         }
         repeatRequests(polling, silenceStartNanos);
         retryCount++;
-        if (request.getKind() == RequestKind.QUERY && nowNanos - startNanos < transferNanos) {
+        if (request.getKind() == RequestKind.QUERY && isTransferring(nowNanos - transferNanos)) {
             // Every further replica would load and send the large value too, which triples the work of a slow cluster.
             return;
         }
@@ -219,6 +223,18 @@ public abstract class Round {
             // A short silence is usually a stall of all replicas, which requests to further nodes would prolong.
             askMoreNodes(polling || (stalled && !replies.hasOwnerReply()));
         }
+    }
+
+    /** Returns whether this round started after {@code sinceNanos}, or waits only for a local disk that has returned a large value since. */
+    private boolean isTransferring(long sinceNanos) {
+        if (startNanos - sinceNanos > 0) {
+            return true;
+        }
+        if (contacts.size() != 1) {
+            return false;
+        }
+        Contact contact = contacts.getContact(0);
+        return contact.peer.isLocal() && contact.awaitingReply && contact.peer.getLargeReplyNanos() - sinceNanos > 0;
     }
 
     /** Returns whether {@code contact} has yet to answer, and has acknowledged other requests since this one was queued. */

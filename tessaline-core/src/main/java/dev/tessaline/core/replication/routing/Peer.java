@@ -30,6 +30,7 @@ public final class Peer {
     private final RequestQueue queries;
     private final RequestQueue stores;
     private final NodeId node;
+    private long largeReplyNanos;
     private Member member;
     private boolean up;
     private long unfitPenaltyNanos;
@@ -50,6 +51,16 @@ public final class Peer {
         timeoutPenaltyEndNanos = outbox.getTimeNanos();
         lagPenaltyEndNanos = timeoutPenaltyEndNanos;
         verdictNanos = timeoutPenaltyEndNanos - 1;
+        largeReplyNanos = timeoutPenaltyEndNanos;
+    }
+
+    /** Returns when this replica last returned a large value, or else when this object was created. */
+    public long getLargeReplyNanos() {
+        return largeReplyNanos;
+    }
+
+    public void recordLargeReply(long nowNanos) {
+        largeReplyNanos = nowNanos;
     }
 
     public NodeId getNode() {
