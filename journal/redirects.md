@@ -62,6 +62,9 @@ A later write ran locally if the target had missed a poll or the slot had return
 A checksum of the arguments recognizes that command. A client that takes over a second to read a reply, or itself repeats an identical command before
 reading it, can still be reordered if the target changes at that moment.
 
+Two nodes whose maps differed still passed 2 of 423 M requests back and forth five times. A fit node now serves a command that comes back if it is the
+only distinct one of its slot that was redirected. Serving every such command would reorder `GET`, `SET`, `GET` whenever the first reply is unread.
+
 ## Recognizing the client
 
 A connection on which ioredis already chooses nodes at random never shows an unbroken run of local keys, so it counted as a plain client's.

@@ -92,6 +92,17 @@ class RedirectTest {
     }
 
     @Test
+    void servesARedirectedCommandThatComesBackUnlessAnotherOneFollowedIt() throws IOException {
+        assertThat(client.runInline("SET " + movedKey + " 1")).isEqualTo("+OK");
+        server.advanceClock(Duration.ofSeconds(1));
+        assertThat(client.runInline("SET " + movedKey + " 2")).startsWith("-MOVED ");
+        assertThat(client.runInline("SET " + movedKey + " 2")).isEqualTo("+OK");
+
+        assertThat(client.runInline("SET " + movedKey + " 3")).startsWith("-MOVED ");
+        assertThat(client.runInline("SET " + movedKey + " 2")).startsWith("-MOVED ");
+    }
+
+    @Test
     void runsNoWriteOfAnyKeyOfARedirectedRead() throws IOException {
         String secondKey = "{" + movedKey + "}:second";
         assertThat(client.runInline("MGET " + movedKey + " " + secondKey)).startsWith("-MOVED ");

@@ -16,22 +16,28 @@ final class RecentRedirects {
     /** The time that a client gets to read a reply. */
     private static final long READ_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
-    private final Map<Integer, NodeAddress> targetsBySlot = new HashMap<>();
+    private static final long MIXED = -1;
+
+    private final Map<Integer, SlotRedirects> redirectsBySlot = new HashMap<>();
     private final Map<Long, Long> sequenceNumbersByChecksum = new HashMap<>();
     private long lastRedirectNumber;
     private long lastRenewalNumber;
     private long lastWrittenNumber = -1;
     private long expiryNanos;
 
+    /** {@code onlyChecksum} is that of the slot's redirected commands if they are all identical, and otherwise {@link #MIXED}. */
+    private record SlotRedirects(NodeAddress target, long onlyChecksum) {}
+
     /** {@code renews} is false if the present map would not cause the redirect, so that such redirects cannot go on forever. */
     void addRedirect(int slot, NodeAddress target, Request request, boolean renews) {
-        targetsBySlot.put(slot, target);
+        long checksum = computeChecksum(request.getRawArguments());
+        redirectsBySlot.merge(slot, new SlotRedirects(target, checksum), (earlier, _) -> new SlotRedirects(target, earlier.onlyChecksum == checksum ? checksum : MIXED));
         lastRedirectNumber = request.getSequenceNumber();
         if (renews) {
             lastRenewalNumber = lastRedirectNumber;
         }
         if (sequenceNumbersByChecksum.size() < ClientConnection.MAX_UNANSWERED_COMMANDS) {
-            sequenceNumbersByChecksum.put(computeChecksum(request.getRawArguments()), lastRedirectNumber);
+            sequenceNumbersByChecksum.put(checksum, lastRedirectNumber);
         }
     }
 
@@ -48,17 +54,24 @@ final class RecentRedirects {
 
     @Nullable
     NodeAddress findTarget(int slot) {
-        return targetsBySlot.get(slot);
+        SlotRedirects redirects = redirectsBySlot.get(slot);
+        return redirects == null ? null : redirects.target;
     }
 
     void removeSlot(int slot) {
-        targetsBySlot.remove(slot);
+        redirectsBySlot.remove(slot);
     }
 
     /** Returns whether {@code request} is a redirected command that has come back, because its target refused it or is down. */
     boolean isRepetition(Request request) {
         Long sequenceNumber = sequenceNumbersByChecksum.get(computeChecksum(request.getRawArguments()));
         return sequenceNumber != null && sequenceNumber <= lastWrittenNumber;
+    }
+
+    /** Like {@link #isRepetition}, if no different command of {@code slot} was redirected. Running it then overtakes nothing. */
+    boolean isOnlyRepetition(int slot, Request request) {
+        SlotRedirects redirects = redirectsBySlot.get(slot);
+        return redirects != null && redirects.onlyChecksum == computeChecksum(request.getRawArguments()) && isRepetition(request);
     }
 
     private static long computeChecksum(Arguments arguments) {
