@@ -35,6 +35,10 @@ class LargeColdValuesIT {
     private static final int PIPELINE_LENGTH = 30;
     private static final int MAX_FILLER_COUNT = 400;
 
+    /** With under one core per node, the concurrent collector of a large node stalls for as long as a request may take. */
+    private static final String JAVA_OPTIONS = "-XX:TieredStopAtLevel=1"
+            + (Runtime.getRuntime().availableProcessors() < 4 ? " -XX:-UseZGC -XX:+UseSerialGC" : "");
+
     /** One connection in this many sends GET, and the others STRLEN. The test's own heap could not take more values at once. */
     private static final int CONNECTIONS_PER_GET_CLIENT = 4;
 
@@ -44,8 +48,7 @@ class LargeColdValuesIT {
     @ParameterizedTest
     @ValueSource(strings = {"256m", "512m", "2g"})
     void pipelinedReadsWaitAndLetASmallKeyPass(String memory, @TempDir Path directory) throws Exception {
-        var settings = new ClusterSettings(
-                directory, memory, List.of(), List.of("--max-warm-up-ms=0"), "-XX:TieredStopAtLevel=1");
+        var settings = new ClusterSettings(directory, memory, List.of(), List.of("--max-warm-up-ms=0"), JAVA_OPTIONS);
         try (LocalCluster cluster = LocalCluster.start(settings, 3);
                 ExecutorService executor = Executors.newCachedThreadPool();
                 Jedis client = JedisConnections.openConnection(cluster.getNode(0), TIMEOUT)) {

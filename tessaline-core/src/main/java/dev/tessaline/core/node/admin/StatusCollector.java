@@ -1,8 +1,5 @@
 package dev.tessaline.core.node.admin;
 
-import java.util.function.Function;
-import java.util.TreeMap;
-import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.MemberPoll;
@@ -28,6 +25,7 @@ import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.TokenMap;
 import dev.tessaline.core.store.MetadataStore;
 import dev.tessaline.core.wire.Empty;
+import dev.tessaline.core.wire.Encodable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -35,8 +33,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -148,7 +148,9 @@ final class StatusCollector {
         boolean overTcp = services.getPeerStatus().hasRefutedVerdict();
         collectReplies(
                 overTcp ? context.createPoll(NodeMessages.GET_HEALTH.withLane(Lane.CONTROL), POLL_TIMEOUT) : healthPoll,
-                members.stream().filter(member -> overTcp || view.isUp(member.id())).toList(),
+                members.stream()
+                        .filter(member -> overTcp || view.isUp(member.id()))
+                        .toList(),
                 request,
                 this::serveHealthRequest,
                 onComplete);
@@ -156,9 +158,14 @@ final class StatusCollector {
 
     /** This node answers without the network, so that it can report a firewall on its own peer port. */
     private <Q extends Encodable, R extends Encodable> void collectReplies(
-            MemberPoll<Q, R> poll, List<Member> members, Q request, Function<Q, R> localServer, Consumer<Map<NodeId, R>> onComplete) {
+            MemberPoll<Q, R> poll,
+            List<Member> members,
+            Q request,
+            Function<Q, R> localServer,
+            Consumer<Map<NodeId, R>> onComplete) {
         NodeId localId = localProcess.getNodeId();
-        List<Member> peers = members.stream().filter(member -> !member.id().equals(localId)).toList();
+        List<Member> peers =
+                members.stream().filter(member -> !member.id().equals(localId)).toList();
         poll.collectReplies(peers, request, peerReplies -> {
             Map<NodeId, R> replies = new TreeMap<>(peerReplies);
             if (peers.size() < members.size()) {

@@ -1,6 +1,5 @@
 package dev.tessaline.core.replication.round;
 
-import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.replication.protocol.Reply;
 import dev.tessaline.core.replication.protocol.ReplyStatus;
@@ -13,6 +12,7 @@ import dev.tessaline.core.replication.routing.RequestQueue;
 import dev.tessaline.core.replication.routing.Router;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.wire.WireFormatException;
 import java.time.Duration;
@@ -170,7 +170,9 @@ public abstract class Round {
         if (isRoundTripSample(contact)) {
             table.recordRoundTrip(table.getTimeNanos() - contact.sentNanos);
         }
-        if (status == ReplyStatus.FOUND && contact.position == Contact.UNTRACKED && reply.getRecord().getValueLength() > RecordBuffer.MAX_REUSED_VALUE_BYTES) {
+        if (status == ReplyStatus.FOUND
+                && contact.position == Contact.UNTRACKED
+                && reply.getRecord().getValueLength() > RecordBuffer.MAX_REUSED_VALUE_BYTES) {
             contact.peer.recordLargeReply(table.getTimeNanos());
         }
         replies = updated;

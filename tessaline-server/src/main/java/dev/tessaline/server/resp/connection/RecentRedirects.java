@@ -31,7 +31,10 @@ final class RecentRedirects {
     /** {@code renews} is false if the present map would not cause the redirect, so that such redirects cannot go on forever. */
     void addRedirect(int slot, NodeAddress target, Request request, boolean renews) {
         long checksum = computeChecksum(request.getRawArguments());
-        redirectsBySlot.merge(slot, new SlotRedirects(target, checksum), (earlier, _) -> new SlotRedirects(target, earlier.onlyChecksum == checksum ? checksum : MIXED));
+        redirectsBySlot.merge(
+                slot,
+                new SlotRedirects(target, checksum),
+                (earlier, _) -> new SlotRedirects(target, earlier.onlyChecksum == checksum ? checksum : MIXED));
         lastRedirectNumber = request.getSequenceNumber();
         if (renews) {
             lastRenewalNumber = lastRedirectNumber;
@@ -71,7 +74,9 @@ final class RecentRedirects {
     /** Like {@link #isRepetition}, if no different command of {@code slot} was redirected. Running it then overtakes nothing. */
     boolean isOnlyRepetition(int slot, Request request) {
         SlotRedirects redirects = redirectsBySlot.get(slot);
-        return redirects != null && redirects.onlyChecksum == computeChecksum(request.getRawArguments()) && isRepetition(request);
+        return redirects != null
+                && redirects.onlyChecksum == computeChecksum(request.getRawArguments())
+                && isRepetition(request);
     }
 
     private static long computeChecksum(Arguments arguments) {
