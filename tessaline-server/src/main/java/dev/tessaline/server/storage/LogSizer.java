@@ -24,6 +24,10 @@ final class LogSizer {
     private static final double MAX_FREE_FRACTION = 1.0 / 3;
     private static final int GROWTH_DIVISOR = 16;
     private static final double MIN_LIVE_FRACTION = 0.03;
+
+    /** The log grows only while recent writes have at most this many bytes of large values per other byte. */
+    private static final int MAX_LARGE_VALUE_RATIO = 2;
+
     private static final int SAMPLE_RUN_COUNT = 8;
     private static final int SAMPLE_RUN_LENGTH = 16;
     private static final int SAMPLES_PER_STEP = 4;
@@ -40,7 +44,7 @@ final class LogSizer {
     private long nextSamplePosition;
     private boolean headLive;
 
-    /** By how much large values outweigh the other recent writes. An import of them must not accumulate behind a live head. */
+    /** The recent large values beyond that ratio. An import of them must not accumulate behind a live head. */
     private long largeValueExcessBytes;
 
     LogSizer(RecordDatabase records, DataDirectory directory) {
@@ -80,16 +84,18 @@ final class LogSizer {
 
     /** Moves the end of the lap if that is useful and possible. Call it before each frame. */
     void adjustSize(FrameBuilder frame) throws IOException {
-        int smallBytes = frame.getPayloadBytes() - frame.getLargeValueBytes();
+        long smallBytes = (long) frame.getPayloadBytes() - frame.getLargeValueBytes();
         long windowBytes = 2 * settings.getCheckpointBytes();
-        largeValueExcessBytes =
-                Math.clamp(largeValueExcessBytes + frame.getLargeValueBytes() - smallBytes, 0L, windowBytes);
+        largeValueExcessBytes = Math.clamp(
+                largeValueExcessBytes + frame.getLargeValueBytes() - MAX_LARGE_VALUE_RATIO * smallBytes,
+                0L,
+                windowBytes);
         long usableBytes = log.getUsableBytes();
         long usedBytes = log.getUsedBytes(log.getTail());
         // A move of either end makes the sample outdated.
         if (log.getHead() + log.getTail() >= nextSamplePosition) {
             nextSamplePosition = log.getHead() + log.getTail() + settings.getCheckpointBytes() / SAMPLES_PER_STEP;
-            headLive = largeValueExcessBytes < windowBytes / 2 && isHeadLive(usedBytes);
+            headLive = isHeadLive();
             log.trimFile(TRIM_STEP_BYTES);
         }
         if (!log.isResizable() || !directory.hasResizableLog()) {
@@ -97,7 +103,9 @@ final class LogSizer {
         }
         long lapBytes = log.getOffset(log.getTail());
         if (usedBytes > (1 - MIN_FREE_FRACTION) * usableBytes) {
-            if (headLive && directory.getSpace().isAmple()) {
+            if (headLive
+                    && largeValueExcessBytes < windowBytes / 2
+                    && directory.getSpace().isAmple()) {
                 log.setUsableBytes(Math.min(settings.getMaxLogBytes(), usableBytes + usableBytes / GROWTH_DIVISOR));
             }
         } else if (lapBytes >= settings.getLogBytes() && usedBytes < (1 - MAX_FREE_FRACTION) * lapBytes) {
@@ -109,14 +117,14 @@ final class LogSizer {
         return 1 - RESERVE_DIVISOR * (1 - (double) headers.getUsedBytes() / settings.getMaxHeaderBytes());
     }
 
-    /** Samples the entries that the next two checkpoints would pass. Large values count as overwritten: the cold store rarely
-     * rewrites them, and a log full of them would slow all later writes until they are copied.
-     * A concurrent one at worst distorts the sample. */
-    private boolean isHeadLive(long usedBytes) {
+    /**
+     * Samples the entries that the next two checkpoints would pass; a concurrent checkpoint at worst distorts the sample. Large
+     * values count as overwritten: the cold store rarely rewrites them, and a log full of them would slow all later writes.
+     */
+    private boolean isHeadLive() {
         long head = headers.getHead();
-        long tail = headers.getTail();
-        double sampledFraction = Math.min(1, 2.0 * settings.getCheckpointBytes() / Math.max(1, usedBytes));
-        long strideBytes = (long) (sampledFraction * (tail - head) / SAMPLE_RUN_COUNT);
+        long end = headers.findAddress(log.getHead() + 2 * settings.getCheckpointBytes(), headers.getTail());
+        long strideBytes = (end - head) / SAMPLE_RUN_COUNT;
         int pageBytes = hot.getPool().getPageBytes();
         int sampleCount = 0;
         int liveCount = 0;

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
@@ -34,6 +35,9 @@ final class LogWriter {
 
     private static final int MAX_ERASURE_HEADROOM_BYTES = 256 << 10;
 
+    /** With all of the reserve used, an append waits twice as long as a checkpoint of its size takes. */
+    private static final double DELAY_PER_RESERVE = 4;
+
     private final RecordDatabase records;
     private final RingLog log;
     private final DiskSpace space;
@@ -48,6 +52,7 @@ final class LogWriter {
     private volatile CompletableFuture<Optional<IOException>> checkpoint =
             CompletableFuture.completedFuture(Optional.empty());
     private volatile boolean reserveHalfUsed;
+    private volatile double checkpointNanosPerByte;
     private boolean frameRequired;
 
     /** Adds entries to the writer. */
@@ -114,15 +119,15 @@ final class LogWriter {
         if (frame.hasKeys()) {
             space.checkNotFull();
         }
-        // The sizer's view of the oldest entries is outdated if a checkpoint ends after this.
-        boolean checkpointIdle = checkpoint.isDone();
+        long head = log.getHead();
         sizer.adjustSize(frame);
         waitForSpace();
         reserveHalfUsed = sizer.getReserveUsage() > 0.5;
         records.cold().getPacer().setUnlimited(reserveHalfUsed);
-        if (checkpointIdle && sizer.isCheckpointDue() && !space.isFull()) {
-            startCheckpoint();
+        if (sizer.isCheckpointDue() && !space.isFull()) {
+            startCheckpoint(head);
         }
+        delayAppend(sizer.getReserveUsage());
         populator.populateAhead();
         frameRequired = true;
         FrameHeader header = writeAndPrepareFrame();
@@ -171,12 +176,29 @@ final class LogWriter {
         return IoFutures.getResult(write);
     }
 
+    /**
+     * Slows the appends to the rate of the checkpoints, as they use the second half of the reserve. Otherwise they would stop for
+     * most of each checkpoint, which can take seconds, and so would every protocol that needs all three replicas.
+     */
+    private void delayAppend(double reserveUsage) {
+        long delayNanos =
+                (long) (DELAY_PER_RESERVE * (reserveUsage - 0.5) * checkpointNanosPerByte * frame.getPayloadBytes());
+        if (delayNanos > 0) {
+            var _ = checkpoint
+                    .copy()
+                    .completeOnTimeout(Optional.empty(), delayNanos, TimeUnit.NANOSECONDS)
+                    .join();
+        }
+    }
+
     private void waitForSpace() throws IOException {
         int headroomBytes = frame.hasKeys() ? erasureHeadroomBytes : 0;
         long headerLimitBytes = maxHeaderBytes + (frame.hasKeys() ? 0 : 2 * maxHeaderBytes / FRAME_HEADER_DIVISOR);
-        while (!log.hasSpace(frame.getPayloadBytes(), headroomBytes)
-                || records.hot().getHeaders().getUsedBytes() > headerLimitBytes) {
-            startCheckpoint();
+        for (long head = log.getHead();
+                !log.hasSpace(frame.getPayloadBytes(), headroomBytes)
+                        || records.hot().getHeaders().getUsedBytes() > headerLimitBytes;
+                head = log.getHead()) {
+            startCheckpoint(head);
             records.cold().getPacer().setUnlimited(true);
             if (checkpoint.join().orElse(null) instanceof DiskFullException failure) {
                 throw failure;
@@ -184,9 +206,14 @@ final class LogWriter {
         }
     }
 
-    /** Starts a checkpoint unless one is running. If the last one failed, but not for space, it throws that failure instead, once. */
-    private void startCheckpoint() throws IOException {
-        if (!checkpoint.isDone()) {
+    /**
+     * Starts a checkpoint unless one is running. If the last one failed, but not for space, it throws that failure instead, once.
+     *
+     * @param observedHead the head before the caller found a checkpoint necessary. If it has moved since, that finding is
+     *     outdated, and a checkpoint could copy entries that are about to be overwritten.
+     */
+    private void startCheckpoint(long observedHead) throws IOException {
+        if (!checkpoint.isDone() || log.getHead() != observedHead) {
             return;
         }
         Optional<IOException> failure = checkpoint.join();
@@ -207,7 +234,11 @@ final class LogWriter {
     }
 
     private void advanceHead() throws IOException {
+        long startNanos = System.nanoTime();
+        long head = log.getHead();
         new Checkpoint(records).advanceTo(sizer.chooseCheckpointTarget());
+        checkpointNanosPerByte = (double) (System.nanoTime() - startNanos)
+                / Math.max(records.settings().getCheckpointBytes(), log.getHead() - head);
         records.cold().getTuner().refreshState();
     }
 }

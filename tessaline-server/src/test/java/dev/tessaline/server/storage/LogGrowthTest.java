@@ -89,6 +89,19 @@ class LogGrowthTest {
     }
 
     @Test
+    void growsForARoundWhoseBytesAreMostlyInLargeValues() throws IOException {
+        for (int round = 0; round < 2; round++) {
+            try (TestStore store = openStore()) {
+                for (int start = 0; start < KEY_COUNT / 2; start += 5) {
+                    writeValues(store, start, 4, VALUE_BYTES);
+                    writeValues(store, start + 4, 1, 5 * VALUE_BYTES);
+                }
+            }
+        }
+        assertThat(readUsableLogBytes()).isGreaterThan(ROUND_BYTES * 3 / 4);
+    }
+
+    @Test
     void opensAGrownLogWithAnotherMemorySetting() throws IOException {
         try (var store = new TestStore(directory, new StorageSettings(4 << 20))) {
             store.activateLatestFormat();
@@ -148,9 +161,13 @@ class LogGrowthTest {
     }
 
     private void writeRound(TestStore store, int keyCount) {
-        IntStream.range(0, keyCount)
-                .mapToObj(index ->
-                        new KeyedValue(Key.of("key:" + index), TestStore.createValue(++timestamp, VALUE_BYTES)))
+        writeValues(store, 0, keyCount, VALUE_BYTES);
+    }
+
+    private void writeValues(TestStore store, int firstIndex, int keyCount, int valueBytes) {
+        IntStream.range(firstIndex, firstIndex + keyCount)
+                .mapToObj(
+                        index -> new KeyedValue(Key.of("key:" + index), TestStore.createValue(++timestamp, valueBytes)))
                 .gather(Gatherers.windowFixed(10))
                 .forEach(records -> writeRecords(store, records));
     }

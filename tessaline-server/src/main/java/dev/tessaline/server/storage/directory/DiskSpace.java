@@ -53,6 +53,8 @@ public final class DiskSpace {
     DiskSpace(Path dataDirectory) {
         this.dataDirectory = dataDirectory;
         reserve = new SpaceReserve(dataDirectory.resolve("RESERVE"));
+        // The first writes may precede the first refreshState.
+        ample = readFreeBytes() > AMPLE_FREE_BYTES;
     }
 
     public boolean isFull() {

@@ -127,7 +127,7 @@ public final class HeaderLog {
     }
 
     /** Returns the address of the first header at or after {@code logPosition}, or else {@code end}. */
-    long findAddress(long logPosition, long end) {
+    public long findAddress(long logPosition, long end) {
         return findAddress(logPosition, getHead(), end);
     }
 
