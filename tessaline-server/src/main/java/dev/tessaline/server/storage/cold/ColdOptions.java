@@ -4,6 +4,7 @@ import dev.tessaline.server.storage.format.ColdFamily;
 import dev.tessaline.server.storage.memory.StorageSettings;
 import java.io.Closeable;
 import java.util.List;
+import java.util.Properties;
 import java.util.stream.Stream;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -108,7 +109,10 @@ final class ColdOptions implements Closeable {
 
     /** Filters and indexes are in the block cache, which bounds them. Those of level 0 are pinned: a lookup probes them all. */
     ColumnFamilyOptions createFamilyOptions(ColdFamily family) {
-        return new ColumnFamilyOptions()
+        // The binding has no setter for the compression level of blobs, which is 3 by default.
+        var properties = new Properties();
+        properties.setProperty("blob_compression_opts", "{level=%s}".formatted(FASTEST_COMPRESSION_LEVEL));
+        return ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties)
                 .setWriteBufferSize(settings.getMemtableBytes())
                 .setMemtableWholeKeyFiltering(true)
                 .setMemtablePrefixBloomSizeRatio(MEMTABLE_FILTER_FRACTION)
