@@ -27,6 +27,10 @@ public final class KeyCountEstimator {
     /** Unused intervals accumulate up to those of one pass over a large store. */
     private static final long MAX_CREDIT_NANOS = KeyTokens.SLOT_COUNT * SCAN_INTERVAL_NANOS;
 
+    /** A scan of a store with many table files takes milliseconds, and reads the disk. */
+    private static final int PAUSE_PER_SCAN_TIME = 30;
+
+    private static final long MAX_PAUSE_NANOS = Duration.ofMillis(250).toNanos();
     private static final Duration MIN_DELAY = Duration.ofMillis(250);
     private static final Duration MIN_IDLE_DELAY = Duration.ofSeconds(2);
     private static final Duration MAX_DELAY = Duration.ofSeconds(5);
@@ -42,6 +46,7 @@ public final class KeyCountEstimator {
     private double ringFraction;
     private long creditNanos = MAX_CREDIT_NANOS;
     private long pausedNanos;
+    private long scanStartNanos;
     private volatile long ringKeyCount;
     private volatile long keyCount;
 
@@ -81,14 +86,19 @@ public final class KeyCountEstimator {
                 _ -> environment.loop().schedule(MAX_DELAY, this::countSector));
         long nowMillis = TimeUnit.MICROSECONDS.toMillis(environment.clock().getWallTimeMicros());
         pausedNanos = 0;
+        scanStartNanos = startNanos;
         new KeyCounter(store, ranges, keyCount, nowMillis, this::startScan, callback).start();
     }
 
     /** While keys are written, the scans are spread out: a sector's scans in a row take a core from the requests for 15 ms. */
     private void startScan(Runnable scan) {
         if (sectorsSinceChange == 0 && ringFraction > 0) {
-            pausedNanos += SCAN_INTERVAL_NANOS;
-            environment.loop().schedule(Duration.ofNanos(SCAN_INTERVAL_NANOS), scan);
+            long nowNanos = environment.clock().getTimeNanos();
+            long pauseNanos =
+                    Math.clamp(PAUSE_PER_SCAN_TIME * (nowNanos - scanStartNanos), SCAN_INTERVAL_NANOS, MAX_PAUSE_NANOS);
+            pausedNanos += pauseNanos;
+            scanStartNanos = nowNanos + pauseNanos;
+            environment.loop().schedule(Duration.ofNanos(pauseNanos), scan);
         } else {
             scan.run();
         }
