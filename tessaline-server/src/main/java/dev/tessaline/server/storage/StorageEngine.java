@@ -8,6 +8,7 @@ import dev.tessaline.core.store.DiskInspection;
 import dev.tessaline.core.store.MetadataStore;
 import dev.tessaline.core.store.RecordStore;
 import dev.tessaline.server.storage.cold.ColdStore;
+import dev.tessaline.server.storage.cold.TokenFilterBuilder;
 import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.directory.DirectoryMarker;
@@ -19,6 +20,8 @@ import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -37,12 +40,16 @@ public final class StorageEngine implements Closeable {
     private static final long MAINTENANCE_INTERVAL_SECONDS = 10;
     private static final long DISK_CHECK_INTERVAL_SECONDS = 1;
 
+    /** Token filters are built for this long after each check of the disk. */
+    private static final Duration FILTER_BUILD_DURATION = Duration.ofMillis(250);
+
     private final DataDirectory directory;
     private final DiskProof proof;
     private final Databases databases;
     private final StorageSession.Backend backend;
     private final AtomicBoolean closed = new AtomicBoolean();
     private final ScheduledExecutorService maintenanceThread = StorageThreads.createScheduler("storage-maintenance");
+    private final ExecutorService populationThread = StorageThreads.createPool("storage-populate", 1);
     private volatile DiskCondition unacknowledgedCondition;
     private @Nullable DirectoryMarker lastMarker;
 
@@ -73,8 +80,15 @@ public final class StorageEngine implements Closeable {
         registerGauges(metrics, databases.records());
         var _ = maintenanceThread.scheduleWithFixedDelay(
                 this::refreshMarker, 0, MAINTENANCE_INTERVAL_SECONDS, TimeUnit.SECONDS);
+        var filterBuilder = new TokenFilterBuilder(databases.records().cold());
         var _ = maintenanceThread.scheduleWithFixedDelay(
-                () -> checkDisk(settings), 0, DISK_CHECK_INTERVAL_SECONDS, TimeUnit.SECONDS);
+                () -> {
+                    checkDisk(settings);
+                    buildTokenFilters(filterBuilder);
+                },
+                0,
+                DISK_CHECK_INTERVAL_SECONDS,
+                TimeUnit.SECONDS);
         var _ = maintenanceThread.scheduleWithFixedDelay(
                 new Scrubber(databases.records(), health),
                 Scrubber.START_DELAY.toSeconds(),
@@ -107,6 +121,15 @@ public final class StorageEngine implements Closeable {
             resources.release();
             return engine;
         }
+    }
+
+    /**
+     * Makes the memory of the log and the caches resident in the background. Otherwise the log's first lap does, which in a virtual
+     * machine can halve the rate of writes.
+     */
+    public void populateMemory() {
+        var populator = new MemoryPopulator(databases.records(), populationThread);
+        populationThread.execute(() -> populator.populateAll(closed::get));
     }
 
     public RecordStore openSession(EventLoop loop) {
@@ -143,6 +166,7 @@ public final class StorageEngine implements Closeable {
             backend.pointReader().close();
             backend.scanReader().close();
             backend.scanValueThreads().close();
+            populationThread.close();
             maintenanceThread.close();
             refreshMarker();
         }
@@ -179,6 +203,16 @@ public final class StorageEngine implements Closeable {
         long pendingBytes = settings.getCheckpointBytes() + Math.min(compactionBytes, cold.getPendingCompactionBytes());
         directory.getSpace().refreshState(pendingBytes, compactionBytes);
         backend.committer().retryFailedDisk();
+    }
+
+    private void buildTokenFilters(TokenFilterBuilder builder) {
+        try {
+            builder.buildFilters(FILTER_BUILD_DURATION);
+        } catch (IOException e) {
+            LOGGER.debug(
+                    "Cannot scan the tables for their token filters",
+                    backend.health().reportFailure(e));
+        }
     }
 
     private void refreshMarker() {

@@ -15,10 +15,12 @@ import org.rocksdb.Holder;
 public final class ColdReader {
     private final RocksDatabase database;
     private final RecordCache cache;
+    private final TokenFilter tokenFilter;
 
-    ColdReader(RocksDatabase database, RecordCache cache) {
+    ColdReader(RocksDatabase database, RecordCache cache, TokenFilter tokenFilter) {
         this.database = database;
         this.cache = cache;
+        this.tokenFilter = tokenFilter;
     }
 
     /** Returns null unless the state of {@code key} is cached. */
@@ -64,10 +66,14 @@ public final class ColdReader {
     public KeyState readState(Key key) throws IOException {
         long generation = cache.getGeneration();
         return offerState(
-                database.read((rocks, _) -> RowCodec.decodeState(key, rocks.get(RowCodec.encodeKey(key)))), generation);
+                key, database.<byte @Nullable []>read((rocks, _) -> rocks.get(RowCodec.encodeKey(key))), generation);
     }
 
-    private KeyState offerState(KeyState state, long generation) {
+    private KeyState offerState(Key key, byte @Nullable [] row, long generation) {
+        if (row == null) {
+            tokenFilter.recordMiss(key.getToken());
+        }
+        KeyState state = RowCodec.decodeState(key, row);
         cache.offer(state, null, generation);
         return state;
     }
@@ -81,8 +87,7 @@ public final class ColdReader {
     private boolean tryDecodeRow(
             Key key, byte @Nullable [] row, RecordBuffer record, int maxValueBytes, long generation) {
         if (row == null || maxValueBytes == 0) {
-            record.setHeader(
-                    offerState(RowCodec.decodeState(key, row), generation).header());
+            record.setHeader(offerState(key, row, generation).header());
             return true;
         }
         if (RowCodec.hasSeparateValue(row)) {

@@ -20,7 +20,6 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
-import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
@@ -32,13 +31,10 @@ import org.rocksdb.WriteOptions;
  */
 public final class ColdStore implements Closeable {
     private static final byte[] CHECKPOINT_KEY = {};
-    /** A crash between two families then leaves no record without its value, and no purge candidate without its record. */
-    private static final List<ColdFamily> INGESTION_ORDER =
-            List.of(ColdFamily.LARGE_VALUES, ColdFamily.RECORDS, ColdFamily.PURGE_CANDIDATES);
-
     private final ColdOptions coldOptions;
     private final RecordCache cache;
     private final ColdReader reader;
+    private final TokenFilter tokenFilter;
     private final TableTuner tuner;
     private final RocksDatabase database;
     private final VersionSummary versions = new VersionSummary();
@@ -55,14 +51,19 @@ public final class ColdStore implements Closeable {
         try (var resources = new ResourceScope()) {
             coldOptions = resources.add(new ColdOptions(settings));
             cache = resources.add(new RecordCache(settings));
+            tokenFilter = new TokenFilter(settings.getTokenFilterBytes());
             database = new RocksDatabase(
                     directory,
                     coldOptions
                             .createDatabaseOptions()
                             .setRateLimiter(getPacer().getLimiter()),
                     coldOptions.describeFamilies(),
-                    ColdOptions::renewFileManager);
-            reader = new ColdReader(database, cache);
+                    options -> {
+                        ColdOptions.renewFileManager(options);
+                        // A reopening loses the erasures that were only in memory, so their rows return.
+                        tokenFilter.discardFilters();
+                    });
+            reader = new ColdReader(database, cache, tokenFilter);
             tuner = new TableTuner(database, coldOptions);
             resources.release();
         }
@@ -125,6 +126,11 @@ public final class ColdStore implements Closeable {
         return !versions.isEmpty();
     }
 
+    /** Returns false if this store has no record of {@code token}, other than of keys that are still in the log. */
+    public boolean mayHoldToken(long token) {
+        return mayHoldRecords() && tokenFilter.mayContain(token);
+    }
+
     /** Returns whether a record of {@code version} replaces any record of this store unchanged, as a new write usually does. */
     public boolean isReplacedBy(Version version) {
         return versions.isReplacedBy(version);
@@ -156,7 +162,7 @@ public final class ColdStore implements Closeable {
         database.write((rocks, families) -> {
             try (var batch = new WriteBatch();
                     WriteOptions options = new WriteOptions().setDisableWAL(true)) {
-                new RowBatch(rocks, families, batch, versions).addChanges(changes);
+                new RowBatch(rocks, families, batch, versions, tokenFilter).addChanges(changes);
                 byte[] row = new CheckpointRow(
                                 checkpoint,
                                 versions.getMaxTimestampMicros(),
@@ -175,6 +181,11 @@ public final class ColdStore implements Closeable {
             cache.invalidateRanges(RangeSet.ALL);
         }
         cache.applyChanges(changes);
+        for (LogChange change : changes) {
+            if (change instanceof LogChange.OfKey keyChange && keyChange.value() != null) {
+                tokenFilter.addToken(keyChange.key().getToken());
+            }
+        }
     }
 
     /**
@@ -208,18 +219,12 @@ public final class ColdStore implements Closeable {
                 files.getVersions().getMaxTimestampMicros(), files.getVersions().hasReportHistory());
         write(List.of(), checkpoint);
         flush();
-        database.write((rocks, families) -> {
-            try (IngestExternalFileOptions options = new IngestExternalFileOptions().setMoveFiles(true)) {
-                for (ColdFamily family : INGESTION_ORDER) {
-                    if (files.hasFile(family)) {
-                        rocks.ingestExternalFile(
-                                family.getHandle(families),
-                                List.of(files.getPath(family).toString()),
-                                options);
-                    }
-                }
-            }
-        });
+        tokenFilter.setSuspended(true);
+        try {
+            database.write(files::ingestInto);
+        } finally {
+            tokenFilter.setSuspended(false);
+        }
         database.recordManifestSize();
         loadCount++;
         write(List.of(), checkpoint);
@@ -288,6 +293,10 @@ public final class ColdStore implements Closeable {
         database.close();
         cache.close();
         coldOptions.close();
+    }
+
+    TokenFilter getTokenFilter() {
+        return tokenFilter;
     }
 
     private static void compactFamilies(RocksDB rocks, List<ColumnFamilyHandle> families, TokenRange range)

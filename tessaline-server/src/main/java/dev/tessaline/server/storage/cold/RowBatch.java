@@ -12,7 +12,12 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 
 /** Translates changes of the log into row operations in {@code batch}, and adds their versions to {@code versions}. */
-record RowBatch(RocksDB rocks, List<ColumnFamilyHandle> families, WriteBatch batch, VersionSummary versions) {
+record RowBatch(
+        RocksDB rocks,
+        List<ColumnFamilyHandle> families,
+        WriteBatch batch,
+        VersionSummary versions,
+        TokenFilter tokenFilter) {
     private static final List<ColdFamily> SIDE_FAMILIES = List.of(ColdFamily.PURGE_CANDIDATES, ColdFamily.LARGE_VALUES);
 
     void addChanges(List<LogChange> changes) throws RocksDBException {
@@ -26,7 +31,9 @@ record RowBatch(RocksDB rocks, List<ColumnFamilyHandle> families, WriteBatch bat
 
     private void addKeyChange(LogChange.OfKey change) throws RocksDBException {
         byte[] rowKey = RowCodec.encodeKey(change.key());
-        if (change.replacesSideRows()) {
+        boolean mayHaveRows =
+                !versions.isEmpty() && tokenFilter.mayContain(change.key().getToken());
+        if (mayHaveRows && change.replacesSideRows()) {
             for (ColdFamily family : SIDE_FAMILIES) {
                 if (rocks.keyMayExist(family.getHandle(families), rowKey, null)) {
                     batch.delete(family.getHandle(families), rowKey);
@@ -34,12 +41,12 @@ record RowBatch(RocksDB rocks, List<ColumnFamilyHandle> families, WriteBatch bat
             }
         }
         VersionedValue value = change.value();
-        if (value == null) {
+        if (value != null) {
+            versions.addVersion(value.version());
+            RowCodec.encodeRows(value, (family, row) -> batch.put(family.getHandle(families), rowKey, row));
+        } else if (mayHaveRows) {
             batch.delete(rowKey);
-            return;
         }
-        versions.addVersion(value.version());
-        RowCodec.encodeRows(value, (family, row) -> batch.put(family.getHandle(families), rowKey, row));
     }
 
     private void addRangeErasure(TokenRange range) throws RocksDBException {

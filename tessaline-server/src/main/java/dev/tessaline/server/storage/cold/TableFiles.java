@@ -9,16 +9,24 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.EnvOptions;
+import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksObject;
 import org.rocksdb.SstFileWriter;
 
 /** New table files with the rows of ascending records, at most one per column family. One thread at a time uses it. */
 public final class TableFiles implements Closeable {
+    /** A crash between two families then leaves no record without its value, and no purge candidate without its record. */
+    private static final List<ColdFamily> INGESTION_ORDER =
+            List.of(ColdFamily.LARGE_VALUES, ColdFamily.RECORDS, ColdFamily.PURGE_CANDIDATES);
+
     private final Path pathPrefix;
     private final Function<ColdFamily, Options> optionsFactory;
     private final boolean directIo;
@@ -45,11 +53,11 @@ public final class TableFiles implements Closeable {
         }
     }
 
-    boolean hasFile(ColdFamily family) {
+    private boolean hasFile(ColdFamily family) {
         return writers.containsKey(family);
     }
 
-    Path getPath(ColdFamily family) {
+    private Path getPath(ColdFamily family) {
         return Path.of(pathPrefix + "-" + family + ".sst");
     }
 
@@ -58,6 +66,17 @@ public final class TableFiles implements Closeable {
     }
 
     /** Deletes the files that were not ingested. */
+    void ingestInto(RocksDB rocks, List<ColumnFamilyHandle> families) throws RocksDBException {
+        try (IngestExternalFileOptions options = new IngestExternalFileOptions().setMoveFiles(true)) {
+            for (ColdFamily family : INGESTION_ORDER) {
+                if (hasFile(family)) {
+                    rocks.ingestExternalFile(
+                            family.getHandle(families), List.of(getPath(family).toString()), options);
+                }
+            }
+        }
+    }
+
     @Override
     public void close() throws IOException {
         resources.close();

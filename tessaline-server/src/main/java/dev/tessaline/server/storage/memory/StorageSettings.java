@@ -14,6 +14,7 @@ public record StorageSettings(long memoryBytes) {
 
     private static final long LOG_ALIGNMENT_BYTES = 4096;
     private static final long MAX_MEMTABLE_BYTES = 64L << 20;
+    private static final long MAX_TOKEN_FILTER_BYTES = 512L << 20;
 
     public StorageSettings {
         if (memoryBytes < MIN_MEMORY_BYTES) {
@@ -61,6 +62,11 @@ public record StorageSettings(long memoryBytes) {
 
     public long getBlockCacheBytes() {
         return getCacheBytes() / 2;
+    }
+
+    /** Returns the heap size of the filters that rule out keys which the tables lack, at 1.25 bytes per key or more. */
+    public long getTokenFilterBytes() {
+        return Math.min(memoryBytes / 64, MAX_TOKEN_FILTER_BYTES);
     }
 
     /** Returns the heap size of queued writes above which further writes are refused. */

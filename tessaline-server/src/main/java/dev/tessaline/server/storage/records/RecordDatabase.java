@@ -101,7 +101,7 @@ public record RecordDatabase(HotStore hot, ColdStore cold, StorageSettings setti
 
     /** Returns false if the cold store has no visible record of {@code token}. Call it after reading the log, and before reading that store. */
     public boolean mayBeCold(long token) {
-        return cold.mayHoldRecords() && !hot.getErasedRanges().getUnion().contains(token);
+        return cold.mayHoldToken(token) && !hot.getErasedRanges().getUnion().contains(token);
     }
 
     public <T> Page<T> scan(ScanKind<T> kind, TokenRange range, @Nullable Key afterKey, int maxWeight)
