@@ -106,6 +106,9 @@ final class NodeRuntime {
                 proofOpener,
                 metrics,
                 corruption -> stopListener.accept(new StopCause.Corruption(String.valueOf(corruption.getMessage())))));
+        if (options.getMaxWarmUpDuration().isPositive()) {
+            storage.populateMemory();
+        }
         warmUp = resources.add(new WarmUp(
                 options.getDataDirectory().resolve("warm-up"),
                 options.getMaxWarmUpDuration(),
