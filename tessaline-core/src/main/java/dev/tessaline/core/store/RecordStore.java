@@ -92,12 +92,15 @@ public interface RecordStore {
     /** Like {@link #scanHeaders} from the start of {@code range}, but each header counts as its {@link Key#getScanWeight}. */
     void scanKeys(TokenRange range, int maxWeight, Callback<Page<RecordHeader>> callback);
 
-    /** Like {@link #scanHeaders}, but reads only records whose {@link RecordHeader#getPurgeDueMillis} is at most {@code dueByMillis}. */
+    /**
+     * Like {@link #scanHeaders}, but reads only records whose {@link RecordHeader#getPurgeDueMillis} is at most {@code dueByMillis}.
+     * Each counts as its {@link Key#getScanWeight}.
+     */
     void scanPurgeCandidates(
             TokenRange range,
             @Nullable Key afterKey,
             long dueByMillis,
-            int maxCount,
+            int maxWeight,
             Callback<Page<RecordHeader>> callback);
 
     /** Erases every record in {@code ranges}. The change log does not report erasures. */
@@ -105,6 +108,9 @@ public interface RecordStore {
 
     /** Erases the record of each header's key, unless that record supersedes the header. */
     void purge(List<RecordHeader> headers, Completion completion);
+
+    /** Notes that purges run but are far behind. For some seconds, the store may then slow the writes of short-lived records. */
+    default void reportPurgeBacklog() {}
 
     /** Returns a cursor such that every write up to it is visible, and every completed write is at or before it. */
     ChangeCursor getChangeCursor();

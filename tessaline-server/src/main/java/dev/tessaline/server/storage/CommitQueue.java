@@ -57,6 +57,8 @@ final class CommitQueue {
     private final AtomicInteger queuedCount = new AtomicInteger();
     private final Deque<Request> waiting = new ArrayDeque<>();
     private final Set<Executor> suspendedLoops = ConcurrentHashMap.newKeySet();
+    private final ExpiryThrottle throttle = new ExpiryThrottle(System.nanoTime());
+    private boolean throttled;
 
     CommitQueue(long maxQueuedBytes, int maxQueuedCount) {
         this.maxQueuedBytes = maxQueuedBytes;
@@ -67,6 +69,16 @@ final class CommitQueue {
         queuedBytes.addAndGet(request.sizeBytes());
         queuedCount.incrementAndGet();
         incoming.add(request);
+    }
+
+    /** See {@link RecordStore#reportPurgeBacklog}. For any thread. */
+    void reportPurgeBacklog() {
+        throttle.reportBacklog(System.nanoTime());
+    }
+
+    /** Returns whether the last group left requests behind that only time can admit. */
+    boolean isThrottled() {
+        return throttled;
     }
 
     long getQueuedBytes() {
@@ -116,12 +128,14 @@ final class CommitQueue {
         long nowNanos = System.nanoTime();
         long groupBytes = 0;
         int bulkKeyCount = 0;
+        throttled = false;
         // Visiting the whole backlog for each group would slow the commit thread most when it is behind.
         while (groupBytes < MAX_GROUP_BYTES && !waiting.isEmpty()) {
             Request request = waiting.remove();
             if ((bulkKeyCount < MAX_BULK_KEY_COUNT || request.bulkKeyCount() == 0)
                     && (group.isEmpty() || canShareSync(group.getFirst().mutation(), request.mutation()))
-                    && !blockedLoops.contains(request.loop())) {
+                    && !blockedLoops.contains(request.loop())
+                    && passThrottle(request, nowNanos)) {
                 group.add(RecordStore.hasPassed(request.deadlineNanos(), nowNanos) ? request.expire() : request);
                 groupBytes += request.sizeBytes();
                 bulkKeyCount += request.bulkKeyCount();
@@ -134,6 +148,20 @@ final class CommitQueue {
         queuedBytes.addAndGet(-groupBytes);
         queuedCount.addAndGet(-group.size());
         return group;
+    }
+
+    /** Only the writes of clients have a deadline. */
+    private boolean passThrottle(Request request, long nowNanos) {
+        if (request.mutation() instanceof Mutation.Purge purge) {
+            throttle.recordPurges(purge.getKeyCount(), nowNanos);
+        } else if (request.mutation() instanceof Mutation.Merge merge
+                && request.deadlineNanos() != RecordStore.NO_DEADLINE
+                && !RecordStore.hasPassed(request.deadlineNanos(), nowNanos)
+                && !throttle.tryAdmit(merge.records(), nowNanos)) {
+            throttled = true;
+            return false;
+        }
+        return true;
     }
 
     private static boolean canShareSync(Mutation first, Mutation other) {

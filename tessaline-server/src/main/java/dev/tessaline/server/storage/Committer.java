@@ -103,6 +103,10 @@ final class Committer implements AutoCloseable {
         return recordWriter.isCheckpointBehind();
     }
 
+    void reportPurgeBacklog() {
+        queue.reportPurgeBacklog();
+    }
+
     Executor getCheckpointThread() {
         return recordWriter.getCheckpointThread();
     }
@@ -150,6 +154,7 @@ final class Committer implements AutoCloseable {
         long startNanos = System.nanoTime();
         List<CommitQueue.Request> group = queue.takeGroup();
         if (group.isEmpty()) {
+            LockSupport.parkNanos(this, queue.isThrottled() ? PACED_INTERVAL_NANOS : 0);
             return;
         }
         if (group.getFirst().mutation() instanceof Mutation.WriteMetadata) {

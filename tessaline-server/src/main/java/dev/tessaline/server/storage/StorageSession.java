@@ -136,12 +136,12 @@ final class StorageSession implements RecordStore, MetadataStore {
             TokenRange range,
             @Nullable Key afterKey,
             long dueByMillis,
-            int maxCount,
+            int maxWeight,
             Callback<Page<RecordHeader>> callback) {
         backend.scanReader()
                 .submit(
                         loop,
-                        () -> backend.purgeScanner().scanCandidates(range, afterKey, dueByMillis, maxCount),
+                        () -> backend.purgeScanner().scanCandidates(range, afterKey, dueByMillis, maxWeight),
                         callback);
     }
 
@@ -153,6 +153,11 @@ final class StorageSession implements RecordStore, MetadataStore {
     @Override
     public void purge(List<RecordHeader> headers, Completion completion) {
         submitInSlices(List.copyOf(headers), Mutation.Purge::new, completion);
+    }
+
+    @Override
+    public void reportPurgeBacklog() {
+        backend.committer().reportPurgeBacklog();
     }
 
     @Override

@@ -159,10 +159,15 @@ public final class DiskSession implements RecordStore, MetadataStore {
             TokenRange range,
             @Nullable Key afterKey,
             long dueByMillis,
-            int maxCount,
+            int maxWeight,
             Callback<Page<RecordHeader>> callback) {
         Predicate<RecordHeader> isCandidate = header -> header.getPurgeDueMillis() <= dueByMillis;
-        readLater(() -> readPage(streamHeaders(range, afterKey).filter(isCandidate), _ -> 1, maxCount), callback);
+        readLater(
+                () -> readPage(
+                        streamHeaders(range, afterKey).filter(isCandidate),
+                        header -> header.key().getScanWeight(),
+                        maxWeight),
+                callback);
     }
 
     @Override

@@ -38,6 +38,9 @@ import java.util.function.Consumer;
  * as the first of a new key.
  */
 final class PurgeRound {
+    /** A step waits for the writes of all rounds on an overloaded replica, and a timeout wastes the steps before it. */
+    private static final int TIMEOUT_FACTOR = 5;
+
     private final PurgeContext context;
     private final Metrics.Counter abortedRounds;
     private final List<NodeId> owners;
@@ -155,7 +158,7 @@ final class PurgeRound {
             }
         });
         Request request = new Request(step, round, ranges, descriptorsHash, batch);
-        Duration timeout = context.settings().streaming().requestTimeout();
+        Duration timeout = context.settings().streaming().requestTimeout().multipliedBy(TIMEOUT_FACTOR);
         for (NodeId owner : owners) {
             BiConsumer<ProcessStamp, Reply> onReply = (_, reply) -> {
                 replies.add(reply);

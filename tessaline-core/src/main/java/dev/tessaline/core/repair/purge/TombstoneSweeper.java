@@ -124,15 +124,28 @@ public final class TombstoneSweeper {
                 : SECONDARY_INTERVAL_FACTOR * settings.sweepInterval().toMillis();
         long dueByMillis =
                 settings.getDueByMillis(context.clusterClock().getTime().earliestMicros() - graceMillis * 1000);
-        Consumer<Page<RecordHeader>> onPage = page ->
-                runRounds(groupByOwners(page.items()).iterator(), boundsBeforeRead, () -> continueSweep(range, page));
+        Consumer<Page<RecordHeader>> onPage = page -> {
+            Collection<Group> groups = groupByOwners(page.items());
+            runRounds(groups.iterator(), boundsBeforeRead, () -> {
+                if (failedRoundCount == 0 && !page.complete() && isMostlyOverdue(groups, page, dueByMillis)) {
+                    context.store().reportPurgeBacklog();
+                }
+                continueSweep(range, page);
+            });
+        };
         context.store()
                 .scanPurgeCandidates(
-                        range,
-                        afterKey,
-                        dueByMillis,
-                        settings.batchRecordCount(),
-                        Callback.of(onPage, _ -> finishSweep()));
+                        range, afterKey, dueByMillis, settings.pageWeight(), Callback.of(onPage, _ -> finishSweep()));
+    }
+
+    /** Returns whether most records of {@code page} are in {@code groups} and should have been purged by an earlier sweep. */
+    private boolean isMostlyOverdue(Collection<Group> groups, Page<RecordHeader> page, long dueByMillis) {
+        long overdueByMillis = dueByMillis - settings.sweepInterval().toMillis();
+        long overdueCount = groups.stream()
+                .flatMap(group -> group.candidates.stream())
+                .filter(header -> header.getPurgeDueMillis() < overdueByMillis)
+                .count();
+        return 2 * overdueCount > page.items().size();
     }
 
     private void continueSweep(TokenRange range, Page<RecordHeader> page) {

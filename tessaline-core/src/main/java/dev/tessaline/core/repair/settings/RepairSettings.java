@@ -8,7 +8,7 @@ public record RepairSettings(Streaming streaming, Polling polling, Purging purgi
     public static final RepairSettings DEFAULT = new RepairSettings(
             new Streaming(1 << 20, 64 << 20, 4096, 8, 600_000_000, Duration.ofSeconds(3)),
             new Polling(Duration.ofMillis(200), 64 << 20),
-            new Purging(Duration.ofSeconds(15), Duration.ofSeconds(60), Duration.ofMillis(250), 2048));
+            new Purging(Duration.ofSeconds(15), Duration.ofSeconds(60), Duration.ofMillis(250), 8192));
 
     /** Returns these settings with buffers that suit a node with {@code memoryBytes} of memory in all. */
     public RepairSettings fitToMemory(long memoryBytes) {
@@ -21,7 +21,8 @@ public record RepairSettings(Streaming streaming, Polling polling, Purging purgi
                         streaming.bytesPerSecond,
                         streaming.requestTimeout),
                 new Polling(polling.interval, (int) Math.min(polling.recentChangeBytes, memoryBytes / 128)),
-                purging);
+                new Purging(purging.sweepInterval, purging.minimumAge, purging.purgeDelay, (int)
+                        Math.min(purging.pageWeight, memoryBytes / (128 << 10))));
     }
 
     public RepairSettings withStreamingRate(long bytesPerSecond) {
@@ -88,11 +89,12 @@ public record RepairSettings(Streaming streaming, Polling polling, Purging purgi
      * @param sweepInterval the mean delay between two searches for tombstones
      * @param minimumAge the age at which a tombstone or an expired value is purged
      * @param purgeDelay the time that requests in progress get to finish before the purged round refuses them
-     * @param batchRecordCount the records that a sweep examines at a time; their keys must fit in one message
+     * @param pageWeight the total scan weight of the keys in one round. A round mostly waits for its turns in the replicas' write
+     *     queues, so this must exceed what clients can queue there.
      */
-    public record Purging(Duration sweepInterval, Duration minimumAge, Duration purgeDelay, int batchRecordCount) {
+    public record Purging(Duration sweepInterval, Duration minimumAge, Duration purgeDelay, int pageWeight) {
         public Purging {
-            Arguments.checkRange("batchRecordCount", batchRecordCount, 1, 2048);
+            Arguments.checkRange("pageWeight", pageWeight, 1, 16_384);
         }
 
         /** Returns the latest due time of the records that are old enough at {@code clusterTimeMicros}. */

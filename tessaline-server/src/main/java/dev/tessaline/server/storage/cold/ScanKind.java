@@ -81,7 +81,7 @@ public record ScanKind<T>(
                 all.entryDecoder,
                 all.rowDecoder,
                 all.keyGetter,
-                all.weigher,
+                KEYS.weigher,
                 header -> header.getPurgeDueMillis() <= dueByMillis);
     }
 

@@ -27,24 +27,28 @@ public final class PurgeScanner {
         schedule = records.hot().getPurgeSchedule();
     }
 
-    public Page<RecordHeader> scanCandidates(TokenRange range, @Nullable Key afterKey, long dueByMillis, int maxCount)
+    public Page<RecordHeader> scanCandidates(TokenRange range, @Nullable Key afterKey, long dueByMillis, int maxWeight)
             throws IOException {
         long firstToken = afterKey == null ? range.first() : Math.max(range.first(), afterKey.getToken());
         BitSet dueSlots =
                 schedule.findDueSlots(KeyTokens.getSlot(firstToken), KeyTokens.getSlot(range.last()), dueByMillis);
         List<RecordHeader> items = new ArrayList<>();
+        int weight = 0;
         for (int firstSlot = dueSlots.nextSetBit(0); firstSlot >= 0; ) {
             int lastSlot = Math.min(dueSlots.nextClearBit(firstSlot), firstSlot + MAX_RUN_SLOT_COUNT) - 1;
             TokenRange slots = getRange(firstSlot, lastSlot);
             var run = new TokenRange(Math.max(range.first(), slots.first()), Math.min(range.last(), slots.last()));
             Page<RecordHeader> page =
-                    records.scan(ScanKind.selectPurgeCandidates(dueByMillis), run, afterKey, maxCount - items.size());
+                    records.scan(ScanKind.selectPurgeCandidates(dueByMillis), run, afterKey, maxWeight - weight);
             items.addAll(page.items());
+            weight += page.items().stream()
+                    .mapToInt(header -> header.key().getScanWeight())
+                    .sum();
             if (page.items().isEmpty()) {
                 refreshSchedule(firstSlot, lastSlot);
             }
             firstSlot = dueSlots.nextSetBit(lastSlot + 1);
-            if (!page.complete() || (items.size() >= Math.max(1, maxCount) && firstSlot >= 0)) {
+            if (!page.complete() || (weight >= Math.max(1, maxWeight) && firstSlot >= 0)) {
                 return new Page<>(items, false);
             }
         }
