@@ -21,7 +21,9 @@ import java.util.concurrent.TimeUnit;
  * loaded and that no event loop has received yet.
  */
 final class PointReader implements AutoCloseable {
-    private static final int SMALL_THREAD_COUNT = 8;
+    /** With 8, the reads of a disk that does 94,000 per second limited three nodes to 60,000, and to half of that beside writes. */
+    private static final int SMALL_THREAD_COUNT = 32;
+
     private static final int LARGE_THREAD_COUNT = 2;
     private static final int MAX_SMALL_VALUE_BYTES = 64 << 10;
     private static final int MAX_UNDELIVERED_SMALL_BYTES = 8 << 20;
