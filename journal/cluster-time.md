@@ -54,6 +54,9 @@ Now the reply to a query carries the replica's time, which can only trigger a ro
 expiry, which has no query, keeps the deadline. It goes to the local rack after another has accepted it, so it waits for the slower of
 two remote syncs. A query before it would cost two more messages. Neither cost was measured.
 
+That deadline was first 2 s, to allow for the store's transit. A pause of 1 to 2 s then shortened an expiry by more than the tolerance, which seed 23529 of a
+development commit showed. It is now the tolerance itself, as for a query, and a store that arrives later costs one more round.
+
 ### A restart during the pause
 
 With one rack down and another paused for 31 s, a node of the third restarted and adopted the paused rack's time. A deleted key returned,

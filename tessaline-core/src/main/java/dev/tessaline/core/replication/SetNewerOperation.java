@@ -76,7 +76,7 @@ final class SetNewerOperation extends Operation {
     /** Replicas refuse a relative expiry once {@link #now}, from which it follows, is outdated by their time. */
     private void storeReport(KeyRequest report) {
         long deadlineMillis = report.isExpiryRelative()
-                ? now.getLatestMillis() + 2 * ClusterClock.TOLERANCE.toMillis()
+                ? now.getLatestMillis() + ClusterClock.TOLERANCE.toMillis()
                 : ReplicaRequest.NO_DEADLINE;
         getStoreRound().startWithoutQuery(StoreRound.Kind.NEW_REPORT, report.getRecord(), 0, deadlineMillis);
     }

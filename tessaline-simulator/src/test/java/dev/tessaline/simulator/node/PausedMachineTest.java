@@ -92,6 +92,16 @@ class PausedMachineTest {
     }
 
     @Test
+    void aShortPauseShortensTheExpiryOfAReportByAtMostTheTolerance() {
+        EventTimeWrite report = new EventTimeWrite(cluster.getSimulation().getTrueTimeMillis(), VALUE, EXPIRY);
+        pauseRack(Duration.ofMillis(1500));
+
+        this.<WriteResult>sendRequest("a1", (service, call) -> service.setNewer(KEY, report, call));
+
+        assertIsPresentTime(readRecord("b1").expiresAtMillis() - EXPIRY.millis());
+    }
+
+    @Test
     void writesContinueAfterATwoSecondPauseWhileARackIsDown() {
         cluster.getNode("c1").crash();
         pauseRack(Duration.ofSeconds(2));
