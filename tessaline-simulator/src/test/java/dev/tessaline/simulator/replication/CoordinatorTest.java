@@ -13,6 +13,7 @@ import dev.tessaline.core.replication.RequestException.Kind;
 import dev.tessaline.core.replication.ScanPage;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.replication.context.ReplicationSettings;
+import dev.tessaline.core.replication.protocol.ReplyBatch;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.Key;
@@ -87,6 +88,26 @@ class CoordinatorTest extends CoordinatorFixture {
             assertThat(List.of(cluster.awaitFailure(read), cluster.awaitFailure(write)))
                     .containsOnly(Kind.NOQUORUM);
         }
+    }
+
+    @Test
+    void timeoutIsPromptWhenSlowRepliesRaiseTheHedgeDelay() {
+        useFastDisks();
+        NetworkRule heldReplies = network.hold(packet -> packet.type() == ReplyBatch.TYPE);
+        for (Key key : createKeys(4)) {
+            var _ = first.get(key);
+            cluster.simulation.runFor(Duration.ofNanos(100_000));
+        }
+        cluster.simulation.runFor(Duration.ofMillis(140));
+        heldReplies.release();
+        network.drop(packet -> packet.type() == QUERY_TYPE);
+
+        // A write reserves 600 ms for its store, so its query has 10 ms.
+        CompletableFuture<WriteResult> write =
+                first.startRequest(Duration.ofMillis(610), call -> first.coordinator.delete(KEY, call));
+
+        assertThat(cluster.awaitCompletion(write)).isLessThan(Duration.ofMillis(12));
+        assertThat(cluster.awaitFailure(write)).isEqualTo(Kind.NOQUORUM);
     }
 
     @Test

@@ -131,8 +131,8 @@ public final class RoundTable {
     long addRound(Round round, long deadlineNanos) {
         long roundId = rounds.add(round);
         long remainingNanos = deadlineNanos - getTimeNanos();
-        if (remainingNanos < hedges.getDelayNanos()) {
-            // The shared timer first visits a round after the hedge delay, which is too late for this one.
+        if (remainingNanos < hedges.getMaxDelayNanos()) {
+            // The shared timer first visits a round after the hedge delay, which may grow beyond this deadline.
             loop.schedule(Duration.ofNanos(Math.max(0, remainingNanos)), () -> runTimer(roundId, outbox.updateTime()));
         }
         scheduleTimer(hedges.getDelayNanos());

@@ -35,6 +35,10 @@ public final class HedgePolicy {
         return delayNanos;
     }
 
+    public long getMaxDelayNanos() {
+        return maxDelayNanos;
+    }
+
     /** Records the mean round trip of {@code queryCount} queries that were answered together. */
     public void recordRoundTrip(long roundTripNanos, int queryCount) {
         meanRoundTripNanos += (Math.min(roundTripNanos, maxDelayNanos) - meanRoundTripNanos) / SMOOTHING_SAMPLE_COUNT;
