@@ -224,7 +224,7 @@ final class ConnectionPool implements Transport {
         while (!unflushedConnections.isEmpty()) {
             unflushedConnections.remove().flush();
         }
-        loop.execute(loop::finishTurn);
+        loop.scheduleTurnEnd();
     }
 
     /** Dispatches the messages of a received frame and returns their count. */

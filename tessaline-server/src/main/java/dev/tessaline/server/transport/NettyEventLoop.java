@@ -2,6 +2,7 @@ package dev.tessaline.server.transport;
 
 import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.core.runtime.EventLoop;
+import io.netty.channel.SingleThreadEventLoop;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.time.Duration;
 import java.util.concurrent.RejectedExecutionException;
@@ -14,6 +15,7 @@ public final class NettyEventLoop implements EventLoop {
     private final io.netty.channel.EventLoop nettyLoop;
     private final Consumer<Throwable> fatalErrorHandler;
     private final TurnPacer pacer = new TurnPacer(System.nanoTime());
+    private boolean turnEndScheduled;
 
     NettyEventLoop(io.netty.channel.EventLoop nettyLoop, Consumer<Throwable> fatalErrorHandler) {
         this.nettyLoop = nettyLoop;
@@ -29,7 +31,19 @@ public final class NettyEventLoop implements EventLoop {
         return pacer;
     }
 
-    void finishTurn() {
+    /**
+     * Lets the pacer sleep once all tasks have run, so that the loop reads its sockets next. A sleep among the tasks would be
+     * followed by those that storage added meanwhile, and by their sleep, for as long as reads from the disk complete.
+     */
+    void scheduleTurnEnd() {
+        if (!turnEndScheduled && !nettyLoop.isShuttingDown()) {
+            turnEndScheduled = true;
+            ((SingleThreadEventLoop) nettyLoop).executeAfterEventLoopIteration(this::finishTurn);
+        }
+    }
+
+    private void finishTurn() {
+        turnEndScheduled = false;
         LockSupport.parkNanos(pacer.finishTurn(System.nanoTime()));
     }
 
