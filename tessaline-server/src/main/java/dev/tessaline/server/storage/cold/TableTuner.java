@@ -19,8 +19,14 @@ public final class TableTuner {
 
     private static final double LARGE_STORE_BLOB_FRACTION = 0.08;
 
-    /** The debt is 1 if the other levels have this fraction of the last one, or the blob files this fraction of garbage. */
-    private static final double MAX_OVERHEAD_FRACTION = 0.25;
+    /**
+     * The debt is 1 if the other levels have this fraction of the last one. A compaction from level 0 rewrites the whole next level,
+     * so a larger fraction costs its space twice, and more writes.
+     */
+    private static final double MAX_UPPER_LEVELS_FRACTION = 0.14;
+
+    /** The debt is 1 if the blob files have this fraction of garbage. */
+    private static final double MAX_GARBAGE_FRACTION = 0.25;
 
     private final RocksDatabase database;
     private final long upperLevelsBytes;
@@ -42,7 +48,9 @@ public final class TableTuner {
             long garbageBytes = rocks.getAggregatedLongProperty("rocksdb.live-blob-file-garbage-size");
             boolean collects = garbageBytes > ColdOptions.MAX_BLOB_GARBAGE_FRACTION * blobBytes;
             large = blobBytes + rocks.getAggregatedLongProperty("rocksdb.live-sst-files-size") > upperLevelsBytes;
-            debt = Math.max(measureLevelDebt(rocks), computeDebt(garbageBytes, blobBytes));
+            debt = Math.max(
+                    measureLevelOverhead(rocks) / MAX_UPPER_LEVELS_FRACTION,
+                    computeOverheadFraction(garbageBytes, blobBytes) / MAX_GARBAGE_FRACTION);
             // RocksDB would rewrite the oldest blob files at each compaction, which makes a bulk load quadratic.
             if (collects != rocks.equals(collectingInstance)) {
                 rocks.setOptions(
@@ -67,16 +75,17 @@ public final class TableTuner {
         return large;
     }
 
-    private double measureLevelDebt(RocksDB rocks) throws RocksDBException {
+    private double measureLevelOverhead(RocksDB rocks) throws RocksDBException {
         if (rocks.getLongProperty("rocksdb.estimate-pending-compaction-bytes") == 0) {
             return 0;
         }
         List<LevelMetaData> levels = rocks.getColumnFamilyMetaData().levels();
         long lastLevelBytes = levels.getLast().size();
-        return computeDebt(levels.stream().mapToLong(LevelMetaData::size).sum() - lastLevelBytes, lastLevelBytes);
+        return computeOverheadFraction(
+                levels.stream().mapToLong(LevelMetaData::size).sum() - lastLevelBytes, lastLevelBytes);
     }
 
-    private double computeDebt(long overheadBytes, long dataBytes) {
-        return overheadBytes / (MAX_OVERHEAD_FRACTION * (dataBytes + 2 * upperLevelsBytes));
+    private double computeOverheadFraction(long overheadBytes, long dataBytes) {
+        return (double) overheadBytes / (dataBytes + 2 * upperLevelsBytes);
     }
 }
