@@ -74,6 +74,20 @@ class FlowControlTest extends CoordinatorFixture {
     }
 
     @Test
+    void storesThatHaveAQuorumDoNotWaitForAReplicaThatIsDown() {
+        third.host.crash();
+        cluster.view.markDown(2);
+
+        for (Key key : createKeys(10)) {
+            cluster.awaitResult(first.set(key, "value"));
+        }
+
+        // The window admits four batches, and the backlog would keep the other stores for 250 ms.
+        assertThat(first.host.getMetrics().getCount("coordinator_dropped_stores"))
+                .isEqualTo(6);
+    }
+
+    @Test
     void requestsThatHaveTimedOutAreNotSent() {
         second.host.pause(Duration.ofSeconds(3));
         third.host.crash();

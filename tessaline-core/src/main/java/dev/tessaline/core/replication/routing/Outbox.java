@@ -106,7 +106,6 @@ public final class Outbox {
     /** A queue with {@code queueBytes} of backlog may hold as much as is still free, so no replica takes all of it. */
     boolean tryReserveBacklog(long queueBytes, int sizeBytes) {
         if (queueBytes >= MAX_BACKLOG_BYTES - backlogBytes) {
-            countDroppedStore();
             return false;
         }
         backlogBytes += sizeBytes;

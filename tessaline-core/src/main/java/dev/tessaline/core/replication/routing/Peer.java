@@ -32,7 +32,7 @@ public final class Peer {
     private final NodeId node;
     private long largeReplyNanos;
     private Member member;
-    private boolean up;
+    private boolean down;
     private long unfitPenaltyNanos;
     private long verdictNanos;
     private long timeoutPenaltyNanos;
@@ -80,6 +80,11 @@ public final class Peer {
         return kind == RequestKind.STORE ? stores : queries;
     }
 
+    /** Returns whether it was DOWN when a query last considered it. */
+    boolean isDown() {
+        return down;
+    }
+
     Member getMember() {
         return member;
     }
@@ -92,16 +97,16 @@ public final class Peer {
     long getPenaltyNanos(ClusterView cluster, long nowNanos) {
         if (verdictNanos != nowNanos) {
             verdictNanos = nowNanos;
-            up = local || cluster.isUp(node);
+            down = !local && !cluster.isUp(node);
             SlotReport report = local ? null : cluster.findSlotReport(node);
             int missingShare = report == null ? 0 : SlotReport.FULL_SHARE - report.share();
             unfitPenaltyNanos = UNFIT_WEIGHT_NANOS * missingShare / SlotReport.FULL_SHARE;
         }
-        return up
-                ? Math.max(0, timeoutPenaltyEndNanos - nowNanos)
+        return down
+                ? Long.MAX_VALUE
+                : Math.max(0, timeoutPenaltyEndNanos - nowNanos)
                         + (lagPenaltyEndNanos - nowNanos > 0 ? LAG_WEIGHT_NANOS : 0)
-                        + unfitPenaltyNanos
-                : Long.MAX_VALUE;
+                        + unfitPenaltyNanos;
     }
 
     /** Compares two remote replicas by their stores, which both get whichever is queried. */

@@ -107,13 +107,17 @@ public final class RequestQueue {
         }
         int index = getIndex(position);
         ReplicaRequest request = Objects.requireNonNull(entries[index]);
-        if (keepCopy && outbox.tryReserveBacklog(backlogBytes, request.estimateTransferBytes())) {
+        // Copies for a dead replica would only burden the collectors of the nodes that carry its load.
+        if (keepCopy && !peer.isDown() && outbox.tryReserveBacklog(backlogBytes, request.estimateTransferBytes())) {
             entries[index] = request.copy();
             dropTimesNanos[index] = (outbox.getTimeNanos() + MAX_BACKLOG_NANOS) | 1;
             backlogBytes += request.estimateTransferBytes();
         } else {
             entries[index] = null;
             skipCancelledEntries();
+            if (keepCopy) {
+                outbox.countDroppedStore();
+            }
         }
     }
 
