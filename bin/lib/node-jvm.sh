@@ -97,6 +97,8 @@ add_node_jvm_options() {
     # The first use of a page is slow in a virtual machine, and a heap that grows under load stalls the data loops. So it is
     # touched at the start, and beyond that size periodic collections keep reusing the same pages.
     jvm_options+=(-XX:+UseZGC -XX:-ZUncommit -XX:ZCollectionIntervalMinor=5 -XX:+AlwaysPreTouch)
+    # A proactive collection marks the whole heap every few seconds, which takes a tenth of a second of CPU time.
+    jvm_options+=(-XX:-ZProactive)
     # The JVM refuses an initial size above a maximum that the operator has chosen.
     [[ ${TESSALINE_JAVA_OPTS:-} =~ -Xmx|MaxHeapSize ]] && heap_mib=$MIN_HEAP_MIB
     jvm_options+=("-Xms$((heap_mib < MAX_INITIAL_HEAP_MIB ? heap_mib : MAX_INITIAL_HEAP_MIB))m")
