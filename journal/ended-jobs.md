@@ -61,7 +61,11 @@ unloaded ranges from both other replicas, and only then do they serve. A load st
 
 ## Costs
 
-A changed key takes three reads and three stores, and an unchanged one three reads. An imported value no longer has the time of the import, since only a clock could
+A changed key takes three reads and three stores, and an unchanged one three reads. Importing 500,000 values of 300 bytes into three nodes on one
+machine of 8 cores took 14 s, and as reports 17 s (one run), where 0.4.0 takes 8-9 and 4-6 s. At first it took 39 and 44 s: a reservation has the timestamp of its key, so its
+tombstone looked overdue, and storage slowed all writes until the purges had caught up. Sweeps now leave reservations out of that measure.
+
+An imported value no longer has the time of the import, since only a clock could
 prove that below later writes. A report with a future event time is ordered at the present, and `import` waits up to 4 s for one that is fresh.
 
 ## Evidence

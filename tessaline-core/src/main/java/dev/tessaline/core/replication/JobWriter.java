@@ -3,6 +3,7 @@ package dev.tessaline.core.replication;
 import dev.tessaline.core.replication.round.RoundTable;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.runtime.Completions;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
@@ -101,15 +102,24 @@ public final class JobWriter {
     }
 
     void readReservations(Key key, long deadlineNanos, Callback<Reservations> callback) {
-        Consumer<StoredRecord> readOtherRecord = plain -> coordinator.readRecord(
-                ReservationKeys.createReservationKey(key, true),
-                createCall(
-                        deadlineNanos,
-                        withHistory -> callback.onSuccess(new Reservations(plain, withHistory)),
-                        callback::onFailure));
-        coordinator.readRecord(
-                ReservationKeys.createReservationKey(key, false),
-                createCall(deadlineNanos, readOtherRecord, callback::onFailure));
+        var records = new StoredRecord[2];
+        Completion onRead = Completions.joinAll(records.length, failure -> {
+            if (failure == null) {
+                callback.onSuccess(new Reservations(records[0], records[1]));
+            } else {
+                callback.onFailure(failure);
+            }
+        });
+        for (int index = 0; index < records.length; index++) {
+            int recordIndex = index;
+            Consumer<StoredRecord> keepRecord = record -> {
+                records[recordIndex] = record;
+                onRead.onComplete(null);
+            };
+            coordinator.readRecord(
+                    ReservationKeys.createReservationKey(key, index == 1),
+                    createCall(deadlineNanos, keepRecord, onRead::onComplete));
+        }
     }
 
     /** The tombstone stays true, so no purge outdates it. If it is lost, the open reservation only costs a later job a write. */

@@ -73,7 +73,12 @@ final class RecordImport {
         TimeBounds now = read.getStoredRecord().time();
         if (record.eventTimeMillis().isEmpty()) {
             var plainVersion = new Version(0, WriteKind.PLAIN.createWriteId(0));
-            reserveVersion(read, new VersionedValue(plainVersion, record.value(), record.expiresAtMillis()));
+            var value = new VersionedValue(plainVersion, record.value(), record.expiresAtMillis());
+            if (read.needsWrite(value)) {
+                reserveVersion(read, value);
+            } else {
+                call.onSuccess(new ImportedRecord.Finished(true));
+            }
             return;
         }
         long eventTimeMillis = record.eventTimeMillis().getAsLong();

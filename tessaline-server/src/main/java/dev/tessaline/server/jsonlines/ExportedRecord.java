@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ArrayRecordComponent") // The arrays are payloads that are never compared or modified.
 record ExportedRecord(byte[] key, byte[] value, long expiresAtMillis, long eventTimeMillis) {
     static final long ABSENT = -1;
+    static final int RESERVATION_INDEX = 2;
 
     /** The year 1973 in milliseconds, and the year 5138 in seconds. */
     private static final long MIN_PLAUSIBLE_TIME_MILLIS = 100_000_000_000L;
@@ -43,7 +44,7 @@ record ExportedRecord(byte[] key, byte[] value, long expiresAtMillis, long event
     static Optional<List<byte[]>> confirmReservation(List<byte[]> command, @Nullable Object reply) {
         if (reply instanceof byte[] reservation) {
             List<byte[]> repetition = new ArrayList<>(command);
-            repetition.set(2, reservation);
+            repetition.set(RESERVATION_INDEX, reservation);
             return Optional.of(repetition);
         }
         return Optional.empty();

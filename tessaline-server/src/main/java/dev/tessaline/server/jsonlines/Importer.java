@@ -37,7 +37,8 @@ public final class Importer {
         if (reply instanceof Long restoredCount && restoredCount == 0) {
             progress.countSupersededRecord();
         } else {
-            progress.countRecord(RetryingPipeline.estimateSizeBytes(command));
+            progress.countRecord(
+                    RetryingPipeline.estimateSizeBytes(command) - command.get(ExportedRecord.RESERVATION_INDEX).length);
         }
     }
 

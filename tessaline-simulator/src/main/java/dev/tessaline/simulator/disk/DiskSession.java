@@ -56,6 +56,11 @@ public final class DiskSession implements RecordStore, MetadataStore {
     }
 
     @Override
+    public void reportPurgeBacklog() {
+        disk.recordPurgeBacklog();
+    }
+
+    @Override
     public long getFreeBytes() {
         return disk.getFreeBytes();
     }

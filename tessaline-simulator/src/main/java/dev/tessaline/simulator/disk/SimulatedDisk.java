@@ -37,6 +37,7 @@ public final class SimulatedDisk {
     private DiskFreshness freshness = DiskFreshness.UNPROVED;
     private ProofTime proofRenewalTime = new ProofTime(Duration.ZERO, Duration.ZERO);
     private boolean restored;
+    private boolean purgeBacklog;
     private Consumer<KeyedValue> writeListener = _ -> {};
     private Runnable erasureListener = () -> {};
     private Consumer<MetadataBatch> metadataListener = _ -> {};
@@ -225,6 +226,15 @@ public final class SimulatedDisk {
             image.getChangeLog().truncate(changeLogCapacity);
         }
         writeListener.accept(record);
+    }
+
+    /** Returns whether a sweep has asked storage to slow the writes of short-lived records. */
+    public boolean hadPurgeBacklog() {
+        return purgeBacklog;
+    }
+
+    void recordPurgeBacklog() {
+        purgeBacklog = true;
     }
 
     /** Sets the listener for each record that is merged, whether or not it supersedes the present one. */

@@ -3,6 +3,7 @@ package dev.tessaline.simulator.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessaline.core.backup.KeyReplacer;
 import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -169,6 +171,24 @@ class EndedJobTest {
         cluster.runFor(Duration.ofMinutes(3));
 
         assertThat(cluster.getNode("a1").getDisk().getImage().getRecords()).containsOnlyKeys(KEY);
+    }
+
+    @Test
+    void theReservationsOfALargeJobAreNoPurgeBacklog() {
+        List<KeyedValue> records = IntStream.range(0, 3000)
+                .mapToObj(index -> new KeyedValue(Key.of("{depot}" + index), createValue("good")))
+                .toList();
+        cluster.<KeyReplacer.Result>runCommand(
+                "replace",
+                callback -> cluster.getNode("a1")
+                        .getNode()
+                        .getBackupService()
+                        .replaceKeys(records, KeyReplacer.Selection.ALL, permit -> permit.onComplete(null), callback));
+        cluster.runFor(Duration.ofMinutes(2));
+
+        assertThat(cluster.getNode("a1").getDisk().getImage().getRecords()).hasSameSizeAs(records);
+        assertThat(cluster.getNodes().getAllNodes())
+                .noneMatch(node -> node.getDisk().hadPurgeBacklog());
     }
 
     private static VersionedValue createValue(String value) {

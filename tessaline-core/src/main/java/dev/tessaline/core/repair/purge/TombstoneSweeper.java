@@ -6,6 +6,7 @@ import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.repair.protocol.PurgeBounds;
 import dev.tessaline.core.repair.protocol.PurgeProtocol;
 import dev.tessaline.core.repair.settings.RepairSettings;
+import dev.tessaline.core.replication.ReservationKeys;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.IntervalSnapshot;
 import dev.tessaline.core.ring.Member;
@@ -143,7 +144,9 @@ public final class TombstoneSweeper {
         long overdueByMillis = dueByMillis - settings.sweepInterval().toMillis();
         long overdueCount = groups.stream()
                 .flatMap(group -> group.candidates.stream())
-                .filter(header -> header.getPurgeDueMillis() < overdueByMillis)
+                // A reservation has the timestamp of its key, which says nothing about its age.
+                .filter(header ->
+                        header.getPurgeDueMillis() < overdueByMillis && !ReservationKeys.isReservationKey(header.key()))
                 .count();
         return 2 * overdueCount > page.items().size();
     }
