@@ -17,6 +17,8 @@ import java.util.List;
 
 /** A node's part in backups and restores. Confined to the control loop. */
 public final class BackupService {
+    private static final double MAX_PAYMENT_SECONDS = 0.05;
+
     private final PullContext context;
     private final LocalProcess localProcess;
     private final SharedRanges sharedRanges;
@@ -81,8 +83,14 @@ public final class BackupService {
         Throttle throttle = direction == Direction.RECEIVE ? context.receiveThrottle() : sendThrottle;
         throttle.submit(Priority.BACKGROUND, permit -> {
             context.rate().recordBackupActivity();
-            permit.release(byteCount);
-            nextStep.run();
+            // The rate may be about to rise, as after a quiet period, so a large cost is paid in parts.
+            long paidBytes = Math.min(byteCount, 1 + (long) (context.rate().getBytesPerSecond() * MAX_PAYMENT_SECONDS));
+            permit.release(paidBytes);
+            if (paidBytes < byteCount) {
+                pace(direction, byteCount - paidBytes, nextStep);
+            } else {
+                nextStep.run();
+            }
         });
     }
 }

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * read that completes after it began. So the range may move away or lose its other replicas during the reads.
  */
 public final class RangeReader implements LocalCopy.Writer {
+    private static final double PAGE_SECONDS = 0.03;
 
     private final PullContext context;
     private final NodeId localId;
@@ -46,7 +47,7 @@ public final class RangeReader implements LocalCopy.Writer {
         this.localId = localId;
         this.sharedRanges = sharedRanges;
         this.range = range;
-        this.store = context.copy().getStore();
+        this.store = context.copy().getStore().openBackgroundSession();
     }
 
     /** Merges each part of the range from one other voting owner. The first operation, which is long if it has to compare. */
@@ -90,10 +91,13 @@ public final class RangeReader implements LocalCopy.Writer {
         open = false;
     }
 
-    /** Each page costs several wake-ups and seeks, so it has a higher minimum than the chunk of a transfer. */
+    /** Each page costs several wake-ups, and a seek in every level, so pages are larger than the chunks of a transfer. */
     private int getChunkBytes() {
-        int maxBytes = context.settings().chunkBytes();
-        return Math.max(maxBytes / 4, context.rate().limitChunkBytes(maxBytes));
+        int chunkBytes = context.settings().chunkBytes();
+        return Math.clamp(
+                (long) (context.rate().getBytesPerSecond() * PAGE_SECONDS),
+                Math.ceilDiv(chunkBytes, 4),
+                chunkBytes * 4);
     }
 
     private void catchUpWithNextPeer(Iterator<NodeId> peers, RangeSet remaining, String problem, Completion outcome) {

@@ -72,6 +72,11 @@ public interface RecordStore {
      */
     void writeAll(List<KeyedValue> records, Completion completion);
 
+    /** Returns a session of the same loop, whose scans use the CPU time that requests leave. */
+    default RecordStore openBackgroundSession() {
+        return this;
+    }
+
     /** Returns a loader for {@code range}, which the caller must close. */
     RecordLoader openLoader(TokenRange range);
 

@@ -2,6 +2,7 @@ package dev.tessaline.server.storage;
 
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.StorageException;
+import dev.tessaline.server.system.SpareCpuExecutor;
 import java.io.IOException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -17,11 +18,23 @@ final class BackgroundReader implements AutoCloseable {
     }
 
     private final StorageHealth health;
-    private final ThreadPoolExecutor executor;
+    private final Executor executor;
+    private final Runnable closer;
 
     BackgroundReader(String threadName, int threadCount, StorageHealth health) {
         this.health = health;
-        executor = StorageThreads.createPool(threadName, threadCount);
+        ThreadPoolExecutor pool = StorageThreads.createPool(threadName, threadCount);
+        executor = pool;
+        closer = () -> {
+            pool.getQueue().clear();
+            pool.close();
+        };
+    }
+
+    BackgroundReader(SpareCpuExecutor threads, StorageHealth health) {
+        this.health = health;
+        executor = threads;
+        closer = threads::close;
     }
 
     /** Runs {@code read} in the background, and then {@code callback} on {@code loop}. */
@@ -35,8 +48,7 @@ final class BackgroundReader implements AutoCloseable {
 
     @Override
     public void close() {
-        executor.getQueue().clear();
-        executor.close();
+        closer.run();
     }
 
     /** Returns the task that reports the outcome. */

@@ -17,6 +17,7 @@ import dev.tessaline.server.storage.directory.ResourceScope;
 import dev.tessaline.server.storage.memory.StorageSettings;
 import dev.tessaline.server.storage.records.PurgeScanner;
 import dev.tessaline.server.storage.records.RecordDatabase;
+import dev.tessaline.server.system.SpareCpuExecutor;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -76,7 +77,9 @@ public final class StorageEngine implements Closeable {
                 new PurgeScanner(databases.records()),
                 new PointReader(databases.records(), health),
                 new BackgroundReader("storage-scan", SCAN_THREAD_COUNT, health),
-                StorageThreads.createHelperPool("storage-scan-value", SCAN_VALUE_THREAD_COUNT));
+                StorageThreads.createHelperPool("storage-scan-value", SCAN_VALUE_THREAD_COUNT),
+                new BackgroundReader(new SpareCpuExecutor("storage-scan-spare", SCAN_THREAD_COUNT), health),
+                StorageThreads.createHelperPool("storage-scan-spare-value", SCAN_VALUE_THREAD_COUNT));
         registerGauges(metrics, databases.records());
         var _ = maintenanceThread.scheduleWithFixedDelay(
                 this::refreshMarker, 0, MAINTENANCE_INTERVAL_SECONDS, TimeUnit.SECONDS);
@@ -165,7 +168,9 @@ public final class StorageEngine implements Closeable {
             backend.loaders().close();
             backend.pointReader().close();
             backend.scanReader().close();
+            backend.spareCpuReader().close();
             backend.scanValueThreads().close();
+            backend.spareCpuValueThreads().close();
             populationThread.close();
             maintenanceThread.close();
             refreshMarker();

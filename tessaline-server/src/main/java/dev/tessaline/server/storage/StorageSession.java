@@ -24,6 +24,7 @@ import dev.tessaline.server.storage.hot.ChangeReader;
 import dev.tessaline.server.storage.hot.Prefetcher;
 import dev.tessaline.server.storage.records.PurgeScanner;
 import dev.tessaline.server.storage.records.RecordDatabase;
+import dev.tessaline.server.system.SpareCpuExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -45,7 +46,9 @@ final class StorageSession implements RecordStore, MetadataStore {
             PurgeScanner purgeScanner,
             PointReader pointReader,
             BackgroundReader scanReader,
-            ThreadPoolExecutor scanValueThreads) {}
+            ThreadPoolExecutor scanValueThreads,
+            BackgroundReader spareCpuReader,
+            ThreadPoolExecutor spareCpuValueThreads) {}
 
     /** An estimate of the heap that a queued request and its callback hold beyond the key and value. */
     private static final int REQUEST_OVERHEAD_BYTES = 256;
@@ -53,9 +56,15 @@ final class StorageSession implements RecordStore, MetadataStore {
     private final Prefetcher prefetcher;
     private final Executor loop;
     private final Backend backend;
+    private final BackgroundReader scanReader;
     private final RecordDatabase records;
 
     StorageSession(EventLoop loop, Backend backend) {
+        this(loop, backend, backend.scanReader());
+    }
+
+    private StorageSession(Executor loop, Backend backend, BackgroundReader scanReader) {
+        this.scanReader = scanReader;
         this.loop = loop;
         this.backend = backend;
         this.records = backend.databases().records();
@@ -102,6 +111,11 @@ final class StorageSession implements RecordStore, MetadataStore {
     }
 
     @Override
+    public RecordStore openBackgroundSession() {
+        return new StorageSession(loop, backend, backend.spareCpuReader());
+    }
+
+    @Override
     public RecordLoader openLoader(TokenRange range) {
         return backend.loaders().openLoader(this, loop);
     }
@@ -113,22 +127,18 @@ final class StorageSession implements RecordStore, MetadataStore {
 
     @Override
     public void scan(TokenRange range, @Nullable Key afterKey, int maxBytes, Callback<Page<KeyedValue>> callback) {
-        backend.scanReader()
-                .submit(
-                        loop,
-                        () -> records.scanRecords(range, afterKey, maxBytes, backend.scanValueThreads()),
-                        callback);
+        scanReader.submit(loop, () -> records.scanRecords(range, afterKey, maxBytes, selectValueThreads()), callback);
     }
 
     @Override
     public void scanHeaders(
             TokenRange range, @Nullable Key afterKey, int maxCount, Callback<Page<RecordHeader>> callback) {
-        backend.scanReader().submit(loop, () -> records.scan(ScanKind.HEADERS, range, afterKey, maxCount), callback);
+        scanReader.submit(loop, () -> records.scan(ScanKind.HEADERS, range, afterKey, maxCount), callback);
     }
 
     @Override
     public void scanKeys(TokenRange range, int maxWeight, Callback<Page<RecordHeader>> callback) {
-        backend.scanReader().submit(loop, () -> records.scan(ScanKind.KEYS, range, null, maxWeight), callback);
+        scanReader.submit(loop, () -> records.scan(ScanKind.KEYS, range, null, maxWeight), callback);
     }
 
     @Override
@@ -138,11 +148,8 @@ final class StorageSession implements RecordStore, MetadataStore {
             long dueByMillis,
             int maxWeight,
             Callback<Page<RecordHeader>> callback) {
-        backend.scanReader()
-                .submit(
-                        loop,
-                        () -> backend.purgeScanner().scanCandidates(range, afterKey, dueByMillis, maxWeight),
-                        callback);
+        scanReader.submit(
+                loop, () -> backend.purgeScanner().scanCandidates(range, afterKey, dueByMillis, maxWeight), callback);
     }
 
     @Override
@@ -180,9 +187,8 @@ final class StorageSession implements RecordStore, MetadataStore {
         } else if (cursor.position() == records.hot().getDurablePosition()) {
             loop.execute(() -> callback.onSuccess(new ChangePage(List.of(), start, true)));
         } else {
-            backend.scanReader()
-                    .<@Nullable ChangePage>submit(
-                            loop, () -> new ChangeReader(records.hot()).readChanges(start, ranges, maxCount), callback);
+            scanReader.<@Nullable ChangePage>submit(
+                    loop, () -> new ChangeReader(records.hot()).readChanges(start, ranges, maxCount), callback);
         }
     }
 
@@ -198,9 +204,8 @@ final class StorageSession implements RecordStore, MetadataStore {
 
     @Override
     public void readChangesAt(long[] positions, Callback<@Nullable List<RecordHeader>> callback) {
-        backend.scanReader()
-                .<@Nullable List<RecordHeader>>submit(
-                        loop, () -> new ChangeReader(records.hot()).readChangesAt(positions), callback);
+        scanReader.<@Nullable List<RecordHeader>>submit(
+                loop, () -> new ChangeReader(records.hot()).readChangesAt(positions), callback);
     }
 
     @Override
@@ -220,6 +225,11 @@ final class StorageSession implements RecordStore, MetadataStore {
     @Override
     public void write(MetadataBatch batch, Completion onDurable) {
         submit(new Mutation.WriteMetadata(batch), onDurable);
+    }
+
+    /** The threads of a pool inherit the policy of the thread that starts them. */
+    private Executor selectValueThreads() {
+        return SpareCpuExecutor.hasIdlePolicy() ? backend.spareCpuValueThreads() : backend.scanValueThreads();
     }
 
     private boolean isUsable() {

@@ -26,6 +26,7 @@ record NativeThread(int id) {
     private static final Path TASK_DIRECTORY = Path.of("/proc/self/task");
     private static final int CPU_SET_BYTES = 1024;
     private static final int PRIO_PROCESS = 0;
+    private static final int SCHED_IDLE = 5;
     private static final FunctionDescriptor AFFINITY_FUNCTION =
             FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS);
     private static final MethodHandle GET_AFFINITY = CLibrary.link("sched_getaffinity", AFFINITY_FUNCTION);
@@ -34,6 +35,15 @@ record NativeThread(int id) {
             CLibrary.link("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
     private static final MethodHandle SET_PRIORITY =
             CLibrary.link("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+    private static final MethodHandle SET_SCHEDULER =
+            CLibrary.link("sched_setscheduler", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS));
+
+    /** Only a privileged process can undo this. */
+    static void setCurrentPolicyToIdle() {
+        try (Arena arena = Arena.ofConfined()) {
+            CLibrary.invoke(SET_SCHEDULER, 0, SCHED_IDLE, arena.allocate(JAVA_INT));
+        }
+    }
 
     /** Returns the thread that started the process. Tools such as {@code taskset} and {@code renice} take its id for the process's. */
     static NativeThread getMainThread() {

@@ -10,8 +10,8 @@ import java.util.List;
 public final class PartVerifier {
     private PartVerifier() {}
 
-    /** Returns a sentence for each damaged file. {@code beforeRead} receives each data file, and may delay its read. */
-    public static List<String> findDamage(ObjectStore store, PartSummary part, ConcurrentIo.Action<DataFile> beforeRead)
+    /** Returns a sentence for each damaged file. {@code fileReader} must call {@link DataFile#readContents}. */
+    public static List<String> findDamage(ObjectStore store, PartSummary part, ConcurrentIo.Action<DataFile> fileReader)
             throws IOException {
         List<Part.FileUse> uses;
         try {
@@ -21,9 +21,8 @@ public final class PartVerifier {
         }
         List<String> problems = new ArrayList<>();
         for (Part.FileUse use : uses) {
-            beforeRead.run(use.file());
             try {
-                use.file().readContents(store);
+                fileReader.run(use.file());
             } catch (DamagedFileException damage) {
                 problems.add(String.valueOf(damage.getMessage()));
             }

@@ -93,7 +93,8 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
         Queue<String> damage = new ConcurrentLinkedQueue<>();
         progress.startActivity("verifying", doneFraction::sum);
         ConcurrentIo.forEach(backup.parts(), part -> {
-            damage.addAll(PartVerifier.findDamage(store, part, file -> progress.addBytes(file.sizeBytes())));
+            damage.addAll(
+                    PartVerifier.findDamage(store, part, file -> progress.addBytes(file.readContents(store).length)));
             doneFraction.add(part.tokens().getRingFraction());
         });
         checkNoDamage(backup, damage.stream());

@@ -7,6 +7,7 @@ import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Page;
 import dev.tessaline.core.store.RecordHeader;
+import dev.tessaline.core.wire.Empty;
 import dev.tessaline.server.backup.format.PartWriter;
 import dev.tessaline.server.backup.store.ObjectStore;
 import java.io.IOException;
@@ -60,13 +61,11 @@ final class CreateTask {
         while (!finished) {
             if (scanningValues) {
                 Page<KeyedValue> page = control.awaitResult(callback -> reader.scanRecords(lastKey, callback));
-                for (KeyedValue record : findChangedItems(page, KeyedValue::getHeader)) {
-                    writer.addRecord(record);
-                }
+                control.runInBackground(() -> addRecords(findChangedItems(page, KeyedValue::getHeader)));
                 chargeRecords(page.items());
             } else {
                 Page<RecordHeader> page = control.awaitResult(callback -> reader.scanHeaders(lastKey, callback));
-                copyKeys(findChangedItems(page, header -> header).stream()
+                copyKeys(control.runInBackground(() -> findChangedItems(page, header -> header)).stream()
                         .map(RecordHeader::key)
                         .toList());
                 control.chargeBytes(BlockHashes.estimateScanBytes(page));
@@ -102,12 +101,17 @@ final class CreateTask {
         for (int copiedCount = 0; copiedCount < keys.size(); ) {
             List<Key> remainingKeys = keys.subList(copiedCount, keys.size());
             KeyLookup.Result result = control.awaitResult(callback -> reader.readRecords(remainingKeys, callback));
-            for (KeyedValue record : result.records()) {
-                writer.addRecord(record);
-            }
+            control.runInBackground(() -> addRecords(result.records()));
             chargeRecords(result.records());
             copiedCount += result.keyCount();
         }
+    }
+
+    private Empty addRecords(List<KeyedValue> records) throws IOException {
+        for (KeyedValue record : records) {
+            writer.addRecord(record);
+        }
+        return Empty.INSTANCE;
     }
 
     private void chargeRecords(List<KeyedValue> records) {

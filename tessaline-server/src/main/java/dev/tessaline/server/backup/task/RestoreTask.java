@@ -49,7 +49,7 @@ record RestoreTask(Task task, TaskControl control, ObjectStore store) {
     private void forEachChunk(Predicate<Key> filter, ConcurrentIo.Action<List<KeyedValue>> action) throws IOException {
         for (PartSummary part : task.parts()) {
             for (Part.FileUse use : Part.read(store, part).findFiles(task.tokens())) {
-                var reader = new DataFileReader(store, use);
+                DataFileReader reader = control.runInBackground(() -> new DataFileReader(store, use));
                 while (reader.hasMoreRecords()) {
                     int remainingBytes = reader.getRemainingBytes();
                     List<KeyedValue> records = reader.readRecords(

@@ -9,9 +9,11 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -25,6 +27,7 @@ final class TaskControl {
 
     private final BackupService service;
     private final Executor controlLoop;
+    private final Executor spareCpuThreads;
     private final Direction direction;
     private final AtomicLong processedBytes = new AtomicLong();
     private final PermitExchange permits = new PermitExchange();
@@ -33,7 +36,8 @@ final class TaskControl {
     /** Confined to the thread of the task. */
     private long unpacedBytes;
 
-    TaskControl(BackupService service, Executor controlLoop, Direction direction) {
+    TaskControl(BackupService service, Executor controlLoop, Executor spareCpuThreads, Direction direction) {
+        this.spareCpuThreads = spareCpuThreads;
         this.service = service;
         this.controlLoop = controlLoop;
         this.direction = direction;
@@ -95,6 +99,23 @@ final class TaskControl {
     /** Calls {@code opener} on the control loop. Abandoning the task does not end this wait, or the result would never be closed. */
     <T> T openResource(Supplier<T> opener) throws IOException {
         return awaitFuture(CompletableFuture.supplyAsync(opener, controlLoop), () -> false);
+    }
+
+    /** Runs {@code step} with the CPU time that requests leave. Abandoning the task does not end this wait, since the step uses its store. */
+    <T> T runInBackground(Callable<T> step) throws IOException {
+        var result = new FutureTask<>(step);
+        spareCpuThreads.execute(result);
+        try {
+            return result.get();
+        } catch (ExecutionException failure) {
+            switch (failure.getCause()) {
+                case IOException cause -> throw cause;
+                case RuntimeException cause -> throw cause;
+                case null, default -> throw new IllegalStateException(failure);
+            }
+        } catch (InterruptedException _) {
+            throw new InterruptedIOException("the node is stopping");
+        }
     }
 
     /** Starts {@code operation} on the control loop, and returns its result. */

@@ -9,6 +9,7 @@ import dev.tessaline.server.backup.format.PartSummary;
 import dev.tessaline.server.backup.format.PartVerifier;
 import dev.tessaline.server.backup.store.ObjectStore;
 import dev.tessaline.server.backup.store.StoreLocation;
+import dev.tessaline.server.system.SpareCpuExecutor;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
@@ -37,6 +38,7 @@ final class TaskRunner implements AutoCloseable {
     private final BackupService service;
     private final Executor controlLoop;
     private final ThreadPoolExecutor threads;
+    private final SpareCpuExecutor spareCpuThreads;
     private final Map<Long, Run> runs = new HashMap<>();
 
     private record Run(String backupId, TaskControl control, CompletableFuture<TaskStatus> outcome) {
@@ -57,6 +59,7 @@ final class TaskRunner implements AutoCloseable {
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
                 Thread.ofPlatform().name("backup-", 0).daemon().factory());
+        spareCpuThreads = new SpareCpuExecutor("backup-spare", settings.slotCount());
         threads.allowCoreThreadTimeOut(true);
     }
 
@@ -69,7 +72,10 @@ final class TaskRunner implements AutoCloseable {
         }
         Run run = runs.computeIfAbsent(task.id(), _ -> {
             var control = new TaskControl(
-                    service, controlLoop, task.kind() == Task.Kind.LOAD ? Direction.RECEIVE : Direction.SEND);
+                    service,
+                    controlLoop,
+                    spareCpuThreads,
+                    task.kind() == Task.Kind.LOAD ? Direction.RECEIVE : Direction.SEND);
 
             return new Run(
                     task.backupId(), control, CompletableFuture.supplyAsync(() -> runTask(task, control), threads));
@@ -90,6 +96,7 @@ final class TaskRunner implements AutoCloseable {
     @Override
     public void close() {
         threads.shutdownNow();
+        spareCpuThreads.shutdownNow();
     }
 
     private TaskStatus runTask(Task task, TaskControl control) {
@@ -127,6 +134,7 @@ final class TaskRunner implements AutoCloseable {
                     damage.addAll(PartVerifier.findDamage(store, part, file -> {
                         control.runOnControlLoop(() -> service.getRestore().recordVerification(task.backupId()));
                         control.pace(file.sizeBytes());
+                        control.runInBackground(() -> file.readContents(store));
                     }));
                 }
                 yield new TaskStatus.Result(null, damage, KeyReplacer.Result.EMPTY);
