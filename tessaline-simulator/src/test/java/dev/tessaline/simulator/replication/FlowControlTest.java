@@ -11,6 +11,7 @@ import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.simulator.environment.NetworkConditions;
 import dev.tessaline.simulator.environment.Packet;
+import dev.tessaline.simulator.replication.StaticCluster.TestNode;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -121,6 +122,21 @@ class FlowControlTest extends CoordinatorFixture {
         }
 
         assertThat(largePackets).isEmpty();
+    }
+
+    @Test
+    void aLargeReadIsHedgedPromptlyIfARemoteOwnerIsDown() {
+        cluster.awaitResult(first.set(KEY, "x".repeat(VersionedValue.MAX_VALUE_BYTES)));
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+
+        for (TestNode owner : List.of(first, second, third)) {
+            outsider.reservationHandler = completion -> {
+                owner.host.pause(Duration.ofSeconds(1));
+                completion.onComplete(null);
+            };
+            assertThat(cluster.awaitCompletion(outsider.get(KEY))).isLessThan(Duration.ofMillis(200));
+            cluster.simulation.runFor(Duration.ofSeconds(5));
+        }
     }
 
     @Test

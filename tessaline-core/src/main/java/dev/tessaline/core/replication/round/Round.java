@@ -215,7 +215,7 @@ public abstract class Round {
         }
         repeatRequests(polling, silenceStartNanos);
         retryCount++;
-        if (request.getKind() == RequestKind.QUERY && isTransferring(nowNanos - transferNanos)) {
+        if (request.getKind() == RequestKind.QUERY && isReadingLocalDisk(nowNanos - transferNanos)) {
             // Every further replica would load and send the large value too, which triples the work of a slow cluster.
             return;
         }
@@ -227,16 +227,18 @@ public abstract class Round {
         }
     }
 
-    /** Returns whether this round started after {@code sinceNanos}, or waits only for a local disk that has returned a large value since. */
-    private boolean isTransferring(long sinceNanos) {
-        if (startNanos - sinceNanos > 0) {
-            return true;
-        }
+    /**
+     * Returns whether this round waits only for the local disk, and began after {@code sinceNanos} or that disk has returned a large
+     * value since. A remote replica gets no such allowance, because it may be down.
+     */
+    private boolean isReadingLocalDisk(long sinceNanos) {
         if (contacts.size() != 1) {
             return false;
         }
         Contact contact = contacts.getContact(0);
-        return contact.peer.isLocal() && contact.awaitingReply && contact.peer.getLargeReplyNanos() - sinceNanos > 0;
+        return contact.peer.isLocal()
+                && contact.awaitingReply
+                && (startNanos - sinceNanos > 0 || contact.peer.getLargeReplyNanos() - sinceNanos > 0);
     }
 
     /** Returns whether {@code contact} has yet to answer, and has acknowledged other requests since this one was queued. */
