@@ -79,3 +79,14 @@ wrote to the same disk. Restarts and joins are slow here because the new JVMs co
 nodes for the same six cores, so `scenario` now gives joiners cores of their own when nodes are pinned.
 These figures show that the command works; the steady phase alone exceeds 25 ms, so they cannot decide that
 target.
+
+## Injected defects
+
+Each was put into a copy of the server, to show that the tests can fail.
+
+| Defect | Test | Report |
+|---|---|---|
+| A read does not write back | `faults --seed 1 --nodes 4 --rate 1000` | `STALE_READ` after 60 s |
+| Versions come from the clock alone | the same | `STALE_READ` 1.3 s after the first clock skew |
+| `NOQUORUM` in place of `UNCERTAIN` | the same | `REFUSED_WRITE_APPLIED` after 20 s |
+| An old disk is taken as intact | `scenario old-disk --nodes 3` | `STALE_READ`, and ready too early |

@@ -57,8 +57,11 @@ too, outside the client budget. The heap filled, and ZGC kept stalling allocatio
 | No overdraft of the window for capped costs, and costs recomputed after a wait | | 0 to 842 in 12 runs |
 | With that, no hedge while the local disk returns other large values (kept, without the window's change) | | 0 to 355 in 8 runs, 3 of them without a failure |
 
-The allowance first applied to remote replicas too. Five of 5,252 simulator seeds then failed `AVAILABILITY`, since reads of one key each waited 0.5 s for
+The allowance first applied to remote replicas too. Six of about 9,000 simulator seeds then failed `AVAILABILITY`, since reads of one key each waited 0.5 s for
 a peer that was cut off. It now applies only to the local disk.
+
+With the kept changes and default settings on 8 vCPUs, no command failed in one run at 256m, one at 512m and three at 2g. Each had three phases: `STRLEN`s, `GET`s
+whose clients disconnect after 6 s, and `GET`s that are read to the end. The small key's slowest read took 0.47 s during a phase, and 0.04 s after one.
 
 What remains on 2 vCPUs are allocation stalls of up to 1 s, with only two to six reads in flight per node, and with a heap of fixed size too. Each timeout then fails the rest of its
 pipeline. No node exited, and a small key was served right after every phase. With the serial collector the same input passes there, so the test uses it below 4 cores.
