@@ -65,3 +65,8 @@ whose clients disconnect after 6 s, and `GET`s that are read to the end. The sma
 
 What remains on 2 vCPUs are allocation stalls of up to 1 s, with only two to six reads in flight per node, and with a heap of fixed size too. Each timeout then fails the rest of its
 pipeline. No node exited, and a small key was served right after every phase. With the serial collector the same input passes there, so the test uses it below 4 cores.
+
+## Runs after these fixes
+
+Each ran once, on commit e5b42814 unless stated: `bench faults` seeds 101 and 103, `reboots` (1,643,887 calls), `wrong-clocks` (1,105,249 calls), the rolling upgrade
+from 0.4.0 under checked load, and `DemoIT` with the fleet example. Simulator seeds 1 to 8,000 ran on 0a58a52a. All passed.
