@@ -27,12 +27,14 @@ final class SpaceReclaimer implements Runnable {
     private RangeSet uncompactedRanges = RangeSet.EMPTY;
     private long lastPosition;
     private long reclaimedRecordCount;
+    private volatile long lastLoadCount;
 
     SpaceReclaimer(RecordDatabase records, LogWriter logWriter, StorageHealth health, Executor compactionThread) {
         this.records = records;
         this.logWriter = logWriter;
         this.health = health;
         this.compactionThread = compactionThread;
+        this.lastLoadCount = records.cold().getLoadCount();
     }
 
     @Override
@@ -40,7 +42,9 @@ final class SpaceReclaimer implements Runnable {
         try {
             reclaimErasedRanges();
             records.cold().getTuner().refreshState();
-            if (!compactingStreamedFiles.getAndSet(true)) {
+            if (isLoading()) {
+                lastLoadCount = records.cold().getLoadCount();
+            } else if (!compactingStreamedFiles.getAndSet(true)) {
                 compactionThread.execute(this::compactStreamedFiles);
             }
             if (records.getPosition() == lastPosition) {
@@ -107,7 +111,7 @@ final class SpaceReclaimer implements Runnable {
     /** Takes one file per task, so that erased ranges do not wait for all of them. */
     private void compactStreamedFiles() {
         try {
-            if (!health.getSpace().isFull() && records.cold().compactStreamedFile()) {
+            if (!health.getSpace().isFull() && !isLoading() && records.cold().compactStreamedFile()) {
                 compactionThread.execute(this::compactStreamedFiles);
                 return;
             }
@@ -115,6 +119,11 @@ final class SpaceReclaimer implements Runnable {
             reportFailure(e);
         }
         compactingStreamedFiles.set(false);
+    }
+
+    /** Compacting streamed files costs several times as much as loading them, so it waits until a move or a restore has ended. */
+    private boolean isLoading() {
+        return records.cold().getLoadCount() != lastLoadCount;
     }
 
     private void reportFailure(IOException cause) {
