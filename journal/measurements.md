@@ -226,7 +226,7 @@ goal's load was not run. Measured on development builds of 0.3.0:
 | The same while the host withheld 1-4 virtual CPUs (five runs) | 25,000 or 110,000 | 14-59 | 750-3,000 | 512-23,796 |
 
 The last two rows are from `scenario churn --cores-per-node 2 --memory 4g --keys 600000`, and have no verdict of the checker.
-Where the tail matters, add one node at a time: [repair.md](../docs/repair.md#moves) has those figures.
+Where the tail matters, add one node at a time: [performance.md](../docs/performance.md#joins-and-leaves) has those figures.
 
 ## 6, 24 and 96 machines
 

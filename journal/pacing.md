@@ -25,7 +25,7 @@ times after 80 s.
 
 ## Results
 
-Three alternated runs against the same code with the old pacing and the old repair, by the commands in [docs/repair.md](../docs/repair.md).
+Three alternated runs against the same code with the old pacing and the old repair, by `bench streaming` and `bench scenario kill-node --outage 15` on three nodes of 3 cores, at 130,000 and 120,000 requests/s.
 Three benchmarks ran at once, on separate cores.
 
 | On links of 1 Gbit/s | Before | After | Goal |
@@ -36,7 +36,7 @@ Three benchmarks ran at once, on separate cores.
 
 **Both goals are missed.** In an earlier join, the 90th percentile of rounds in quiet periods and on coordinators that streamed nothing also doubled,
 so a part of the delay probably does not depend on the rate. Those nodes were recompiling the request path, and moving ranges make batches smaller.
-The return's figure includes the slots that go back to a cold process. We did not separate these causes.
+The return's figure includes the slots that go back to a cold process. [moves-under-load.md](moves-under-load.md) separates these causes.
 
 On 30 machines with the first version, a node that was down for 36 s caught up in 45 s at 16-38 MB/s, with no refusal (one run).
 
