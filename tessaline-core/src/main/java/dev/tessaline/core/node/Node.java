@@ -24,6 +24,7 @@ import dev.tessaline.core.store.DiskInspection;
 import dev.tessaline.core.store.MetadataStore;
 import dev.tessaline.core.time.ClusterClock;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -113,6 +114,11 @@ public final class Node {
     public SlotReports startSlotReports(Supplier<RequestHealth.Total> commandTotal) {
         services.getSlotReporter().start(commandTotal);
         return services.getSlotReporter();
+    }
+
+    /** Passes to {@code onResult} whether other nodes serve requests. Call it on the control loop, once this node is a member. */
+    public void checkPeerLoad(Consumer<Boolean> onResult) {
+        services.getSlotReporter().checkPeerLoad(onResult);
     }
 
     public ClusterView getClusterView() {

@@ -6,6 +6,7 @@ import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.TokenRange;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -50,12 +51,18 @@ final class PeerSelector {
                 .filter(this::isPeer)
                 .forEach(id -> peers.add(Objects.requireNonNull(membership.getMember(id))));
         if (peers.isEmpty() || wereSilent) {
-            List<Member> allPeers = membership.getMembers().stream()
-                    .filter(member -> isPeer(member.id()))
-                    .toList();
-            if (!allPeers.isEmpty()) {
-                peers.add(allPeers.get(random.nextInt(allPeers.size())));
-            }
+            peers.addAll(drawPeers(1));
+        }
+        return peers;
+    }
+
+    /** Returns at most {@code maxCount} different random peers. */
+    List<Member> drawPeers(int maxCount) {
+        List<Member> candidates = new ArrayList<>(membership.getMembers());
+        candidates.removeIf(member -> !isPeer(member.id()));
+        List<Member> peers = new ArrayList<>();
+        while (peers.size() < maxCount && !candidates.isEmpty()) {
+            peers.add(candidates.remove(random.nextInt(candidates.size())));
         }
         return peers;
     }

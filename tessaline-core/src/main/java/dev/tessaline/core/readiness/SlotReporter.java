@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -40,6 +41,7 @@ public final class SlotReporter implements SlotReports {
     private static final Duration CONFIRMATION_INTERVAL = Duration.ofMillis(500);
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(900);
     private static final Duration START_CHECK_INTERVAL = Duration.ofMillis(250);
+    private static final int LOAD_CHECK_PEER_COUNT = 4;
     /** A node that is cut off finishes no round until the first one times out. */
     private static final int POLLS_AFTER_LOAD = 5;
     /** The backlog after a stall shrinks at least this fast. */
@@ -113,6 +115,14 @@ public final class SlotReporter implements SlotReports {
         }
         sampleTimeNanos = environment.clock().getTimeNanos();
         scheduleSample();
+    }
+
+    /** Passes to {@code onResult} whether any of a few peers had requests in its last sample. Before feature level 3 none is asked. */
+    public void checkPeerLoad(Consumer<Boolean> onResult) {
+        loadPoll.collectReplies(
+                isSupported() ? peerSelector.drawPeers(LOAD_CHECK_PEER_COUNT) : List.of(),
+                Empty.INSTANCE,
+                samples -> onResult.accept(samples.values().stream().anyMatch(peer -> peer.eventCount() > 0)));
     }
 
     @Override

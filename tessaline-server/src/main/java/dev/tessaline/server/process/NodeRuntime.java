@@ -46,6 +46,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -54,6 +56,8 @@ import org.jspecify.annotations.Nullable;
 /** The threads, files and sockets of one run of a node, connected to the protocol core. Confined to the main thread. */
 final class NodeRuntime {
     private static final Duration CLIENT_DRAIN_TIMEOUT = Duration.ofSeconds(5);
+    /** Outlasts the poll, and so passes only if the control loop has stopped. */
+    private static final Duration PEER_LOAD_TIMEOUT = Duration.ofSeconds(3);
     /** How long a node still answers its peers after announcing its stop, so that their requests finish. */
     private static final Duration PEER_DRAIN_DELAY = Duration.ofMillis(300);
 
@@ -262,7 +266,7 @@ final class NodeRuntime {
             boolean founder = Objects.requireNonNull(node.getClusterView().getMember(localProcess.getNodeId()))
                             .generation()
                     == 1;
-            warmUp.startIfBusy(() -> founder || network.hasAcceptedDataConnection());
+            warmUp.startIfBusy(() -> founder || network.hasAcceptedDataConnection() || fetchPeerLoad());
             startMonitoring();
             respServer.startServing(
                     node.getClusterView(),
@@ -272,6 +276,15 @@ final class NodeRuntime {
                     IntStream.range(0, loops.getDataLoops().size())
                             .mapToObj(node::getCoordinator)
                             .toList());
+        }
+
+        /** Busy peers may reconnect late, so they are asked. Blocks the warm-up's thread. */
+        private boolean fetchPeerLoad() {
+            CompletableFuture<Boolean> busy = new CompletableFuture<>();
+            loops.getControlLoop().execute(() -> node.checkPeerLoad(busy::complete));
+            return busy.completeOnTimeout(false, PEER_LOAD_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                            .join()
+                    || network.hasAcceptedDataConnection();
         }
 
         @Override

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -104,6 +105,16 @@ class SlotReporterTest {
     }
 
     @Test
+    void restartedNodeLearnsFromItsPeersWhetherTheyServeRequests() {
+        cluster.getNode("a1").restart();
+        startReports("a1");
+        assertThat(checkPeerLoad("a1")).isFalse();
+
+        runRounds(Duration.ofMillis(1), Duration.ofMillis(1));
+        assertThat(checkPeerLoad("a1")).isTrue();
+    }
+
+    @Test
     void joinerReportsItsSlotsAsMissingUntilItHoldsThem() {
         NetworkRule rule = cluster.getNetwork().drop(packet -> packet.lane() == Lane.BULK);
         cluster.join("a3");
@@ -129,6 +140,13 @@ class SlotReporterTest {
             }
             cluster.runFor(stepDuration);
         }
+    }
+
+    private boolean checkPeerLoad(String name) {
+        CompletableFuture<Boolean> busy = new CompletableFuture<>();
+        cluster.getNode(name).getNode().checkPeerLoad(busy::complete);
+        cluster.runUntil(name + " has asked its peers", busy::isDone);
+        return busy.join();
     }
 
     private void startReports(String name) {
