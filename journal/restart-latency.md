@@ -20,9 +20,10 @@ Unless a row says otherwise, its figures are for a return after 20 s at 120,000 
 | Peers kept trying the unfit node with queries. | With a quarter of its CPU, it slowed its peers so much that it counted as their equal, and raised its share again. | Queries avoid a replica in proportion to the share that it has given up. | That row from 2.6 times the steady p99 (one run) to 1.6-1.9 (three runs), together with the choice of the faster replica, which landed beside it. None that we could see in a return. |
 | The return took branches that the compiled request path had never seen. | Both peers compiled for a second, with a p99 of 20-45 ms. | The warm-up restarts a scratch node. | Deoptimizations per peer in the first 5 s from 10-17 to 5-6 (one run). A first attempt, whose restart fell in a pause of the scratch cluster, gave 4-15. |
 | ZGC marked the whole heap every 9 s. | Each spike of an outage had 110-140 ms of collector time on one peer. | `-XX:-ZProactive` | Major collections per peer and run from 11-20 to 7-8, start included (two runs each). Steal time hid the effect on p99. |
-| Coordinators copied every store for the dead replica, and dropped it 250 ms later. | The peers' allocation rate doubled in the outage. | No backlog for a replica that is DOWN. | BACKLOG_GAIN |
+| Coordinators copied every store for the dead replica, and dropped it 250 ms later. | The peers' allocation rate doubled in the outage. | No backlog for a replica that is DOWN. | A peer's allocation in the outage from 34 to 13 MB/s (one run each). No gain in p99 beyond the noise. |
 | Two nodes whose newest maps differed about a third node's slots named each other. Redirects of dependent writes have no rate limit. | By reading the code; `SlotHintsTest` builds the case. | Redirect only if the settled map names the same node. | Runs of joins and leaves had 70 and 1 such failures before, and 2 in 423 M requests on 30 machines afterwards. |
 | Gossip among 30 nodes, and their next update, can outlast the settling time of 0.5 s. | By reading the code | 1.25 s, unless the node sheds load | Not measured alone |
+| A restart skipped its warm-up if no peer had connected within 300 ms. | `WarmUpIT` failed on a busy machine. | It asks four peers for their load. | Not measured |
 
 A non-voting owner also refused all stores during its catch-up, and so had to fetch those too. That change belongs to [repair.md](repair.md).
 
@@ -52,10 +53,6 @@ Either a connection times out, and all of them fail although nine in ten were ne
 
 A faster detector was not built. Replies keep their order, so by our estimate the first `MOVED` would still wait about 2 s behind the commands already admitted, and
 stalls of that length are common on crowded hosts. Replacing `NOQUORUM` by `MOVED` could reorder writes.
-
-## Results
-
-RESULTS
 
 ## A vacancy and a node without a group
 
