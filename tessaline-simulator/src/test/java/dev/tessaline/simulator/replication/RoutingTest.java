@@ -115,9 +115,12 @@ class RoutingTest extends CoordinatorFixture {
     @Test
     void queriesGoToTheFasterOfTwoReplicasThatBothMeetTheHedgeDelay() {
         useFastDisks();
-        second.host.getDisk().setLatency(Duration.ofMillis(3));
+        network.delay(
+                packet -> packet.type() == STORE_TYPE && packet.destination().equals(second.host),
+                Duration.ofMillis(6));
         for (Key key : createKeys(50)) {
             cluster.awaitResult(first.set(key, "value"));
+            cluster.simulation.runFor(Duration.ofMillis(10));
         }
         cluster.simulation.runFor(Duration.ofMillis(20));
         List<Packet> queries = recordPackets(packet -> packet.type() == QUERY_TYPE);
