@@ -23,6 +23,11 @@ final class LogSizer {
 
     private static final double MAX_FREE_FRACTION = 1.0 / 3;
     private static final int GROWTH_DIVISOR = 16;
+    private static final int SPARSE_STEP_DIVISOR = 6;
+
+    /** If checkpoints of overwritten entries take too long for the reserve, the smallest log gets up to this fraction more. */
+    private static final int SLACK_DIVISOR = 3;
+
     private static final double MIN_LIVE_FRACTION = 0.03;
 
     /** The log grows only while recent writes have at most this many bytes of large values per other byte. */
@@ -79,7 +84,33 @@ final class LogSizer {
                 target = Math.max(target, headers.getFramePosition(address));
             }
         }
-        return target;
+        return Math.max(target, findSparseEnd());
+    }
+
+    /**
+     * Returns the end of up to several steps in which some entries are live, but few. Each checkpoint that copies any writes table
+     * files, and the compactions that follow cost the same however small those are.
+     */
+    private long findSparseEnd() {
+        long stepEnd = log.getHead() + settings.getCheckpointBytes();
+        long limit = log.getHead() + settings.getLogBytes() / SPARSE_STEP_DIVISOR;
+        long end = stepEnd;
+        int entryCount = 0;
+        int liveCount = 0;
+        long tail = headers.getTail();
+        for (long address = headers.getHead(); address < tail; address = headers.getNextAddress(address)) {
+            if (headers.isFrameStart(address) && headers.getFramePosition(address) >= stepEnd) {
+                if (headers.getFramePosition(address) > limit
+                        || liveCount == 0
+                        || liveCount > MIN_LIVE_FRACTION * entryCount) {
+                    break;
+                }
+                end = headers.getFramePosition(address);
+            }
+            entryCount++;
+            liveCount += hot.isLatest(address) ? 1 : 0;
+        }
+        return end;
     }
 
     /** Moves the end of the lap if that is useful and possible. Call it before each frame. */
@@ -107,6 +138,14 @@ final class LogSizer {
                     && largeValueExcessBytes < windowBytes / 2
                     && directory.getSpace().isAmple()) {
                 log.setUsableBytes(Math.min(settings.getMaxLogBytes(), usableBytes + usableBytes / GROWTH_DIVISOR));
+            } else if (!headLive
+                    && getReserveUsage() > 0.5
+                    && directory.getSpace().isAmple()) {
+                log.setUsableBytes(Math.max(
+                        usableBytes,
+                        Math.min(
+                                settings.getMaxLogBytes(),
+                                settings.getLogBytes() + settings.getLogBytes() / SLACK_DIVISOR)));
             }
         } else if (lapBytes >= settings.getLogBytes() && usedBytes < (1 - MAX_FREE_FRACTION) * lapBytes) {
             log.setUsableBytes(lapBytes);
