@@ -36,7 +36,11 @@ final class ColdOptions implements Closeable {
     static final int LEVEL_0_COMPACTION_FILE_COUNT = 32;
 
     private static final int SMALL_FAMILY_COMPACTION_FILE_COUNT = 4;
-    private static final int BASE_LEVEL_MEMTABLE_COUNT = 3 * LEVEL_0_COMPACTION_FILE_COUNT;
+    private static final int BASE_LEVEL_MEMTABLE_COUNT = LEVEL_0_COMPACTION_FILE_COUNT;
+
+    /** The size of level 0 and the level below it while compactions are behind. */
+    private static final int UPPER_LEVELS_MEMTABLE_COUNT = 4 * LEVEL_0_COMPACTION_FILE_COUNT;
+
     private static final int LEVEL_SIZE_MULTIPLIER = 10;
     private static final int UPPER_LEVELS_WRITE_AMPLIFICATION = 4;
     private static final int LEVEL_0_SLOWDOWN_FILE_COUNT = 128;
@@ -70,7 +74,7 @@ final class ColdOptions implements Closeable {
 
     /** Returns the usual size limit of level 0 and the level below it. */
     long getUpperLevelsBytes() {
-        return (LEVEL_0_COMPACTION_FILE_COUNT + BASE_LEVEL_MEMTABLE_COUNT) * settings.getMemtableBytes();
+        return UPPER_LEVELS_MEMTABLE_COUNT * settings.getMemtableBytes();
     }
 
     /** Returns how often a flushed row is written if its family has {@code familyBytes}. */

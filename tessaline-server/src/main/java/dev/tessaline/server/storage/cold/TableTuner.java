@@ -23,7 +23,7 @@ public final class TableTuner {
      * The debt is 1 if the other levels have this fraction of the last one. A compaction from level 0 rewrites the whole next level,
      * so a larger fraction costs its space twice, and more writes.
      */
-    private static final double MAX_UPPER_LEVELS_FRACTION = 0.14;
+    private static final double MAX_UPPER_LEVELS_FRACTION = 0.2;
 
     /** The debt is 1 if the blob files have this fraction of garbage. */
     private static final double MAX_GARBAGE_FRACTION = 0.25;
