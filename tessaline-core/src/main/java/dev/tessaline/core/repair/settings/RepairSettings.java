@@ -10,6 +10,8 @@ public record RepairSettings(Streaming streaming, Polling polling, Purging purgi
             new Polling(Duration.ofMillis(200), 64 << 20),
             new Purging(Duration.ofSeconds(15), Duration.ofSeconds(60), Duration.ofMillis(250), 8192));
 
+    private static final int MIN_PURGE_PAGE_WEIGHT = 2048;
+
     /** Returns these settings with buffers that suit a node with {@code memoryBytes} of memory in all. */
     public RepairSettings fitToMemory(long memoryBytes) {
         return new RepairSettings(
@@ -22,7 +24,7 @@ public record RepairSettings(Streaming streaming, Polling polling, Purging purgi
                         streaming.requestTimeout),
                 new Polling(polling.interval, (int) Math.min(polling.recentChangeBytes, memoryBytes / 128)),
                 new Purging(purging.sweepInterval, purging.minimumAge, purging.purgeDelay, (int)
-                        Math.min(purging.pageWeight, memoryBytes / (128 << 10))));
+                        Math.min(purging.pageWeight, Math.max(MIN_PURGE_PAGE_WEIGHT, memoryBytes / (128 << 10)))));
     }
 
     public RepairSettings withStreamingRate(long bytesPerSecond) {
