@@ -203,6 +203,46 @@ Even 53 MB/s doubles the p99, so no useful rate meets the ratio here. We kept th
 to 1 MiB. Whole backups then ran at 106 and 87 MB/s with a p99 of 10.3 and 8.0 ms. Release 0.4.0, beside it on other cores, ran at 70 and 84 MB/s with 10.0
 and 7.0 ms. Two runs do not establish a gain. Without clients, the nodes reached 280-350 MB/s each.
 
-`SCHED_IDLE` is again the one clear gain in latency, and again not built: a thread cannot leave it without privileges, so on a busy
+`SCHED_IDLE` was again the one clear gain in latency, and was built only [later](#spare-cpu-time): a thread cannot leave it without privileges, so on a busy
 host a backup would make no progress and fail. It needs a fallback to a second pool. The gain of nice 10 is within the noise.
 The remaining CPU is spread over reading values, writing the file, copies and two checksums.
+
+## Spare CPU time
+
+Three nodes of 2 cores on one virtual machine, with 10 GB each, at 33,750 requests/s. The clients took about one core of each node. Figures are windows of 8 s, with the p99 of the median second.
+
+A profile gave 4.2 ms per MB to the scan: 55% reads and decompresses large values, and 20% seeks, once per page. Encoding, checksums and the write take about 1 ms more.
+
+Our first runs measured the machine. With the backup on tmpfs, `SCHED_IDLE` gained nothing: the p99 went from 2 to 13-18 ms either way, and the controller fell to 28 MB/s. These
+machines stall for about 5 ms at the first touch of each 2 MiB. Once a script deleted each file as it appeared, the same build reached 148-173 MB/s. The rows below use that script, on a machine with 1.5% steal time.
+
+| Rate limit, MB/s | Page | Policy | MB/s per node | p99 without, ms | During, ms |
+|---|---|---|---|---|---|
+| 165 | 1 MiB | Ordinary | 134, 154 | 6.0, 2.8 | 16.3, 15.5 |
+| 165 | 1 MiB | Idle | 125 | 3.9 | 6.7 |
+| 165 | 1 MiB | Idle, collector too | 117, 124 | 3.8, 3.5 | 6.9, 10.2 |
+| 165 | 256 KiB | The same | 75 | 4.8 | 7.0 |
+| 165 | 4 MiB | The same | 138 | 2.8 | 7.2 |
+| 40 | 1 MiB | The same | 40 | 3.3 | 4.5 |
+
+So we built both: `SpareCpuExecutor`, and pages of 30 ms at the present rate, up to 4 MiB. A thread cannot leave the idle policy, so each step goes to one of two pools, by the idle time
+in `/proc/stat`. Measuring a step's own delay was rejected, since the first step on a busy host could take a minute. A page is now also paid for in parts, because 4 MiB at the rate of a quiet period costs 2 s.
+With the controller, the two builds alternated twice:
+
+| Build | MB/s per node | p99 without, ms | During, ms | Without clients, MB/s |
+|---|---|---|---|---|
+| Before | 113, 135, 92, 156 | 6.9, 6.5, 8.0, 8.0 | 15.2, 13.7, 18.1, 15.4 | 241, 231 |
+| After | 171, 135, 195, 198 | 5.2, 3.6, 4.6, 3.2 | 9.7, 10.8, 19.1, 8.9 | 249, 249 |
+
+The builds also differ by an hour of other changes, which may explain the usual p99; we did not separate that.
+
+**The goal of 150 MB/s with a p99 within 1.5 times is not met in one run.** Here the rate is reached at 1.9-4.2 times the p99, on cores that are nearly full. On
+[separate machines](../docs/backup.md#speed), the ratio is 1.0-1.4 at 63-71 MB/s. There, the store took over a core and allowed 105-126 MB/s without clients, and the controller yields to the machines' noise.
+With one store machine, it was 16-44 MB/s with the controller and 70-91 at a fixed rate. Untried: a machine with four cores per node, a store that keeps up and no steal time; and
+copying compressed values as they are, which needs a new format.
+
+### Restores
+
+On the one machine, 10 GB per node took 144 s under 11,250 reports/s, with seconds at a p99 of 200-400 ms in which the shared disk stalled. Loading took 12 s of CPU per node, and compacting
+the loaded large values into blob files 78 s, so that now waits until loads have ended. The next run reached 86% after 102 s instead of about 121, and then failed, because three uncompressed copies filled the 24 GB disk. One such pair
+does not establish the gain. On separate machines, five sixths or two thirds of the bytes cross a network that gave 60-80 MB/s per node; the three nodes ran without this change, and the six with it.

@@ -71,4 +71,7 @@ prove that below later writes. A report with a future event time is ordered at t
 ## Evidence
 
 Only a pause in the right millisecond exposed the first scheme. The simulated command now also delays a third of its permits by up to 8 s, chains up to four jobs per key, and
-runs in every second seed.
+runs in every second seed. With that, the first scheme failed `ENDED_RESTORE` in 10 of the first 101 seeds, and 20 of the directed tests. Reservations failed it in none of seeds 1 to 28,000,
+which read 545,000 times after a job. On commit 251cc7fb, seeds 30,001 to 44,000 failed no check.
+
+Those seeds found one defect in the new code: a later step of `IMPORTRECORD` could wait behind a request with a later deadline, and answer late. Each step now has a timer (`JobCall`).
