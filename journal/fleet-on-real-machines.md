@@ -65,7 +65,7 @@ and **0.4.0 had the easier load**.
 
 **Restarts were worse than in 0.4.0.** Latency climbed for up to 15 s while the restarted node was warming up with a share of 0. Polling all slot maps during a restart
 showed why: a peer learns of the new process before it gets that process's slot report, and assumed a full share for 0.4 s. A client that loaded its map then sent a third of its load to the cold node.
-A member whose report has disappeared now gets no slots until its next one. The runs of the table were not repeated after that fix.
+A member whose report has disappeared now gets no slots until its next one. [restart-latency.md](restart-latency.md) continues from there.
 
 Five joins and two leaves, on seven nodes of one core at 40,000/s, alternated on a busy machine: the worst 10 s had a p99 of 567, 350, 209 and 363 ms in 0.4.0, and 83, 164 and 326 ms in 0.5.0.
 The fourth run of 0.5.0 had not settled at its limit of two minutes, about twice the usual time for the moves; its logs were lost, and it is unexplained.

@@ -25,7 +25,7 @@ Unless a row says otherwise, its figures are for a return after 20 s at 120,000 
 | Gossip among 30 nodes, and their next update, can outlast the settling time of 0.5 s. | By reading the code | 1.25 s, unless the node sheds load | Not measured alone |
 | A restart skipped its warm-up if no peer had connected within 300 ms. | `WarmUpIT` failed on a busy machine. | It asks four peers for their load. | Not measured |
 
-A non-voting owner also refused all stores during its catch-up, and so had to fetch those too. That change belongs to [repair.md](repair.md).
+A non-voting owner also refused all stores during its catch-up, and so had to fetch those too. It now keeps them; we did not measure that alone.
 
 ## Faults of the measurement
 
@@ -53,6 +53,36 @@ Either a connection times out, and all of them fail although nine in ten were ne
 
 A faster detector was not built. Replies keep their order, so by our estimate the first `MOVED` would still wait about 2 s behind the commands already admitted, and
 stalls of that length are common on crowded hosts. Replacing `NOQUORUM` by `MOVED` could reorder writes.
+
+## Results
+
+Each of six machines ran four series in this order: an earlier build, 0.4.0, and two late builds. Three had links of 1 Gbit/s. Each series first searched for its own highest rate
+at a p99 of 10 ms, and then ran all events at 70% of it. Where that gave under 30,000 requests/s or the search failed, it ran at 30,000: twice for 0.4.0 and once for a late build.
+The earlier build lacked the changes to ZGC and the backlog. Figures are the median and range of the worst window's p99 over the steady p99. No run had a violation.
+
+| Event | 0.4.0, 30,000-81,000/s | Earlier build, 78,000-246,000/s | Late builds, unlimited links, 40,000-157,000/s | Late builds, 1 Gbit/s, 30,000-253,000/s |
+|---|---|---|---|---|
+| No fault | 1.5 (1.5-5.9) | 1.5 (1.3-2.2) | 1.6 (1.3-2.3) | 1.8 (1.4-2.4) |
+| New cluster | 164 (47-227) | 2.0 (0.3-8.0) | 1.8 (1.0-3.0) | 1.5 (0.6-21) |
+| Returns after 60 s | 8.8 (3.5-17) | 5.5 (2.5-22) | 5.1 (3.2-15) | 3.9 (1.8-652) |
+| Rolling restart | 15 (3.7-6,004); once 9,624 failures | 7.7 (1.8-35) | 7.1 (3.1-621) | 8.0 (1.1-474) |
+| Killed | 1.5 (1.2-1.9) | 2.1 (0.7-25) | 1.6 (1.4-4.8) | 4.5 (0.7-17) |
+| Paused | 0.8 (0.6-1.4) | 1.1 (0.6-8.0) | 1.2 (0.6-2.3) | 0.9 (0.3-5.7) |
+| Cut off | Still failing after 10 s in four runs | 1.3 (0.4-12) | 2.1 (1.3-353) | 2.3 (0.2-372) |
+| Slow disk | 4.0 (0.9-5.8) | 1.1 (0.7-26) | 1.6 (1.3-1,083) | 3.0 (0.2-78) |
+| A quarter of the CPU | 6.4 (2.6-13) | 1.6 (1.1-15) | 1.3 (0.9-1.7) | 1.0 (0.7-226) |
+| Slow link | Fails throughout | 11 (1.1-1,403) | 1,264 (1.8-8,367) | 95 (0.4-1,394) |
+
+**No row met its goal in every run, and returns and rolling restarts met it in only 3 of 24.** An outage is also worse than in 0.4.0 by this ratio, at twice the rate.
+
+- **The goal leaves no slack on three nodes.** The highest rate at 10 ms is now up to 90% of the peak, and two nodes get half as much again. At 253,000/s the busiest link carried 640 Mbit/s
+  without a fault. By our arithmetic it was full once two nodes coordinated and sent stores to the third; requests queued for seconds while a third of the CPU was idle. Larger clusters
+  share this, because a node's slots go to its own group. Sending a node that catches up no stores, or spreading its slots beyond the group, was not tried.
+- **Steal time moves within a run,** from 0.1% to 60% in the other run with p99s of seconds. It also lowers some ratios, by raising the steady p99.
+- **On a quiet machine, spikes of 20-70 ms remain while two nodes carry everything.** Some coincide with the collector or the compiler. Others have no cause in the per-second samples, and are unexplained.
+- A new cluster also touches its log's memory for the first time, which took 10-19% of a core.
+
+Among six small nodes at 10,000 requests/s, an isolated node and a link of 700 kbit/s each failed 6,300-7,100 requests, all at that node and within 10 s (two runs).
 
 ## A vacancy and a node without a group
 
