@@ -1,0 +1,48 @@
+# Tuning Valkey for the comparison
+
+## Problem
+
+`bench compare` had tried three layouts of Valkey once each, on three nodes of 4 cores: two shards per node gave 540,000 requests/s at a p99 of
+10 ms, four 317,000, and one with two I/O threads 240,000. A comparison is worth little unless the other system has its best settings.
+
+## Method
+
+Each node's cores carry N primaries and 2N replicas. One node with all three copies of its shards has the same processes per core, and
+fits on a virtual machine of 8 vCPUs (AMD EPYC, steal time under 1%). So the figures are **for a third of the cluster**. Valkey 9.1.0:
+
+```sh
+bin/tessaline bench compare --systems valkey --rounds 1 --nodes 1 --cores-per-node 4 --keys 333000 --threads 3 --warm-up 5 \
+  --peak-duration 5 --step 3 --duration 15 --concurrency 512,2048,8192 --keep-cpus-awake --valkey-shards 2 --valkey-io-threads 1
+```
+
+## Trials
+
+Thousands of requests per second, one figure per run. Repeated rows show the noise: their later runs had peaks up to 31% lower.
+
+| Shards | I/O threads | `--valkey-setting` | At p99 <= 10 ms | Peak | 512 connections |
+|---|---|---|---|---|---|
+| 1 | 1 | | 103 | 167 | 46 |
+| 1 | 2 | | 67 | 116 | 80 |
+| 1 | 3 | | 109 | 200 | 133 |
+| **2** | **1** | | **193, 119, 131, 144** | 325, 253, 281, 292 | 89, 81, 77, 83 |
+| 2 | 2 | | 60 | 213 | 106 |
+| 3 | 1 | | 82, 57 | 375, 280 | 120, 87 |
+| 4 | 1 | | 164, 117, 79 | **418, 289, 361** | 137, 75, 84 |
+| 6 | 1 | | 93 | 342 | 76 |
+| 2 | 1 | `rdbcompression=no` | 114, 114 | 243, 244 | 82, 77 |
+| 3 | 1 | `rdbcompression=no` | 137 | 400 | 81 |
+| 2 | 1 | No rewrites: `auto-aof-rewrite-percentage=0` | 58, 28 | 263, 301 | 79, 84 |
+| 3 | 1 | No rewrites | 151 | 345 | 98 |
+| 3 | 1 | Valkey's own rewrite thresholds, 100% and 64 MB | none | 262 | 82 |
+
+- I/O threads lose. They poll, on cores that the replicas need, and a request cost 12-19 µs instead of 7-10.
+- More shards raise the peak, since a primary is idle during its sync, but they did not raise the rate within the p99 limit.
+- That rate is set by stalls of 0.1-1.6 s. Frequent rewrites made every run fail, so the fixture keeps its thresholds of 300% and 512 MB. Without
+  rewrites the result was no better, and the disk would fill.
+
+The defaults stay at two shards without I/O threads. Quote the peak from four shards.
+
+## A flaw in the search
+
+The results of 28,000 and 58,000 are not Valkey's limit: their confirmations had a p99 of 3.5 and 5.4 ms. Early trials of 3 s had failed, and a bisection
+never returns to a half that it has left. The first two trials now get a second attempt, for every system. The table is from before that change.
