@@ -95,7 +95,7 @@ Commit f1c79f93 has the groups of 8 and 32 peers, which were deleted after it.
 | 31 | 7.8% | 1.039, 1.118 | 3.42 | 30 | 27 |
 | 261 (independent tokens) | 65% | 1.028, 1.026 | 5.45 | 80 | 35 |
 
-These figures are **measured** with the 24-node command of [performance.md](../docs/performance.md#other-workloads), on otherwise idle 32-vCPU
+These figures are **measured** with `bench fleet --nodes 24 --cores-per-node 1 --memory 2g --keys 1000000 --threads 7 --concurrency 8192 --warm-up 50 --duration 8`, on otherwise idle 32-vCPU
 AMD EPYC virtual machines. 24 nodes allow 16 peers at most. Commit 874ef9e selects the variants with `-Dtessaline.peers`.
 
 | Nodes | Build | Peers | CPU µs per request, by run | Requests/s, thousands |
