@@ -56,7 +56,7 @@ The profile is mostly copies. `PackedRecords.add` is a new one, with 3-4%, and t
 
 | Tried | Result |
 |---|---|
-| Netty's adaptive allocator, as in 0.4.0 | 1,467, 1,704, 1,652 against 1,491, 1,732, 1,604 |
+| Netty's adaptive allocator, as in 0.4.0 | 1,467, 1,704, 1,652, 1,724 against 1,491, 1,732, 1,604, 1,532, which is within the noise. Release 0.4.0 had 1,607, 1,749, 1,721, 1,777. |
 | Writes of 256 KiB instead of 64 to the client, timed on `GET`s of 200 KB | 2-3% more. Not kept, since it quadruples a connection's direct memory. |
 
 Passing a large value to storage by reference was not tried.
