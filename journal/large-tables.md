@@ -35,3 +35,31 @@ longer reach the tables. It also doubles the CPU of receiving a range (3 to 7 µ
 - A level multiplier of 5 with a smaller base level wrote the same (4.79 against 4.74 GB per pass).
 - Switching compression on once the tables are large: RocksDB's Java binding cannot change that option at run time. It has no ribbon filters either.
 - Tiered compaction should halve the write amplification. RocksDB's universal style cannot compact one erased range, so it would need our own scheduler.
+
+## At real size
+
+The model hid fixed costs. 18 GB of small JSON values filled a disk of 24 GB, and so did 15.7 GB and 10 GB. Beside 4-7 GB of compressed data it held a log of up to 5.1 GB, which grows in vain
+if a round exceeds it, a reserve of 4.7 GB, 4.5 GB of streamed files that were still uncompressed, and the input and output of one compaction from level 0. The manual's sizing now follows that.
+
+The model again, in its last of two or three passes; one run each, on two different machines, so the rates are not comparable across the line:
+
+| Values | Layout | Bytes written per byte | Space over the data, at most | Writes/s |
+|---|---|---|---|---|
+| Random | Leveled, base level of 96 write buffers, debt at 25% | 13.5 | 2.6 | 77,000 |
+| Random | Multiplier 4, base level of 128 | 16.8 | 3.0 | 58,000 |
+| Random | Universal compaction, 40% size amplification, not paced | 6.9 | 5.4 | 175,000 |
+| Random | All values in blob files | 3.8 | 3.3 | 117,000 |
+| JSON | Leveled as in the first row | 4.9 | 1.1 | 62,000 |
+| JSON | Universal | 2.8 | 2.0 | 215,000 |
+| JSON | All values in blob files; scans at a third of the speed | 3.1 | 1.6 | 98,000 |
+| JSON | Leveled, debt at 14% | 4.9 | 0.9 | 33,000 |
+| | *The other machine* | | | |
+| JSON | Leveled as in the first row | 4.5 | 1.2 | 21,000 |
+| JSON | **Base level of 32, debt at 20%** | 4.7 | 1.0 | 29,000 |
+| Random | The same | 16.6 | 1.9 | 39,000 |
+
+No layout meets both 5 and 1.5 for small random values. The two that write less take far more space, which sets the machine count, and blob files slow every move.
+
+At real size the level below level 0 still grows far beyond its target, apparently because RocksDB starts no compaction of it while level 0 has the higher score. Tripling the trigger of
+level 0 while the debt is high held that level at 2-3 GB, and 10 GB of data then just fitted the disk, at 88,000 writes/s and 3.0 bytes written per byte. That one run came
+too late for this release. Also open: RocksDB prefers files with little overlap, so it seems to rewrite the uncompressed streamed ones last.

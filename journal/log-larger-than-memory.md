@@ -35,14 +35,77 @@ Considered and not built:
 
 - **Dropping the oldest step once three quarters of it were overwritten.** In a cluster, keys still reached the tables, presumably because
   the generator's threads drift apart and skip keys under overload. One run with six generator threads, on another host with 2-7% steal time, peaked at 94,000
-  requests/s, below 0.4.0's 131,000 there. It has no profile, and was not repeated on that host; slow random reads may also explain it. The threshold is now 3% of live entries.
+  requests/s, below 0.4.0's 131,000 there. The threshold is now 3% of live entries, but [the reads](#reads-from-the-log) were the likelier cause.
 - **Growing for large values.** After an import of 12.5 GiB the log held 5 GB of them, and each hot write then waited for their compression:
   the peak was 31% of that without cold data. Not counting them as live was not enough (47-49% at a smaller scale), because they
-  accumulated behind live small entries. The log now also stops growing while they outweigh the other writes (69-82%).
+  accumulated behind live small entries. Stopping the growth while they outweigh the other writes gave 69-82%, but the `log-growth` audit has 55% of its
+  bytes in such values, so its logs never grew and could not shrink. Allowing them two thirds of the whole log let an import fill the largest log again (43%).
+  Now the log grows unless they have two thirds of the recent writes, and they no longer make it drop a live head.
 - **Sampling only the starts of pages** to decide whether the oldest entries are live. With few entries per step it saw only the head.
 
 The longer log exposed an older bug in the model test. A load compared every logged key of its range with the tables, and so merged a
 purged row back whose erasure was still only in the log. It now compares only the keys that it ingested.
+
+Three faults made `keysThatAreOverwrittenInTurnNeverReachTheTables` fail in 8 of 40 runs on two busy CPUs. The disk counted as tight until its
+first background measurement, and a checkpoint could start on a finding that the previous one had outdated; fixing those left 3 of 40. The
+sample was a fraction of the headers' addresses, and could fall into the unused end of a page; it now follows log positions. Then 0 of 100 failed.
+
+## Reads from the log
+
+Three nodes of 4 cores with 5 M keys and 2g, on quiet 32-vCPU EPYC machines; one run each.
+
+| Build | Closed loop of 4,096 | 300,000/s: median, p99 | 500,000/s |
+|---|---|---|---|
+| 8 read threads | 316,000/s | 12 and 22 ms; then overloaded | Overloaded |
+| 32 read threads | 349,000/s | 9-11 and 17-18 ms | 3.4 and 15 ms |
+| Also, the turn pacer sleeps after all tasks | 504,000/s | 1.8 and 5-8 ms | 2.3 and 7.8 ms |
+
+Reading every key back reached 60,000, 100,000 and 143,000 keys/s. So with 8 threads the rate was bound by the latency of the disk, not by its
+throughput, and it is lowest in the round after a load, when 15% of the reads miss. That fits the run of 94,000/s on a host with steal time, which we could not repeat there.
+
+The pacer's sleep was an ordinary task of the event loop. Completions of disk reads arrived during each sleep, and their flush queued the next one, so a loop did
+not read its sockets for many turns. The long round trips then kept the pacer on. We first blamed the disk and the scheduler; the clue was a median that fell as the rate rose.
+
+A simulation of the value ring (5 M keys, Zipf 0.99, room for 1.1 M values) compared admission rules. The product measures 5-6% in the steady state.
+
+| Admit a written value if | Misses in the first round | Second | Eighth |
+|---|---|---|---|
+| **It was read within four laps of the ring** | 12.5% | 8.1% | 5.7% |
+| Within two laps | 12.6% | 8.6% | 7.3% |
+| It was read twice, by counters that age over eight laps | 13.6% | 10.7% | 4.9% |
+| Such counters, and any key of the node's slots while the ring has room | 12.7% | 5.7% | 4.0% |
+
+No rule helps the first round, and the disk has six times the reads that the later ones need, so the simple one stays.
+
+## The first lap
+
+Three nodes of 2 cores with 8g on one 8-vCPU machine, closed loop with 60% writes. Later laps ran at 1.0-1.1 M requests/s.
+
+| Change | First lap | Runs |
+|---|---|---|
+| None | 550,000-640,000/s | 2 |
+| Writes of 32 KiB or more do not pad the file with zeros | 550,000-630,000/s, with a fifth fewer bytes written | 2 |
+| Also, the file is written once beforehand | 560,000-660,000/s | 1 |
+| **Instead, the memory is touched beforehand** | 800,000-975,000/s | 1 |
+| Both | 830,000-980,000/s | 1 |
+
+We had suspected the file. The first touch of a huge page takes 5-6 ms in these machines, so populating ahead of the writes took half a core.
+A node that warms up now touches that memory at its start. The file still grows on demand: writing 3.6 GB at each first start would gain a few percent.
+
+## Hot keys among cold traffic
+
+Each step of 16 MB held a few cold values, so a node flushed tiny table files ten times a second. Their compactions took 11% of its CPU time.
+The key count's scans took 7% on a node of two cores, because each seeks in every such file; they are now paced by their duration.
+Blob files had their own compression level of 3; level 1 loads 32 KiB values at 12,000-13,400/s instead of 10,000.
+
+| Steps among cold traffic, with twice the memory in cold data; two runs each | Closed loop | p99 at 400,000/s |
+|---|---|---|
+| 1/28 of the log | 776,000-784,000/s | 12 and 190 ms |
+| **A sixth, while at most 3% of its entries are live** | 797,000-866,000/s | 8 and 9 ms |
+
+Without cold data those runs gave 740,000-1,020,000/s on a shared machine, so the gain is not certain. With five times the memory, the goal of 80% is missed:
+a request costs 13.6 µs instead of 9.3, with the compression, compaction and copying of the cold values.
+Not built: a write-ahead log for sparse checkpoints, which would be a new file format with its own torn writes.
 
 ## Open
 

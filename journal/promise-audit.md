@@ -54,7 +54,7 @@ No history of real processes has a lost write or a stale read. These findings ar
 |---|---|---|
 | 31 | Seed 26726 (`--trace-key restored-18`): an ended `restore --match` overwrites a later, successful one. | A task paused on b1 for 0.95 s, while another node finished its job and a second job ran. On resuming it stored a version 9.5 s above theirs. Each job derived its version for the absent key from the purged round that it saw. Fixed by [reservations](ended-jobs.md). |
 | 32 | `bench faults`, seeds 101 and 103: 50% and 17% of the keys stay unavailable. 0.4.0 passed both. | A proof now also lapses by the wall clock. Nodes that were down for 8 to 11 s started unproved after a clock jump, and another rack lost a disk before they had caught up. Each waits for the other. [Since fixed](restart-proof.md#a-jump-of-the-wall-clock). |
-| 33 | `log-growth`: the logs do not shrink from 292 MB to 194 MB in 120 s, although the other clients are paused. | Unknown. Crashes after a log has shrunk are therefore not covered by this check. |
+| 33 | `log-growth`: the logs do not shrink from 292 MB to 194 MB in 120 s, although the other clients are paused. | They had never grown, because [large values prevented it](log-larger-than-memory.md#what-failed). Fixed in the product; the unchanged scenario passes. |
 
 ## The audit of 0.4.0
 
