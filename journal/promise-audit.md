@@ -36,7 +36,7 @@ Left as they are:
 The scenarios `log-growth` and `replacements` are new, and every scenario has a client with pipelines of 300 commands.
 Only the authors' tests cover redirects, `import`, `restore --match`, lapsed proofs, withdrawn claims and full receivers.
 
-### The final check
+### The first full check
 
 Another model ran each check once, and changed none. Commits after e87ad367 are not covered.
 
@@ -48,13 +48,58 @@ Another model ran each check once, and changed none. Commits after e87ad367 are 
 | Four power losses; no directory was found damaged | e87ad367 | Six of 2 vCPUs | 1,181,720 calls | 1 of 1 |
 | Simulator | e87ad367 | Twelve of 8 vCPUs | Seeds 1 to 84,000 | 83,999 |
 
-No history of real processes has a lost write or a stale read. These findings are **open**:
+No history of real processes has a lost write or a stale read. These findings have been fixed since:
 
 | | Symptom | Cause |
 |---|---|---|
 | 31 | Seed 26726 (`--trace-key restored-18`): an ended `restore --match` overwrites a later, successful one. | A task paused on b1 for 0.95 s, while another node finished its job and a second job ran. On resuming it stored a version 9.5 s above theirs. Each job derived its version for the absent key from the purged round that it saw. Fixed by [reservations](ended-jobs.md). |
 | 32 | `bench faults`, seeds 101 and 103: 50% and 17% of the keys stay unavailable. 0.4.0 passed both. | A proof now also lapses by the wall clock. Nodes that were down for 8 to 11 s started unproved after a clock jump, and another rack lost a disk before they had caught up. Each waits for the other. [Since fixed](restart-proof.md#a-jump-of-the-wall-clock). |
 | 33 | `log-growth`: the logs do not shrink from 292 MB to 194 MB in 120 s, although the other clients are paused. | They had never grown, because [large values prevented it](log-larger-than-memory.md#what-failed). Fixed in the product; the unchanged scenario passes. |
+
+### The second review
+
+A further model read the changes to the product and its tests from f1c79f93 to 251cc7fb, except the package moves and renames, the warm-up of moves and the benchmark tools. It found no lost write or stale read.
+
+| | Symptom | Cause | Resolution |
+|---|---|---|---|
+| 34 | An import took 1.6-13 times as long as in 0.4.0, and the median of other clients' `SET` rose from 2 ms to 9 ms. | [Reservations](ended-jobs.md) add two reads and two stores per key. Their tombstones also counted as overdue, which throttled whole data loops. | The throttling is fixed (`EndedJobTest`); steal time hid its effect on the median. **Open:** 500,000 new keys take 22-27 s, against 8-14 s (two alternating runs, three nodes on 8 vCPUs with steal time). |
+| 35 | By reading: `restore --match --changed-after` skips keys that a wrong import or restore overwrote. | A job's write keeps the timestamp of the record that it replaces. | Left as it is; the manual says to omit the times. |
+| 36 | During an import into a mixed cluster, an export through a 0.4.0 node listed two reservations. All 40,000 keys were right. | That release does not know the prefix. | Left as it is |
+| 37 | A client's key of 43 bytes that starts with the reservation prefix is stored, but `SCAN` omits it. | It has the form of a reservation. | The prefix is documented as reserved. |
+
+| Change to a check | Verdict |
+|---|---|
+| `RestoreClient`, `RestoredDiskIT`, `DiskFaultIT`, `DiagnosisIT`, `DiskConfirmationScenarioTest` | Stricter |
+| `rollbacks` cuts the current rack off instead of leaving it down | As strict, and it no longer confirms disks |
+| `AvailabilityTest` waits for a running handoff; `RoutingTest` delays stores instead of a disk | As strict |
+| The scale scenarios begin after the start-up allowance | Stricter for false verdicts. Detection during the allowance (18 s at 1,000 nodes) is no longer measured. |
+| `overload` of `bench scenario` drops unsent requests when the offer ends | Its recovery times are not comparable with earlier ones. |
+| `LargeColdValuesIT` uses the serial collector below 4 CPUs | Weaker: the default collector of a 2g node stalls there, and that is not fixed. |
+
+### The final check
+
+Each run was made once, on 4be5d2c0; [fault-testing.md](../docs/fault-testing.md#the-independent-audit) has the hardware. All 21 audit runs, the three
+fault runs and 24,000 new seeds passed. The only later change to the product, 251cc7fb, resizes purge rounds, so `purges` was repeated, and passed.
+
+| Promise | Evidence |
+|---|---|
+| P1, P2, P6; a refusal means not applied | 26,390,995 calls with a legal order for every key, and 2,135,201 requests of the fault runner without a violation |
+| P3 | 20,284 of 20,284 calls were refused in time, the slowest after 2,405 ms. |
+| One node or rack may fail | 4,297,975 of 4,297,975 calls were served. |
+| P4 | The generation rose in 243 of 243 comparisons; `clone`, `rollbacks`, `reboots` |
+| P5 | `partitions`, `conflicts`, and every seed |
+| S2, S3, at up to 11 nodes | `restarts`, `moves` |
+| Deleted keys stay deleted; expiry and reports follow cluster time | `purges`, `wrong-clocks`, `clock-jumps` |
+| A backup has every earlier write; 0.4.0 upgrades under load | `backups`, `upgrade` |
+| An ended job replaces no later write | 472,350 reads after a restore or import, all simulated |
+
+Not checked:
+
+- **Power loss on this code.** Two runs on six machines (2,211,170 and 1,529,652 calls) passed, but the auditor was interrupted both times and injected no
+  fault, so they do not count. The budget for machines then ended.
+- S1, and S2 and S3 at 1,000 nodes.
+- Redirects, cluster clients, TLS, `import` and `restore --match` under faults on real processes.
+- Backups on threads of the policy `SCHED_IDLE` beside saturated CPUs, where such a thread may hold a lock that a request needs.
 
 ## The audit of 0.4.0
 
