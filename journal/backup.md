@@ -246,3 +246,18 @@ copying compressed values as they are, which needs a new format.
 On the one machine, 10 GB per node took 144 s under 11,250 reports/s, with seconds at a p99 of 200-400 ms in which the shared disk stalled. Loading took 12 s of CPU per node, and compacting
 the loaded large values into blob files 78 s, so that now waits until loads have ended. The next run reached 86% after 102 s instead of about 121, and then failed, because three uncompressed copies filled the 24 GB disk. One such pair
 does not establish the gain. On separate machines, five sixths or two thirds of the bytes cross a network that gave 60-80 MB/s per node; the three nodes ran without this change, and the six with it.
+
+### The runs on separate machines
+
+A node runs up to four tasks, each with one data file in memory, and for `create` at most one per core.
+
+| Operation | Nodes | Runs | MB/s per node | p99 without, ms | During, ms |
+|---|---|---|---|---|---|
+| Full backup, at 11,250 requests/s per node | 3 | 2 | 63, 69 | 28, 13 | 30, 18 |
+| | 6 | 2 | 63, 71 | 23, 16 | 22, 17 |
+| Full backup without clients | 3; 6 | 1 each | 90; 114 | | |
+| Incremental backup under that load, in 7-8 s | 3; 6 | 1 each | 521; 425 compared | 13; 23 | 25; 19 |
+| Restore, at 3,750 reports/s per node (p99 of the median second) | 3; 6 | 1 each | 61; 52 | 13; 14 | 23; 19 |
+
+The restores ran `backup restore` beside `bench --setnewer-ttl 3600 --write-fraction 1`, with no read-back.
+A restore writes the first several GB of each node uncompressed: 10 GB that had taken 4 GB on disk needed over 8 GB.

@@ -88,3 +88,18 @@ Three nodes of 512m on a busy host. The light client sends one SET at a time.
 | 5,000 TLS connections at once to 2 cores, RSA | 31 connected after 40 s; the SET stalls for 24 s | 2,449; at most 0.7 s |
 
 Handshakes take about 10 ms each in a cold JVM, so such a burst still needs about a minute.
+
+## The limits of 0.5.0
+
+| Resource | How it is shared |
+|---|---|
+| Keys in progress at the replicas | Each data loop admits as many bytes as keep their latency within three times that of an idle cluster plus 50 ms or the time for 1,024 keys if that is less, and within a tenth of the request timeout above it. Connections that want more get equal shares. |
+| Client buffers | A command starts once its expected reply fits. The more a connection holds, the more it must leave free, so a slow reader or a deep pipeline delays only itself. Large commands wait in arrival order, and small ones pass them. |
+
+A data loop does client work for at most 2 ms before it serves its peers again. Waiting TLS handshakes are taken newest first. A limit of N open files is divided like this:
+
+| Use | Part of a limit of N | At 1,024 | Beyond it |
+|---|---|---|---|
+| Clients | 55% of (N - 256) | 422 | `ERR max number of clients reached` |
+| HTTP connections | N / 32, at most 128 | 32 | the oldest is closed |
+| Peer connections before their handshake | N / 16, at most 4,096 | 64 | the oldest is closed |

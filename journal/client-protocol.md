@@ -148,3 +148,8 @@ The last row was the worst gap, and binary values in `export` the next. Old and 
 |---|---|---|
 | Default `COUNT` 250 instead of 10; 100,000 keys | 16.40, 9.15, 8.79 s | 0.88, 0.86, 0.66 s |
 | Stop at the first invalid UTF-8 byte, and write Base64 unescaped; 40 values of 8 MiB | 11.0, 6.8, 7.7 s | 8.4, 4.8, 5.2 s |
+
+## go-redis with its defaults
+
+go-redis 9.18 was run with its defaults only, as the metadata store client of SeaweedFS 4.18. It leaves a failed node only at its periodic reload.
+The longest request to SeaweedFS took 4.8-8.4 s after `kill -9`, with one error in three runs, and 9-18 s after `SIGSTOP`. It got no wrong answer.

@@ -75,3 +75,8 @@ runs in every second seed. With that, the first scheme failed `ENDED_RESTORE` in
 which read 545,000 times after a job. On commit 251cc7fb, seeds 30,001 to 44,000 failed no check.
 
 Those seeds found one defect in the new code: a later step of `IMPORTRECORD` could wait behind a request with a later deadline, and answer late. Each step now has a timer (`JobCall`).
+
+## The command of `import`
+
+`IMPORTRECORD key reservation value event_time_ms expires_at_ms` takes -1 for no time, and an empty `reservation` at first. It answers 1 if the key now holds the record, 0 if it keeps a later
+value, or a reservation with which the client repeats the command.

@@ -47,3 +47,15 @@ Commands on one key must take effect in order, and running them one at a time wo
 trip. Zipf 0.99 sends about 6% of reads to one key, so that cap would have been the cluster's. Requests that arrive while
 their key is busy are combined into one query and at most one store instead. Joining a query that is already running would
 save the wait, but can return a stale value.
+
+## The limits of 0.5.0
+
+| Mechanism | Rule |
+|---|---|
+| Window | A loop has at most four unacknowledged batches of queries, and four of stores, per replica. Meanwhile requests accumulate, so a slow link or host gets fewer and larger packets. |
+| Turns | Above a round trip of 1.6 ms, a busy loop makes each turn last a quarter of it, up to 2 ms, unless its clients wait for each reply. |
+| Resends | A replica acknowledges batches in order, which shows whether a request was lost. A silent one gets an empty batch every 50 ms. Only a request that was lost, refused or answered under an outdated state is sent again. |
+| Hedges | At most one query in 16, beyond a burst of 2,048 per loop, and not while the local disk is loading a large value. A replica that was slow is then avoided for 50 ms to 3.2 s. |
+| Backlog | A store that has its quorum waits up to 250 ms for a slow third replica that is not DOWN, within 16 MiB per loop. After that, repair delivers it. |
+| Deadlines | A request that has timed out is removed from every queue, storage's included. |
+| Incomplete groups | Two replicas that share a group form the quorum. A third that shares under a fifth of their ranges gets its stores every 100 ms, unless a round needs it. |

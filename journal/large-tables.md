@@ -63,3 +63,23 @@ No layout meets both 5 and 1.5 for small random values. The two that write less 
 At real size the level below level 0 still grows far beyond its target, apparently because RocksDB starts no compaction of it while level 0 has the higher score. Tripling the trigger of
 level 0 while the debt is high held that level at 2-3 GB, and 10 GB of data then just fitted the disk, at 88,000 writes/s and 3.0 bytes written per byte. That one run came
 too late for this release. Also open: RocksDB prefers files with little overlap, so it seems to rewrite the uncompressed streamed ones last.
+
+## Runs of 0.5.0
+
+These runs have the 1,280 MiB of `--memory 2g` and a heap of 512 MiB. Records were streamed, and then overwritten twice at full speed in a scattered order.
+Space includes the log. The other figures are of the second pass.
+
+| Data | Space over the data: at the end, and at most | Bytes written per byte | Rate | Resident |
+|---|---|---|---|---|
+| 50 GB of JSON in values of 32 KiB, on tmpfs | 0.33, 0.64 | 1.4 | 118 MB/s | 2,162 MB |
+| 25 GB of those, on a disk | 0.54, 0.85 | 1.4 | 166 MB/s | 2,067 MB |
+| 15.7 GB of JSON in values of 560 bytes, on tmpfs | 1.6, 1.7 | 3.3 | 40,000/s | 2,277 MB |
+| Such values, a model of 50 GB at 1/32 scale | 0.8, 1.0 | 4.7 | 29,000/s | |
+| That model with random bytes | 1.9, 1.9 | 17 | 39,000/s | |
+| Random values of 32 KiB, a model of 20 GB at 1/4 scale | 1.5, 2.1 | 2.2 | 284 MB/s | |
+
+| Opening after a kill; on a disk, with an empty page cache | Time |
+|---|---|
+| 25 GB in values of 32 KiB, with a log of 0.9 GB | 1.2 s |
+| 10 GB of small values, with a log of 5.1 GB | 5.6 s |
+| The largest log: 8.6 GB with 12 M keys, and the memory of `--memory 8g` | 9.0 s |

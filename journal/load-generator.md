@@ -55,3 +55,20 @@ The JVM options were left as they were, since their gain is 3-10%. The parallel 
 
 The checker stays exact. `RandomHistoryTest` compares its verdicts with a brute-force search, and that caught a real mistake at seed 1,293:
 the shortcut for lone writes forgot that an optimistic read had seen the write. After the fix, 1,500,000 seeds agree.
+
+## The generator's own cost
+
+Four threads on four vCPUs of an Intel Xeon virtual machine cost 2.0 µs per request at 1,000,000 requests/s, and 1.45 µs at
+2,000,000 (`--keys 2000000 --mget-fraction 0.2`, one run against an in-memory stand-in). The p99 was then 2.4 and 9 ms, so give the generator
+more cores above 1,500,000 requests/s. Deletes and `--history` make every read take a lock, which costs more.
+
+## Targets of the scenarios
+
+| Scenario | Target |
+|---|---|
+| `churn`; `churn-slow-cpu` | p99 within 1.5 times the steady p99 in every 10 s; within 5 times. Another line has the bytes moved, and the use of the busiest CPU and link. |
+| The return in `kill-node`; `rolling-restart` | Within 2 times in every second |
+| `kill-node`, `pause-node`, `isolate-node`, `slow-disk`, `slow-link`, `slow-cpu` | Within 2 times in every 5 s, from 10 s after the fault begins |
+| `new-cluster` | Within 2 times in the first 15 s |
+| `overload` | 90% of the peak is served, and p99 is within 2 times in every second from 3 s after the overload ends. `--disk-mb` makes the disk the limit. |
+| `vacancy` | 90% of the peak with complete groups, and 95% of keys go straight to a replica |

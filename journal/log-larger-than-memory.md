@@ -111,3 +111,8 @@ Not built: a write-ahead log for sparse checkpoints, which would be a new file f
 
 A move or backup reads each uncached value of the log with one random access. A round of writes that exceeds the memory for headers
 still falls to the speed of the tables.
+
+## Further figures of 0.5.0
+
+In the run of 10 minutes at 300,000 requests/s, a node had 2,151 MiB resident, and the three read the disk 10,000-19,000 times per second. With no limit on the page cache, 400,000/s and
+500,000/s had a p99 of 7.1 and 7.8 ms, for 12 s each. Among cold data, a node had up to 1,328 MiB resident. With short expiries, the nodes wrote 6 to 12 M keys in the first minute, before any was due.

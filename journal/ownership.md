@@ -115,3 +115,9 @@ Each rule was broken in a scratch copy, one at a time.
 | One witness records a higher reserved term | `reservationOfAHigherTermNeedsBothWitnessesAndCostsNoAvailability` |
 | Claims ignore reservations | `takeoverChoosesATermAboveARecordedReservation` |
 | An unknown owner is waited for without limit | `ownerThatDiedBeforeAnyoneKnewItAsAMemberIsReplaced` |
+
+## The constants of 0.5.0
+
+An owner runs 16 handoffs at a time, and each rack starts at another third of the ring, so that a range seldom moves in two racks at once. Reads of a moving range ask the two racks without a
+pending node, and need no write-back. A coordinator tries a rack's next node at once after a refusal, and after at least 150 ms of silence. One without a role remembers the owners that a quorum has
+confirmed, because the token map names a target before its range moves. An idle node compares a hash of its descriptors with one other owner every 2 s.

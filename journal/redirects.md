@@ -70,3 +70,18 @@ only distinct one of its slot that was redirected. Serving every such command wo
 A connection on which ioredis already chooses nodes at random never shows an unbroken run of local keys, so it counted as a plain client's.
 `NodeSubsetDetector` tests instead whether the keys avoid some nodes altogether. With three nodes that takes about a hundred keys. A client that
 uses only a handful of different keys cannot be recognized by either test.
+
+## The rules of 0.5.0
+
+Redirects start 1.5 s after a slot has moved, and 0.75 s if the node sheds load. A stopping node keeps serving for up to 4.5 s while it redirects.
+
+One redirect makes a client reload its map, so nearly all misrouted commands are served. Redirects are at least 5 ms apart, and become
+rarer while a client ignores them. To keep commands in order:
+
+- A redirected command has not run, and no later command of its slot runs here if the order of the two matters. For a second after the
+  redirect, such commands go to the same node even if the slot has moved again, unless the redirected command comes back.
+- A library may still send a new command to that node before it has read the redirects of earlier ones. ioredis does so.
+- The node prefers a read to a write, and the last command that has arrived to an earlier one.
+- A connection that pipelines dependent commands, such as a `SET` and another command on one key, is redirected only from a node without
+  slots, or for a slot that no recent map gave this node. Such a client is choosing nodes at random, which keeps no order.
+- A pipeline of Jedis is never redirected, because it would throw.

@@ -125,3 +125,13 @@ further needs one check per run of writes rather than per write.
 Two mistakes showed only after moves, as seconds with rounds of 20 ms on nodes that streamed nothing. We first blamed deoptimization, but a node
 without speculative compilation had them too. A new owner cleared its whole cache, including the writes that it took during the move. Its peers then
 searched a page of headers from its start for each unknown fingerprint, unpaced, on up to 1.9 cores.
+
+## The constants of 0.5.0
+
+The commit thread also keeps a 64-bit **fingerprint** of each recent write in memory: 2 M of them with `--memory 8g`. A node polls its
+peers in turn, one to five a second when idle and more as its write rate grows. The answer lists the fingerprints of the writes after
+the cursor that are 175 ms old, in one datagram if that suffices. Normally the node has just applied the same writes, so the cursor
+advances and neither node touches storage. For each unknown fingerprint it asks for the key and version, and fetches the record if its own
+is older. A cursor that is older than the fingerprints is served from the log.
+
+A comparison pauses 30 ms per 4,096 keys while the node serves clients. An idle node with 500 peers sends about two small datagrams a second (simulated, `IdleRepairTrafficTest`).

@@ -111,3 +111,20 @@ at the price of an outage after each such jump. The same pause without any corre
 
 Seeds 101 to 103 then passed unchanged, once each on virtual machines of 8 vCPUs: 2,045,476 requests, and at least five disputed starts, which peers
 resolved in 0.2 to 2.3 s. The first directed test missed the mutation that ignores the boot clocks, because its witness's wall clock was right.
+
+## The file in 0.5.0
+
+A node maps one small file in `--proof-dir`, and locks it. The file holds the boot id, a random id of this opening of the
+data directory, and the positions of the log and the metadata, which the node stores there after each sync and before
+anything depends on that sync. It survives the process, but not the machine. The node renews it every second, and it lapses 30 s after
+the last renewal, because the volume may have run on another machine since. Files of deleted directories are removed when a node starts.
+
+The age is taken from the boot clock, which a hypervisor's pause can stop. So a proof that is older only by the wall clock is **disputed**.
+The node then asks up to five machines in each other rack for their boot clocks, whose offsets from its own it has saved. Unchanged offsets
+show that the wall clock jumped, and the proof counts. One rack suffices, unless its wall clock made the same jump.
+
+| The next start finds | The directory is |
+|---|---|
+| The same opening, at or beyond both positions | Proved, or unproved if the proof has lapsed or while it is disputed |
+| The same opening, before a position | Stale |
+| Another opening, another boot, or no usable file | Unproved |

@@ -46,3 +46,14 @@ their capacity. Steady p99 was 6.3-6.5 ms, but 129 ms in the run marked *, whose
 
 The slow link's node had no share after a few seconds. We believe that the failures are commands which clients had already queued for it, and which no redirect
 can recall.
+
+## The rules of 0.5.0
+
+| Node | Its slots |
+|---|---|
+| DOWN or stopping | None. A node also omits, for up to 10 s, a peer whose connection has just broken or that refuses one. |
+| Restarted | None until it has caught up. Under load it then takes its share in seven steps, one per second, and is ready after the last. |
+| Joining or leaving | Those that it holds. A new [group](../docs/scaling.md#replica-groups) takes a slot once two of its members hold it. |
+| Over twice as slow as both other replicas of its ranges for 2 s | Fewer step by step until it keeps up, or none at once if it is ten times as slow. With only one fit peer it keeps 3/8. It tries for more after 8, 32 and then every 128 s. |
+| Cut off from its peers, or timing out on a congested link | None after 3 s, also in its own map. It is not ready, and redirects all cluster clients. |
+| Without a group, or holding a part of a vacancy's ranges, among more than about 12 nodes | None of those ranges. Their other two replicas coordinate them. |

@@ -102,3 +102,18 @@ That run passed. Eight rules were then broken one at a time, and the default tes
 advances, the search for later frames, the payload checksum, range erasures in checkpoints, the stored highest timestamp,
 and the inherited side-row flag. They missed the reader's check that its entry is still retained, and the overwriting of
 a failed frame. Each of those got a deterministic test, which catches it.
+
+## The constants of 0.5.0
+
+One commit thread applies all writes, in groups of one sync each. A write becomes visible, and is acknowledged, only
+after that sync. After a group of 32 writes or more, the next starts no sooner than 1 ms after it began. Event loops
+never wait for the disk, and queued reads and writes are dropped once their request has timed out. Flushes and compactions write at the
+rate that the checkpoints require, and at least 64 MiB/s. If compactions fall behind, checkpoints and then writes slow down.
+
+The log grows only while over 4 GiB of disk plus two compactions are free. The write queue holds 1/16 of storage's memory, and one write per 128 KiB of it. Bloom filters of all keys take up to 1/64 of that
+memory, on the heap. The flags of a log entry are 1 for a tombstone, 2 for the erasure of a key, 4 for that of a token range, and 8 if the tables may hold side rows of the key. Those of a row are 1 for a tombstone and 2 for a large value.
+
+The space of a range that moved away is compacted out of the tables once no further range has been erased for 10 s. Purged records go with
+regular compactions, and blob files are rewritten once a fifth of their bytes are garbage.
+The log keeps its size, unless most of its records were erased and it has been idle for 10 s; it is
+then emptied and truncated.

@@ -131,3 +131,25 @@ The last two were tried only together, and fixed both of the later seeds.
 - **A restart misses its p99.9 of 25 ms**: 65 ms in one run of `bench scenario kill-node` with six nodes of 4 cores at 315,000/s. The
   worst second came about 2 s after the process started, probably while it read its log from the shared disk. No later second had a p99
   over 20 ms.
+
+## The rules of 0.5.0
+
+A request names up to 64 ranges and the last key received. The reply carries the source's role and descriptor, which held from before the read until after it. A node receives
+and serves at most eight chunks at a time, and pauses while its checkpoints are behind. Chunks shrink with the rate, to 32 KiB at least.
+
+A new copy writes the chunks of each range to table files, which RocksDB ingests. Each byte is written once, off the event loops
+and past the page cache, and [the log](../docs/storage.md) keeps its hot keys. These records still go through the log:
+
+- those written in the last minute, so that hot keys stay in memory, up to half of the log's size per minute;
+- those whose key the receiver already has, and ranges smaller than one chunk;
+- all records for 10 s after a load has failed.
+
+A joining node stores client writes to the same range meanwhile, and the result still equals a merge by version:
+
+| Hazard | Protection |
+|---|---|
+| A file replaces a newer row of the tables | Only absent keys enter a file, and the load fails if a checkpoint reaches a write made since it began. |
+| A late write of an older version hides a loaded record | After the ingestion, the receiver compares the range's logged keys with the tables, and logs the newer records. |
+| An erasure of the range that is still in the log is applied again | The tables record the log position up to which they have applied erasures. |
+| A peer with a cursor never sees the loaded records | Before the transfer counts as merged, the receiver persists its log position for the range. It refuses earlier cursors. |
+| A loaded record outlives its purged tombstone | The purged round filters each chunk, and a transfer loads only ranges that the node does not own, in which it purges nothing. |

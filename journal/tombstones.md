@@ -64,3 +64,25 @@ We broke 14 rules of purging and of cursors, one at a time, in a scratch copy.
 
 Losing the bounds does not merely revive keys: it lost acknowledged writes, because a current copy then looks outdated and is
 erased.
+
+## Hazards and their protections
+
+These are the rules of 0.5.0. The steps are those of [the manual](../docs/repair.md#purging-tombstones): they raise the promise, the replicated round and, 250 ms later, the purged round. Their second pass
+stores the tombstones as **pending erasure**. Each rack sweeps a third of the ring every 15 s, with four rounds at a time, and the rest once a minute.
+
+A replica takes a step only while it votes under the same descriptor as the other two, with no pending node and no claim. So
+tombstones stay for as long as a replica is down or a range is moving. The delays only spare requests in progress a
+refusal; safety does not depend on them.
+
+| Hazard | Protection |
+|---|---|
+| A delayed store, write-back or chunk with the old value | It was read before step 2, so the purged round refuses it. |
+| A repair reply with a live record is refused in the same way | The pull fails before its cursor moves, and the next one fetches the record again. |
+| A read whose two replies come from before and after the purge | The earlier reply's replicated round is below the later one's purged round, so it is asked again. |
+| A write from a slow clock while one replica still has the tombstone | Its timestamp exceeds the replicated round. |
+| A first report with an old event time while one replica still has the tombstone | That copy is pending erasure, so the report wins. |
+| A `SET` or `DEL` whose query missed a concurrent first report | Every replica that receives both, in either order, marks the write's version. Later writes inherit the mark, and it makes a tombstone permanent. |
+| That report history reaches one replica during a round | That replica refuses to prepare the erasure, so none erases the tombstone. Repair then spreads the history. |
+| A new owner | It takes over the purged round before it accepts stores, and the other bounds when its transfer completes. |
+| An old disk, or a former owner's leftover copy | Its replicated round is below the others' purged round. They take none of its old records, and it erases its copy of the range before it merges theirs. |
+| A copy that lost its metadata, and with it its rounds | It sends no records to continuous repair. A takeover erases it, and only `recover` merges it. |
