@@ -63,6 +63,23 @@ class MaintenanceIT {
         }
     }
 
+    /** The pipelines are never redirected, so the leaver must outlast the period of their reloads. */
+    @Test
+    void leaveFailsNoRequestOfClientsThatReloadTheirMapPeriodically() throws Exception {
+        startCluster();
+        NodeProcess leaver = cluster.getNode(3);
+        NodeAddress address = cluster.getNode(0).getAddress();
+        try (StockClient client = new JedisPipelineClient(address)) {
+            ClientSession session = new ClientSession("pipeline", StockClient.Mode.TUNED_CLUSTER, client);
+            assertThat(ClientSession.collectErrorsDuring(List.of(session), () -> {
+                        cluster.startCommand(leaver, "leave").awaitSuccess(TIMEOUT);
+                        assertThat(leaver.awaitExit(TIMEOUT)).isZero();
+                    }))
+                    .isEmpty();
+            session.checkAcknowledgedKeys();
+        }
+    }
+
     @Test
     void patchingBesideADeadNodeSkipsItsGroupUntilItIsReplaced() throws Exception {
         cluster = LocalCluster.start(ClusterSettings.createSmall(directory), 6);

@@ -61,9 +61,9 @@ public final class NodeProcess {
                     yield true;
                 }
                 case StopCause.Rejection(String message) -> throw new ConfigurationException(message);
-                case StopCause.Request(String message) -> {
+                case StopCause.Request(String message, boolean hasLeft) -> {
                     log.info(message + "; draining");
-                    runtime.drain();
+                    runtime.drain(hasLeft);
                     yield false;
                 }
             };
@@ -72,7 +72,7 @@ public final class NodeProcess {
 
     /** The JVM would exit with 128 plus the signal number, which supervisors treat as a failure. */
     private void handleShutdown() {
-        signal.complete(new StopCause.Request("received a stop signal"));
+        signal.complete(new StopCause.Request("received a stop signal", false));
         if (stoppedCleanly.join()) {
             Runtime.getRuntime().halt(0);
         }

@@ -180,11 +180,14 @@ final class NodeRuntime {
         return loops;
     }
 
-    /** Announces the stop, and lets the requests of clients and peers finish. */
-    void drain() throws InterruptedException {
+    /**
+     * Announces the stop, and lets the requests of clients and peers finish. Only a node that {@code hasLeft} waits for idle clients,
+     * because that wait would lengthen every restart.
+     */
+    void drain(boolean hasLeft) throws InterruptedException {
         httpRoutes.startDraining();
         loops.getControlLoop().execute(node::announceStop);
-        respServer.handOverClients();
+        respServer.handOverClients(hasLeft);
         respServer.drain(CLIENT_DRAIN_TIMEOUT);
         Thread.sleep(PEER_DRAIN_DELAY);
     }
@@ -290,7 +293,9 @@ final class NodeRuntime {
         @Override
         public void onStop(StopReason reason, String message) {
             stopListener.accept(
-                    reason == StopReason.REJECTED ? new StopCause.Rejection(message) : new StopCause.Request(message));
+                    reason == StopReason.REJECTED
+                            ? new StopCause.Rejection(message)
+                            : new StopCause.Request(message, reason == StopReason.LEFT));
         }
     }
 }

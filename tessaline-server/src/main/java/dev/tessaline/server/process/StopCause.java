@@ -2,8 +2,8 @@ package dev.tessaline.server.process;
 
 /** Why a {@link NodeRuntime} must stop. */
 sealed interface StopCause {
-    /** A signal, a finished leave or a removal. */
-    record Request(String message) implements StopCause {}
+    /** A signal, a removal or, if {@code hasLeft}, a finished leave. */
+    record Request(String message, boolean hasLeft) implements StopCause {}
 
     /** The settings conflict with the cluster or the data directory. */
     record Rejection(String message) implements StopCause {}

@@ -152,10 +152,15 @@ public final class RespServer implements AutoCloseable {
                 .reduce(RequestHealth.Total.ZERO, RequestHealth.Total::add);
     }
 
-    /** Keeps serving while cluster clients are redirected to other nodes. Call it after the stop is announced; it blocks. */
-    public void handOverClients() throws InterruptedException {
+    /**
+     * Keeps serving while cluster clients are redirected to other nodes. Call it after the stop is announced; it blocks.
+     *
+     * @param awaitIdleClients whether to stay, for some seconds more, for connected cluster clients that are idle or cannot be
+     *     redirected. They learn of the stop only from their next command or their next periodic reload of the slot map.
+     */
+    public void handOverClients(boolean awaitIdleClients) throws InterruptedException {
         if (!clientChannels.isEmpty()) {
-            state.handOverClients();
+            state.handOverClients(awaitIdleClients);
         }
     }
 

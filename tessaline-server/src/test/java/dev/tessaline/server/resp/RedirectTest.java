@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -170,7 +172,7 @@ class RedirectTest {
             Client pipelining = connectClusterClient(node, keys);
             String write = "SET " + keys.getFirst() + " 1";
 
-            node.server.handOverClients();
+            node.server.handOverClients(false);
 
             for (String key : keys) {
                 assertThat(sequential.runInline("SET " + key + " 1")).startsWith("-MOVED ");
@@ -180,6 +182,34 @@ class RedirectTest {
             assertThat(pipelining.runInline(write + "\r\n" + write)).isEqualTo("+OK");
             assertThat(pipelining.readReply()).startsWith("-MOVED ");
             assertThat(node.connect().runInline(write)).isEqualTo("+OK");
+        }
+    }
+
+    @Test
+    void leaverWaitsUntilAnIdleClusterClientDisconnects() throws Exception {
+        try (TestServer node = new TestServer(RespSettings.DEFAULT)) {
+            node.startServing(new TestClusterView(3));
+            List<String> keys = findLocalKeys(node);
+            Client idleClient = connectClusterClient(node, keys);
+            assertThat(node.connect().runInline("GET " + findForeignKey(keys))).isEqualTo("$-1");
+
+            Future<?> handover = startHandover(node, true);
+            Thread.sleep(Duration.ofSeconds(3));
+
+            assertThat(handover).isNotDone();
+            assertThat(idleClient.runInline("GET " + keys.getFirst())).startsWith("-MOVED ");
+            idleClient.socket.close();
+            assertThat(handover).succeedsWithin(Duration.ofSeconds(3));
+        }
+    }
+
+    @Test
+    void restartDoesNotWaitForAnIdleClusterClient() throws Exception {
+        try (TestServer node = new TestServer(RespSettings.DEFAULT)) {
+            node.startServing(new TestClusterView(3));
+            connectClusterClient(node, findLocalKeys(node));
+
+            assertThat(startHandover(node, false)).succeedsWithin(Duration.ofSeconds(5));
         }
     }
 
@@ -235,6 +265,15 @@ class RedirectTest {
             node.advanceClock(Duration.ofSeconds(2));
             assertThat(slowWriter.runInline("SET " + key + " 4")).isEqualTo("+OK");
         }
+    }
+
+    private static Future<?> startHandover(TestServer node, boolean awaitIdleClients) {
+        var handover = new FutureTask<>(() -> {
+            node.server.handOverClients(awaitIdleClients);
+            return null;
+        });
+        Thread.ofVirtual().start(handover);
+        return handover;
     }
 
     private static String findForeignKey(List<String> localKeys) {

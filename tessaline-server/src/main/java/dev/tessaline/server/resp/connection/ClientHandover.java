@@ -2,6 +2,7 @@ package dev.tessaline.server.resp.connection;
 
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 
 /**
  * The phase of a stop in which cluster clients are redirected while this node still serves. A client that reloads its slot
@@ -13,16 +14,25 @@ final class ClientHandover {
 
     private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
     private static final int MAX_INTERVAL_COUNT = 4;
+    /** Outlasts the 5 s between reloads of the slot map that docs/clients.md recommends. */
+    private static final int MAX_EXTENDED_INTERVAL_COUNT = 7;
 
     private final AtomicBoolean commandReceived = new AtomicBoolean(true);
     private volatile boolean running;
 
-    /** Runs {@code startRedirects}, and blocks until cluster clients have sent nothing for an interval, or until a timeout. */
-    void run(Runnable startRedirects) throws InterruptedException {
+    /**
+     * Runs {@code startRedirects}, and blocks until cluster clients have sent nothing for an interval, and then while {@code
+     * needsExtension} holds. Each of the two waits has a timeout.
+     */
+    void run(Runnable startRedirects, BooleanSupplier needsExtension) throws InterruptedException {
         Thread.sleep(GOSSIP_DELAY);
         startRedirects.run();
         running = true;
-        for (int count = 0; count < MAX_INTERVAL_COUNT && commandReceived.getAndSet(false); count++) {
+        int intervalCount = 0;
+        for (; intervalCount < MAX_INTERVAL_COUNT && commandReceived.getAndSet(false); intervalCount++) {
+            Thread.sleep(IDLE_INTERVAL);
+        }
+        for (; intervalCount < MAX_EXTENDED_INTERVAL_COUNT && needsExtension.getAsBoolean(); intervalCount++) {
             Thread.sleep(IDLE_INTERVAL);
         }
     }

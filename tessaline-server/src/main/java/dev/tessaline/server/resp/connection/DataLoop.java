@@ -49,4 +49,9 @@ public record DataLoop(
                 new HotKeyMonitor(eventLoop, clock),
                 new LinkedHashSet<>());
     }
+
+    boolean mayHaveClusterClients() {
+        return connections.stream()
+                .anyMatch(connection -> connection.getSession().redirectPolicy.mayFollowSlotMap());
+    }
 }

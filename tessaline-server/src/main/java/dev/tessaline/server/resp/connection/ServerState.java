@@ -93,13 +93,21 @@ public final class ServerState {
         return handover;
     }
 
-    /** Blocks while cluster clients move to other nodes. */
-    public void handOverClients() throws InterruptedException {
+    /** Blocks while cluster clients move to other nodes, and with {@code awaitIdleClients} while any may still be connected. */
+    public void handOverClients(boolean awaitIdleClients) throws InterruptedException {
         Backend current = backend;
         if (current != null) {
-            handover.run(() -> CompletableFuture.runAsync(current.slotHints()::excludeLocalNode, getControlLoop())
-                    .join());
+            handover.run(
+                    () -> CompletableFuture.runAsync(current.slotHints()::excludeLocalNode, getControlLoop())
+                            .join(),
+                    () -> awaitIdleClients && mayHaveClusterClients());
         }
+    }
+
+    private boolean mayHaveClusterClients() {
+        return dataLoops.stream()
+                .anyMatch(loop -> CompletableFuture.supplyAsync(loop::mayHaveClusterClients, loop.eventLoop())
+                        .join());
     }
 
     /** Refuses the current command if the node is not a member yet. */

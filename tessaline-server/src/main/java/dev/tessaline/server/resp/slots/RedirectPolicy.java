@@ -42,6 +42,11 @@ public final class RedirectPolicy {
         return enabled && followsSlotMap;
     }
 
+    /** Returns whether the connection is a cluster client's, or has sent only keys that a cluster client could have sent. */
+    public boolean mayFollowSlotMap() {
+        return followsSlotMap || (requiredEvidenceBits == FIRST_RUN_EVIDENCE_BITS && !visitedBlocks.isEmpty());
+    }
+
     /** Records the library that {@code CLIENT SETINFO} names. */
     public void setLibraryName(String name) {
         jedis = name.startsWith("jedis");

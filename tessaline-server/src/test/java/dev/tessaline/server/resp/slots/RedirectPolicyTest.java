@@ -70,6 +70,18 @@ class RedirectPolicyTest {
     }
 
     @Test
+    void connectionMayFollowAMapFromItsFirstKeyUntilOneContradictsIt() {
+        assertThat(policy.mayFollowSlotMap()).isFalse();
+
+        findRedirectedSlots(policy, AFTER_JOIN, chooseLocalSlots(OLD_MAP, 1));
+        assertThat(policy.mayFollowSlotMap()).isTrue();
+
+        findRedirectedSlots(policy, AFTER_JOIN, random.ints(100, 0, KeyTokens.SLOT_COUNT));
+        findRedirectedSlots(policy, AFTER_JOIN, chooseLocalSlots(OLD_MAP, 1));
+        assertThat(policy.mayFollowSlotMap()).isFalse();
+    }
+
+    @Test
     void neverRedirectsRandomKeys() {
         assertThat(findRedirectedSlots(policy, AFTER_JOIN, random.ints(2_000_000, 0, KeyTokens.SLOT_COUNT)))
                 .isEmpty();
