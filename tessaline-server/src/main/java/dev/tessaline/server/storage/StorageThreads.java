@@ -1,30 +1,21 @@
 package dev.tessaline.server.storage;
 
+import dev.tessaline.server.system.DaemonPools;
+import java.time.Duration;
 import java.util.concurrent.Executors;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 
 /** Creates storage's daemon threads. */
 final class StorageThreads {
     private static final int MAX_QUEUED_TASK_COUNT = 16_384;
-    private static final long IDLE_TIMEOUT_SECONDS = 60;
+    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
 
     private StorageThreads() {}
 
     /** Returns a pool with a bounded queue, whose idle threads exit. */
     static ThreadPoolExecutor createPool(String name, int threadCount) {
-        var pool = new ThreadPoolExecutor(
-                threadCount,
-                threadCount,
-                IDLE_TIMEOUT_SECONDS,
-                TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(MAX_QUEUED_TASK_COUNT),
-                Thread.ofPlatform().daemon().name(name + "-", 0).factory());
-
-        pool.allowCoreThreadTimeOut(true);
-        return pool;
+        return DaemonPools.createPool(name, threadCount, IDLE_TIMEOUT, MAX_QUEUED_TASK_COUNT);
     }
 
     /** Like {@link #createPool}, but the caller runs the tasks that the queue cannot take. */

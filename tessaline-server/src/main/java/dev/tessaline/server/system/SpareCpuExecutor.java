@@ -2,9 +2,7 @@ package dev.tessaline.server.system;
 
 import java.time.Duration;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
@@ -21,7 +19,6 @@ public final class SpareCpuExecutor implements Executor, AutoCloseable {
     private static final long MAX_SAMPLE_NANOS = Duration.ofSeconds(10).toNanos();
 
     private static final double MIN_SPARE_CPU_COUNT = 0.25;
-    private static final long THREAD_TIMEOUT_SECONDS = 10;
     private static final ScopedValue<Boolean> IDLE_POLICY = ScopedValue.newInstance();
 
     private final ThreadPoolExecutor idleThreads;
@@ -38,8 +35,8 @@ public final class SpareCpuExecutor implements Executor, AutoCloseable {
     }
 
     SpareCpuExecutor(String threadName, int threadCount, LongSupplier clock, LongSupplier spareCpuNanos) {
-        this.idleThreads = createPool(threadName, threadCount);
-        this.ordinaryThreads = createPool(threadName, threadCount);
+        this.idleThreads = DaemonPools.createPool(threadName, threadCount);
+        this.ordinaryThreads = DaemonPools.createPool(threadName, threadCount);
         this.clock = clock;
         this.spareCpuNanos = spareCpuNanos;
         this.sampleTimeNanos = clock.getAsLong() - 2 * MAX_SAMPLE_NANOS;
@@ -84,17 +81,5 @@ public final class SpareCpuExecutor implements Executor, AutoCloseable {
             sampledSpareNanos = spareNanos;
         }
         return cpuSpare;
-    }
-
-    private static ThreadPoolExecutor createPool(String name, int threadCount) {
-        var pool = new ThreadPoolExecutor(
-                threadCount,
-                threadCount,
-                THREAD_TIMEOUT_SECONDS,
-                TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().daemon().name(name + "-", 0).factory());
-        pool.allowCoreThreadTimeOut(true);
-        return pool;
     }
 }

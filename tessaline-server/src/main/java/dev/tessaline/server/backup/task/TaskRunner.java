@@ -9,6 +9,7 @@ import dev.tessaline.server.backup.format.PartSummary;
 import dev.tessaline.server.backup.format.PartVerifier;
 import dev.tessaline.server.backup.store.ObjectStore;
 import dev.tessaline.server.backup.store.StoreLocation;
+import dev.tessaline.server.system.DaemonPools;
 import dev.tessaline.server.system.SpareCpuExecutor;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
@@ -20,7 +21,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -52,15 +52,8 @@ final class TaskRunner implements AutoCloseable {
         this.settings = settings;
         this.service = service;
         this.controlLoop = controlLoop;
-        threads = new ThreadPoolExecutor(
-                settings.slotCount(),
-                settings.slotCount(),
-                10,
-                TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().name("backup-", 0).daemon().factory());
+        threads = DaemonPools.createPool("backup", settings.slotCount());
         spareCpuThreads = new SpareCpuExecutor("backup-spare", settings.slotCount());
-        threads.allowCoreThreadTimeOut(true);
     }
 
     /** See {@link BackupRequest.Kind#RUN_TASK}. */
