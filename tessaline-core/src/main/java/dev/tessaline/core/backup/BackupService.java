@@ -17,7 +17,7 @@ import java.util.List;
 
 /** A node's part in backups and restores. Confined to the control loop. */
 public final class BackupService {
-    private static final double MAX_PAYMENT_SECONDS = 0.05;
+    private static final double MAX_CHARGE_SECONDS = 0.05;
 
     private final PullContext context;
     private final LocalProcess localProcess;
@@ -83,11 +83,12 @@ public final class BackupService {
         Throttle throttle = direction == Direction.RECEIVE ? context.receiveThrottle() : sendThrottle;
         throttle.submit(Priority.BACKGROUND, permit -> {
             context.rate().recordBackupActivity();
-            // The rate may be about to rise, as after a quiet period, so a large cost is paid in parts.
-            long paidBytes = Math.min(byteCount, 1 + (long) (context.rate().getBytesPerSecond() * MAX_PAYMENT_SECONDS));
-            permit.release(paidBytes);
-            if (paidBytes < byteCount) {
-                pace(direction, byteCount - paidBytes, nextStep);
+            // The rate may be about to rise, as after a quiet period, so a large byteCount is charged in parts.
+            long chargedBytes =
+                    Math.min(byteCount, 1 + (long) (context.rate().getBytesPerSecond() * MAX_CHARGE_SECONDS));
+            permit.release(chargedBytes);
+            if (chargedBytes < byteCount) {
+                pace(direction, byteCount - chargedBytes, nextStep);
             } else {
                 nextStep.run();
             }

@@ -89,7 +89,7 @@ public final class KeyReplacer {
         @Nullable
         Result result;
 
-        /** That of the last read. */
+        /** The reservation that followed the last read. */
         JobWriter.@Nullable Reservation reservation;
 
         boolean done;

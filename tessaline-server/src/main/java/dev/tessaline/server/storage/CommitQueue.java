@@ -135,7 +135,7 @@ final class CommitQueue {
             if ((bulkKeyCount < MAX_BULK_KEY_COUNT || request.bulkKeyCount() == 0)
                     && (group.isEmpty() || canShareSync(group.getFirst().mutation(), request.mutation()))
                     && !blockedLoops.contains(request.loop())
-                    && passThrottle(request, nowNanos)) {
+                    && tryAdmitRequest(request, nowNanos)) {
                 group.add(RecordStore.hasPassed(request.deadlineNanos(), nowNanos) ? request.expire() : request);
                 groupBytes += request.sizeBytes();
                 bulkKeyCount += request.bulkKeyCount();
@@ -150,8 +150,8 @@ final class CommitQueue {
         return group;
     }
 
-    /** Only the writes of clients have a deadline. */
-    private boolean passThrottle(Request request, long nowNanos) {
+    /** Returns false if the throttle delays {@code request}. It delays only the writes of clients, which alone have a deadline. */
+    private boolean tryAdmitRequest(Request request, long nowNanos) {
         if (request.mutation() instanceof Mutation.Purge purge) {
             throttle.recordPurges(purge.getKeyCount(), nowNanos);
         } else if (request.mutation() instanceof Mutation.Merge merge

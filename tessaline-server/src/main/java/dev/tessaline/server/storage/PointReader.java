@@ -21,7 +21,7 @@ import java.util.concurrent.TimeUnit;
  * loaded and that no event loop has received yet.
  */
 final class PointReader implements AutoCloseable {
-    /** With 8, the reads of a disk that does 94,000 per second limited three nodes to 60,000, and to half of that beside writes. */
+    /** Each thread has one read in flight, so this is the queue depth of the disk. A depth of 8 does not saturate an SSD. */
     private static final int SMALL_THREAD_COUNT = 32;
 
     private static final int LARGE_THREAD_COUNT = 2;

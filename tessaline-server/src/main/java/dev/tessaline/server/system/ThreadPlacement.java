@@ -10,11 +10,9 @@ import java.util.stream.Stream;
 
 /**
  * Gives each data loop and the commit thread a CPU of its own, if the process has exactly that many, and lowers the priority of
- * background threads.
+ * background threads. On one or two CPUs it only lowers those priorities.
  *
- * <p>On one or two CPUs it only lowers those priorities.
- *
- * <p>Without this, the kernel often queues two of those threads on one CPU for tens of milliseconds. With more CPUs it finds an idle one,
+ * <p>Without pinning, the kernel often queues two busy threads on one CPU for tens of milliseconds. With more CPUs it finds an idle one,
  * and other nodes may share the machine, which would all choose the same CPUs. See journal/thread-placement.md.
  */
 public final class ThreadPlacement implements Closeable {

@@ -12,7 +12,7 @@ import java.time.Duration;
  * lowers their rate.
  */
 public final class TurnPacer {
-    /** Shorter waits doubled the median latency on a fast network, and saved only CPU time that was idle anyway. */
+    /** Shorter waits double the median latency on a fast network, and save only CPU time that is idle anyway. */
     private static final long MIN_TURN_NANOS = 400_000;
 
     private static final long MAX_TURN_NANOS = Duration.ofMillis(2).toNanos();

@@ -159,7 +159,7 @@ public final class RestoreClient implements NodeObserver {
                     random.nextInt(3) == 0 ? SimulatedJob.Kind.IMPORT : SimulatedJob.Kind.RESTORE,
                     new KeyedValue(key, backups.getLast()),
                     client,
-                    this::carryPermit,
+                    this::deliverPermit,
                     onEnded);
             startTasks(job, 1 + random.nextInt(MAX_TASK_COUNT));
         }
@@ -178,7 +178,7 @@ public final class RestoreClient implements NodeObserver {
         }
 
         /** To the protocol, a late permit is a pause just after the node has received it. */
-        private void carryPermit(SimulatedNode node, Runnable delivery) {
+        private void deliverPermit(SimulatedNode node, Runnable delivery) {
             offerPause(node);
             if (!stopped && random.nextInt(3) == 0) {
                 Duration delay = Duration.ofMillis(random.nextInt(MAX_PERMIT_DELAY_MILLIS));

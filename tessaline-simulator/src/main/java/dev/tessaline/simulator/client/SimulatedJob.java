@@ -25,26 +25,26 @@ public final class SimulatedJob {
     private final Kind kind;
     private final KeyedValue record;
     private final Connections connections;
-    private final BiConsumer<SimulatedNode, Runnable> permitCarrier;
+    private final BiConsumer<SimulatedNode, Runnable> permitSender;
     private final Consumer<Boolean> onEnded;
     private boolean ended;
 
     /**
      * Creates a job without tasks.
      *
-     * @param permitCarrier runs the delivery of a permit that the job has sent to a node, at once or later
+     * @param permitSender runs the delivery of a permit that the job has sent to a node, at once or later
      * @param onEnded is told whether the key now holds the record
      */
     public SimulatedJob(
             Kind kind,
             KeyedValue record,
             CheckedClient client,
-            BiConsumer<SimulatedNode, Runnable> permitCarrier,
+            BiConsumer<SimulatedNode, Runnable> permitSender,
             Consumer<Boolean> onEnded) {
         this.kind = kind;
         this.record = record;
         this.connections = client.getConnections();
-        this.permitCarrier = permitCarrier;
+        this.permitSender = permitSender;
         this.onEnded = onEnded;
     }
 
@@ -97,7 +97,7 @@ public final class SimulatedJob {
 
     private void sendPermit(SimulatedNode node, Runnable delivery) {
         if (!ended) {
-            permitCarrier.accept(node, delivery);
+            permitSender.accept(node, delivery);
         }
     }
 }

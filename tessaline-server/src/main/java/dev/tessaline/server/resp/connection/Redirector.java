@@ -117,7 +117,7 @@ public final class Redirector {
         boolean redirects = dependent
                 ? presentTarget || recentTarget != null
                 : presentTarget && isRedirectDue(pipeline, history, slot, effect, hasLaterInput, nowNanos);
-        if (!redirects || canEndLoop(history, slot, request)) {
+        if (!redirects || canEndRedirectLoop(history, slot, request)) {
             return null;
         }
         recordRedirect(slot, keyHash, effect);
@@ -145,7 +145,7 @@ public final class Redirector {
     }
 
     /** The target may have another map and send a command back. A node that is fit then serves it, if that reorders nothing. */
-    private boolean canEndLoop(HintHistory history, int slot, Request request) {
+    private boolean canEndRedirectLoop(HintHistory history, int slot, Request request) {
         return recent != null
                 && history.hasLocalSlots()
                 && !server.getBackend().slotHints().isUnfit()

@@ -65,7 +65,6 @@ public final class TableFiles implements Closeable {
         return versions;
     }
 
-    /** Deletes the files that were not ingested. */
     void ingestInto(RocksDB rocks, List<ColumnFamilyHandle> families) throws RocksDBException {
         try (IngestExternalFileOptions options = new IngestExternalFileOptions().setMoveFiles(true)) {
             for (ColdFamily family : INGESTION_ORDER) {
@@ -77,6 +76,7 @@ public final class TableFiles implements Closeable {
         }
     }
 
+    /** Deletes the files that were not ingested. */
     @Override
     public void close() throws IOException {
         resources.close();

@@ -23,7 +23,7 @@ final class TokenFilter {
     /** With more keys per word of 64 bits, a filter excludes too few others. */
     private static final int MAX_KEYS_PER_WORD = 24;
 
-    /** A lookup in vain costs at least as much as a scan of this many keys. */
+    /** A lookup that finds nothing costs at least as much as a scan of this many keys. */
     private static final int KEYS_PER_MISS = 2;
 
     /** The scan of a segment that was never scanned is assumed to cost this many misses per word of its smallest filter. */
