@@ -62,3 +62,20 @@ when it was asked, 19 of them after 3 minutes. No simulated test had shown it, b
 Only a peer that is older than the process can remember another address. So the check now ends after 16 confirmations if three
 quarters of them come from processes that started together with this one, and a round grows from 4 requests only as older peers
 answer. On the same hosts `init` then finished in 31 s (one run each). The two changes were not measured separately.
+
+## A leaver waits for idle cluster clients
+
+A node that had left exited after one second without a command that it could redirect. That missed a client with few slots there, and the
+pipelines of Jedis, which are never redirected and reload their map only on a timer. Their next request found the port closed.
+
+| Option | Result |
+|---|---|
+| Every stop waits longer | Rejected: it adds up to 6 s per node to a rolling restart. |
+| A leaver always waits | Rejected: it delays leaves that have no cluster client, as in most tests. |
+| A leaver waits for the connections that are recognized as a cluster client's | Rejected: recognition takes 14-22 keys, which a client with few slots may not have sent. |
+| A leaver waits while any connection is recognized, or has sent only keys of one recent map | Chosen. It ends after 7.5 s, which outlasts the recommended reload period of 5 s. |
+
+The data loops are polled once a second during that wait, so the request path is unchanged. `MaintenanceIT` runs a Jedis pipeline through a leave. Without
+the wait it failed one of three runs, since the outcome depends on the phase of the timer; with it, none of three. `RedirectTest` fails without it regardless of that phase.
+
+A client without a timer that sends the leaver nothing for 7.5 s still meets the closed port, as does an idle client of a node that gets SIGTERM.
