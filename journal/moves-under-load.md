@@ -57,7 +57,7 @@ runs. Only on 57 machines, where the joiners are a small part and the usual p99 
 - In one run with 5 GB per node, both connections of one generator to one node stalled for 3 s, and 15,668 requests failed. That node served the other generator as usual.
   Later, two other nodes dropped their stores for a peer and delayed requests for 1.5 s. We suspect the tunnel: two of those three machines were lost some minutes
   afterwards. That also cost the third pair of runs with less CPU.
-- With less CPU on one core, one request found a leaver's port closed, 2 s after it had left. A leaver exits once cluster clients have sent it nothing for a second, which
-  a client with an outdated map and few slots there can satisfy.
+- With less CPU on one core, one request found a leaver's port closed, 2 s after it had left. A leaver exited once cluster clients had sent it nothing for a second, which
+  a client with an outdated map and few slots there can satisfy. It [now waits](addresses-and-readiness.md#a-leaver-waits-for-idle-cluster-clients).
 - The [run that never settled](fleet-on-real-machines.md#one-machine-against-040) was stopped 120 s after its launch, about a minute into the joins, on a host with a load of 66. Here that phase took 50-90 s on
   such small nodes, since joiners warm up for 30 s and the pacing stays near its minimum, and every run settled. So it was probably only slow.

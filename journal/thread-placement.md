@@ -59,3 +59,29 @@ same ones. Nodes of 8 cores were not measured with pinning.
 
 On 2 cores, one pinned loop peaked at 710,000-747,000/s and 5.2-5.5 µs, against 603,000-690,000 and 6.4-7.5 µs with two unpinned loops (500,000 keys, two runs each).
 One of its three open-loop runs could not hold 500,000/s, which two loops always did, and TLS or reads alone would leave a core idle. Two loops stay the default.
+
+## What still limits a full minute
+
+The periods above lasted 5 s, and flattered the result: the same build holds a p99 of 10 ms for 60 s only up to [lower rates](measurements.md#throughput-of-050).
+We took the same timeline again, with 2 M keys, `--memory 8g` and a fifth of the read keys in `MGET`s.
+
+- **At 650,000/s,** p99 was 5.4 ms. Most 50 ms windows above 7 ms held a checkpoint (10 ms of CPU time, once per second), a minor collection (15-20 ms, every 5 s) or
+  a compilation (up to 100 ms). Each takes time from a loop, since a node has no idle CPU.
+- **At 950,000/s,** p99 was 57 ms, and no background thread explained the long episodes. One or two of the nine loops were at 95-99% for seconds while others were at 70%, and
+  the roles moved between CPUs. Loops have equal connections, so we attribute this to virtual CPUs whose speed varies. A connection cannot move to another loop.
+
+A loop can shed only the queries that it serves for its peers, and that choice is all or nothing, so we suspected an oscillation. These modes took turns every 3 s, five times
+each, in one run at 830,000/s on a host that was then near saturation.
+
+| Choice of the peer that gets a query | 50 ms windows with a p99 over 10 ms |
+|---|---|
+| As released: the next rack, unless it missed the hedge delay, lags or stores clearly slower | 60% |
+| Without the comparison of stores | 53% |
+| Always the next rack | 53% |
+| Without that comparison, and half of the keys to each peer | 67% |
+| Without that comparison, and a hedge delay of at least 20 ms | 82% |
+| A share of the keys that follows the stores' round trips in steps of 1/64, in place of that comparison | 50% |
+| That share alone, without any penalty | 39% |
+
+One mode's median p99 varied fourfold between its own periods, so only the last row may be a gain. It gives up the penalties that take a paused or slow peer out of the path
+within milliseconds, and was dropped. Moving connections between loops is the untried remedy.
