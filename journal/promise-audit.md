@@ -76,10 +76,17 @@ A further model read the changes to the product and its tests from f1c79f93 to 2
 | `overload` of `bench scenario` drops unsent requests when the offer ends | Its recovery times are not comparable with earlier ones. |
 | `LargeColdValuesIT` uses the serial collector below 4 CPUs | Weaker: the default collector of a 2g node stalls there, and that is not fixed. |
 
-### The final check
+### The second full check
 
-Each run was made once, on 4be5d2c0; [fault-testing.md](../docs/fault-testing.md#the-independent-audit) has the hardware. All 21 audit runs, the three
-fault runs and 24,000 new seeds passed. The only later change to the product, 251cc7fb, resizes purge rounds, so `purges` was repeated, and passed.
+Each run was made once, on virtual machines, and passed. The only later change to the product in that round, 251cc7fb, resizes purge rounds, so `purges` was repeated.
+
+| Runs | Commit | vCPUs | Size |
+|---|---|---|---|
+| All 19 scenarios | 4be5d2c0 | 6 | 22,093,409 calls |
+| `crashes` and `moves` with `--memory 2g --bulk-keys 300000`, each node pinning its threads to 4 CPUs | 4be5d2c0 | 8 | 4,297,586 calls |
+| `purges` | d4e979a1 | 6 | 1,513,881 calls |
+| `bench faults`, seeds 101 to 103 | 4be5d2c0 | 6 | 2,135,201 requests, of which 630,194 failed |
+| Simulator, at 46 to 56 s per 1,000 seeds | 4be5d2c0 | 8 | Seeds 300,001 to 324,000, with 17 M requests |
 
 | Promise | Evidence |
 |---|---|
@@ -100,6 +107,110 @@ Not checked:
 - S1, and S2 and S3 at 1,000 nodes.
 - Redirects, cluster clients, TLS, `import` and `restore --match` under faults on real processes.
 - Backups on threads of the policy `SCHED_IDLE` beside saturated CPUs, where such a thread may hold a lock that a request needs.
+
+### Power loss on one machine
+
+A further model took up that list. Without virtual machines, it needed another way to lose power.
+
+| Method | Drops | Verdict |
+|---|---|---|
+| The virtual machines' power loss, used up to e87ad367 | The page cache | It keeps direct writes, so it never tested the log's `O_DSYNC`. |
+| `EXT4_IOC_SHUTDOWN` on a loop device | The page cache and the uncommitted journal | Not tried: it would keep direct overwrites too. |
+| ext4 on a loop device, backed by a FUSE file that has a volatile write cache | Those, and any sector that was not flushed | Chosen |
+
+The FUSE server is about 100 lines of C. It keeps the former content of each block that was written since the last `fsync`, which is how a loop device
+passes on a flush, and a flush takes 0.5 or 1.5 ms. A loss has these steps:
+
+1. SIGSTOP of the victims' servers, SIGKILL of the nodes, and SIGCONT. So no node sees a sync succeed after the loss.
+2. Each server keeps 0%, 50% or 90% of its unflushed 512-byte sectors, chosen at random, which tears and reorders writes. It ignores later flushes.
+3. The file system is unmounted, the image reverted to that state, and mounted again, which replays the ext4 journal.
+4. The node's restart proof is deleted, and the node starts.
+
+The driver uses the clients and the checker of `bench audit`, with values that compress to about half. It also fails if a node finds its data damaged, or needs an operator, and it compares the replicas on disk.
+It needs root, so it and the drivers of the redirects and imports below were not committed.
+
+| Control | Result |
+|---|---|
+| `dd` of 400 KiB with `O_DIRECT`, then with `O_DSYNC` too, and a small buffered write | The first lost 86 sectors, the second none, and the buffered file was gone. |
+| A preloaded library disables every sync | The nodes found their MANIFESTs corrupt, and the cluster did not return. |
+| It clears only the `O_DSYNC` of `ring.log` | In three runs the nodes found their logs corrupt, or heard from peers that they were stale, and refused requests. |
+| The same, followed by `recover --accept-data-loss` | 3,874 of 29,470 keys had no legal order. |
+| The same short run without the library | Passed, with 90,481 calls |
+
+So the product notices a disk that ignores syncs before the checker can, and the control needs `recover` to show a lost write.
+
+### Threads of low priority
+
+By reading, they do hold locks that requests need. No answer can be wrong for it, and their cost was not measured.
+
+| Holder | Lock | Who waits |
+|---|---|---|
+| A backup's scan, at `SCHED_IDLE`; compactions and other scans, at nice 10 | A shard mutex of RocksDB's block cache, where the indexes and filters are | A data loop in `keyMayExist`, and so all its requests |
+| The same; a scan takes it for each snapshot | RocksDB's database mutex | Reads of large cold values, and a lookup after a flush |
+| Checkpoints and purge scans, at nice 10 | `HotStore.memoryLock` | The commit thread, twice per frame |
+| Checkpoints, at nice 10 | The monitor of `TableWritePacer` | The commit thread, once per frame |
+
+Those sections are short, except where a flush or compaction installs its result, and a waiter that blocks frees a CPU for the holder. The risk is another process that saturates
+the CPUs after a scan has started at `SCHED_IDLE`. The record cache is safe, since its readers never wait, and scans take neither its locks nor, for backups, `memoryLock`.
+A full log makes writes wait for the checkpoint thread by design, so `ThreadPlacement`'s "threads that no request waits for" holds only below that point.
+
+### Changed tests, read again
+
+This reading covered the changes named here, and most removed assertions in the tests since eb2553b.
+
+| Change | Verdict |
+|---|---|
+| `LargeColdValuesIT` uses the serial collector below 4 CPUs | Still weaker: on two cores, CI does not test a 2g node's own collector with reads of 8 MiB. It is otherwise stricter than the case of `HeavyClientsIT` that it replaces. |
+| `overload` of `bench scenario` drops unsent requests | Weaker for the time to recover, which no longer includes the generator's backlog. As strict for answers: the dropped writes count as refused, so a read of one is a violation. The higher peak makes the offer harsher. |
+| `MembershipCluster` waits for the start-up allowance | Stricter for false verdicts; detection during the allowance is not measured. |
+| `AvailabilityTest` waits for a running handoff | As strict: the assertions are unchanged, and the wait establishes the state that the case names. The gap between an abort and the next attempt has no case. |
+| `RestoreClient` | Stricter: every second seed instead of every seventh, imports, late permits and up to four jobs per key. The 12 s before a disaster recovery leave a job that overlaps `recover` untested. |
+| `RestoreTest.aReplicaRefusesAnOlderReportWhileItCommits` ignores stores after the load's | As strict for its name: no store may precede the load's, and the final value is now checked. |
+| `AdmissionQueueTest`, `ConnectionSharesTest` and one case of `RespServerTest` are gone | So is their code. `OperationWindowTest`, `HeavyClientsIT` and `SlotReporterTest` test the same behavior. |
+| The 300 seeds of `RandomScheduleTest` are tagged `slow` | CI still runs them, and `bin/test` runs 30. |
+
+### The final check
+
+Each run was made once on ba6f9ceb; [fault-testing.md](../docs/fault-testing.md#results) has the results. To fit 20 minutes, seven clusters ran at a time, each
+on one half of 32 vCPUs, at a load average of up to 120. The auditor also read the changes to the product since e6ade641, and found no fault in them.
+
+| | Symptom | Cause | Resolution |
+|---|---|---|---|
+| 38 | `crashes`: with two racks down, 80 of 2,371 calls were refused after more than 2,500 ms, at worst 3,007 ms. They ended two pipelines of 300 commands. | `InputQueue.canReadAhead` is false while the client buffers are over a quarter full. Unread commands then get their arrival time only after the first timeout, and so a timeout of their own. | **Open.** The run was not repeated. |
+
+The first guess was the saturated host, but the replies came in steps of 1,200 and 450 ms. Three nodes reproduce it: kill two, keep 24 connections busy with one `SET`
+of 256 KiB each, and pipeline 900 `SET`s of 1,000 bytes on another.
+
+| Server | Last error without those connections | With them |
+|---|---|---|
+| This release, 128m | 1.3 s | 8.4 s |
+| The same without that condition, which bounds memory and so is no fix | 1.4 s | 1.4 s |
+| This release, 2g | 1.4 s | 1.6 s |
+| 0.4.0, 128m | 1.3 s | 6.0 s |
+
+| Promise | Evidence |
+|---|---|
+| P1, P2, P6; a refusal means not applied | 24,834,378 calls with a legal order for every key, and 693,014 requests of the fault runner |
+| P1 through power loss | 2,754,191 acknowledged writes and 34 losses, 17 of them of all nodes. Of 147 disks, 46 dropped sectors, and 30 of those kept others. 656 of the final 723 table files named Zstandard. |
+| P3 | 16,851 of 16,931 calls were refused in time; the others are finding 38. |
+| One node or rack may fail | 3,562,941 of 3,562,941 calls were served. |
+| A redirected command has not run, and order holds | 1,132 redirects of the audit's own cluster client. Jedis and Lettuce resend, so they wrote only reports. |
+| An ended job replaces no later write | 45,290 reads after an import was killed beside a paused rack, and 79,258 simulated ones |
+
+Earlier runs on e6ade641 had no key without a legal order: seven power losses (2,104,966 calls), redirects (1,493,863), imports (592,955 and 568,041), and a restore of 5 GB per node.
+
+This auditor's mistakes:
+
+- The first run of the imports failed the checker's own control, with 2 of 200 resurrected keys detected. It restored the very value that a `DEL` had replaced, so the mutated record
+  was legal. The backup is now taken after that `DEL`.
+- A run of power losses with `--memory 2g` hit the driver's time limit before its verdict, and does not count. Its nodes had restarted intact from four losses.
+
+Not checked:
+
+- Physical power loss, and nodes of 2g under faults on this commit.
+- S1, and S2 and S3 at 1,000 nodes; TLS, ioredis, node-redis and redis-py under this checker.
+- The cost of the locks above. In the 10 GB run, which shared its CPUs with other clusters, p99 rose from 6 ms to 190 ms during the full backup. The 5 GB run, on a quieter
+  machine, had 7 ms. The cause was not isolated.
 
 ## The audit of 0.4.0
 
