@@ -25,7 +25,8 @@ public record ClusterStatus(
             String state,
             String liveness,
             long generation,
-            double ownership) {
+            double ownership,
+            int moveCount) {
         public boolean isNormalAndUp() {
             return state.equals("NORMAL") && liveness.equals("UP");
         }
