@@ -176,16 +176,17 @@ on one half of 32 vCPUs, at a load average of up to 120. The auditor also read t
 
 | | Symptom | Cause | Resolution |
 |---|---|---|---|
-| 38 | `crashes`: with two racks down, 80 of 2,371 calls were refused after more than 2,500 ms, at worst 3,007 ms. They ended two pipelines of 300 commands. | `InputQueue.canReadAhead` is false while the client buffers are over a quarter full. Unread commands then get their arrival time only after the first timeout, and so a timeout of their own. | **Open.** The run was not repeated. |
+| 38 | `crashes`: with two racks down, 80 of 2,371 calls were refused after more than 2,500 ms, at worst 3,007 ms. They ended two pipelines of 300 commands. | `InputQueue.canReadAhead` is false while the client buffers are over a quarter full. Unread commands then get their arrival time only after the first timeout, and so a timeout of their own. | Narrowed. Unparsed input now has a sixteenth of the buffers, however full they are. Pipelines that together exceed it, or that follow a command waiting for memory, can still take several timeouts. |
 
 The first guess was the saturated host, but the replies came in steps of 1,200 and 450 ms. Three nodes reproduce it: kill two, keep 24 connections busy with one `SET`
 of 256 KiB each, and pipeline 900 `SET`s of 1,000 bytes on another.
 
 | Server | Last error without those connections | With them |
 |---|---|---|
-| This release, 128m | 1.3 s | 8.4 s |
+| ba6f9ceb, 128m | 1.3 s | 8.4 s |
+| With the reserved sixteenth | | 1.4 s |
 | The same without that condition, which bounds memory and so is no fix | 1.4 s | 1.4 s |
-| This release, 2g | 1.4 s | 1.6 s |
+| ba6f9ceb, 2g | 1.4 s | 1.6 s |
 | 0.4.0, 128m | 1.3 s | 6.0 s |
 
 | Promise | Evidence |

@@ -51,6 +51,7 @@ public final class InputQueue {
                 new Input(Unpooled.copiedBuffer(bytes), arrivalNanos, bytes.readableBytes() + INPUT_OVERHEAD_BYTES);
         bytes.release();
         account.reserve(copy.reservedBytes);
+        budget.addReadAheadBytes(copy.reservedBytes);
         inputs.add(copy);
     }
 
@@ -65,7 +66,7 @@ public final class InputQueue {
 
     public boolean canReadAhead() {
         if (standingStill || readAheadEnabled) {
-            return account.getUsedBytes() < MAX_READ_AHEAD_BYTES && !budget.isOverQuarterFull();
+            return account.getUsedBytes() < MAX_READ_AHEAD_BYTES && budget.hasRoomForReadAhead();
         }
         // The client of a single short command sends nothing more, so it is not worth suspending the socket.
         if (inputs.size() == 1 && getFirstBytes().writerIndex() < MIN_PIPELINE_BYTES) {
@@ -115,5 +116,8 @@ public final class InputQueue {
         input.bytes.release();
         account.release(input.reservedBytes);
         account.returnSurplus();
+        if (input.reservedBytes > 0) {
+            budget.addReadAheadBytes(-input.reservedBytes);
+        }
     }
 }

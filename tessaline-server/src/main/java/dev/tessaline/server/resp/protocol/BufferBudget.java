@@ -33,6 +33,7 @@ public final class BufferBudget {
 
     private final long maxBytes;
     private final AtomicLong totalDrawnBytes = new AtomicLong();
+    private final AtomicLong readAheadBytes = new AtomicLong();
     private final AtomicLong queueAdvanceCount = new AtomicLong();
     private final SequencedSet<Account> waiters = new LinkedHashSet<>();
     private volatile @Nullable Account firstWaiter;
@@ -49,6 +50,20 @@ public final class BufferBudget {
 
     public boolean isOverQuarterFull() {
         return totalDrawnBytes.get() > maxBytes / 4;
+    }
+
+    /**
+     * Returns whether a connection may read input that it cannot parse yet. However full the budget is, all connections
+     * share a sixteenth of it for such input, so that large commands of other clients do not postpone its deadlines. Each may exceed
+     * that by one read.
+     */
+    public boolean hasRoomForReadAhead() {
+        return !isOverQuarterFull() || readAheadBytes.get() < maxBytes / 16;
+    }
+
+    /** Records a change of the unparsed input of all connections, which their accounts reserve too. */
+    public void addReadAheadBytes(long byteCount) {
+        readAheadBytes.addAndGet(byteCount);
     }
 
     /** Returns how often the first waiter has got its memory. */
