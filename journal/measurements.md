@@ -2,6 +2,57 @@
 
 The manual gives each figure as a range. This file has the single runs, and those that did not finish.
 
+## Throughput of 0.5.0
+
+All runs are of commit e6ade641, on three nodes of 4 cores. Later commits leave the request path unchanged. No run that reached its verdict had a violation.
+
+### Fixed rates
+
+These ran in the order of the rows, with 2 M keys and a fifth of the read keys in `MGET`s. A cell has p99 and p99.9 in ms, server CPU in µs per request, and steal time.
+The rates of a row ran in one process, from left to right.
+
+| Run | 700,000/s (0.4.0: 420,000) | 850,000/s (500,000) | 1,000,000/s |
+|---|---|---|---|
+| 0.5.0 | 12.1, 18; 12.8; 1.0% | 15.7, 27; 11.1; 0.6% | 52.1, 95; 9.7; 0.5% |
+| 0.4.0 | 22.4, 74; 17.9; 0.3% | 21.6, 38; 15.8; 0.2% | |
+| 0.5.0, `SETNEWER` | 8.4, 13; 12.6; 0.2% | 7.7, 16; 10.5; 0.1% | |
+| 0.5.0 | 5.7, 11; 11.9; 0.0% | 5.4, 11; 9.8; 0.0% | 13.5, 22; 9.2; 0.3% |
+| 0.4.0 | 20.4, 43; 18.4; 0.9% | 28.4, 50; 16.2; 0.6% | |
+| 0.5.0, `SETNEWER` | 9.2, 15; 12.8; 0.3% | 11.9, 21; 11.1; 0.2% | |
+| 0.5.0 | 5.0, 10; 11.4; 0.0% | 5.2, 10; 9.8; 0.0% | 12.8, 27; 8.8; 0.1% |
+| 0.4.0 | 21.7, 41; 18.5; 0.6% | 19.9, 34; 15.6; 0.4% | |
+| 0.5.0, `SETNEWER` | 12.8, 20; 12.9; 0.6% | 10.8, 18; 10.8; 0.2% | |
+
+With `SET`, the one run that missed 10 ms at 850,000/s had the most steal time. 0.4.0 met it at neither rate on this machine, where it had 375,000-436,000 on the next one.
+Four more runs, with a thread sampler beside them, are in [thread-placement.md](thread-placement.md#what-still-limits-a-full-minute). Two of those were worse: 830,000/s had a p99 of 72 ms,
+and 950,000/s was beyond the capacity. Both changed their routing every 3 s, on a host with 0.5-0.7% of steal time.
+
+### The search, on a machine of its own
+
+| Run | Closed loop of 8,192, for 60 s | µs per request | Rate | Confirmations that failed, with their p99 |
+|---|---|---|---|---|
+| 0.4.0 | 632,844 | 13.9 | 375,092 | 514,186 (58 ms), 462,767 (10.7), 416,491 (11.1) |
+| 0.5.0 | Unknown | | **None within the limit of 420 s** | The output was lost with the run, and so was its verdict. |
+| 0.4.0 | 750,041 | 11.0 | 436,311 | 539,092 (30), 485,183 (49) |
+| 0.5.0 | 1,116,418 | 6.5 | 470,958 | 523,321 (11.5) |
+| 0.4.0 | 775,398 | 10.9 | 412,041 | |
+| 0.5.0 | 1,028,378 | 7.1 | 482,225 | |
+
+In both finished runs of 0.5.0, the first two trials failed at half of the peak: 74 and 24 ms, and 11 and 18 ms. Seconds later, 94% of that rate had 2.8 and 3.1 ms. We suspect recompilation
+after the change from large batches to small ones, and did not profile it. The bisection then never tried more than half of the peak. That is not the whole gap, since a minute at 523,000/s
+missed too. The lost run would have reached its limit with five failed confirmations; a hang is not excluded. So **the gain over 0.4.0 at 10 ms is 1.2x there, and over 2x in two of three runs at fixed rates;
+at the peak it is 1.4x.** An earlier build (969e885b, 1 M keys, three alternated runs) had 511,000-601,000 against 191,000-409,000.
+
+### While ranges move
+
+`bench fleet --rate 560000 --routing slots --split-mgets`, otherwise as above, while three more nodes of 4 cores were started with `--seeds`. That is 66% of 850,000. No higher rate was tried.
+
+| Run | p99 in the 25 s before | During the moves | p99.9 | Worst 10 s over before | Duration |
+|---|---|---|---|---|---|
+| 1 | 6.2 ms | 8.3 ms | 14 ms | 1.5 | 41 s |
+| 2 | 6.2 ms | 9.3 ms | 39 ms | 1.7 | 25 s |
+| 3 | 5.5 ms | 10.0 ms | 15 ms | 2.0 | 43 s |
+
 ## Throughput of 0.3.0
 
 Requests per second, one figure per trial. The trials ran one system per invocation of `bench compare`, Tessaline's with
@@ -17,6 +68,8 @@ Requests per second, one figure per trial. The trials ran one system per invocat
 
 The search lowers a failing rate in steps of 10%. Tessaline's third trial was stopped unfinished: its p99 was 12-17 ms at every rate from
 428,000/s down to 227,000/s. It has no profile. [cassandra-comparison.md](cassandra-comparison.md) has Cassandra's other trials.
+
+Release 0.4.0 served 76% to 103% of the closed-loop rate of 0.3.0, with a median of 92%, in nine alternated pairs on three nodes of 2 cores.
 
 The rate of the finished trials is about 10 times, and their peak 13 times, that of the [baseline](baseline.md), which was measured separately.
 

@@ -46,3 +46,14 @@ The defaults stay at two shards without I/O threads. Quote the peak from four sh
 
 The results of 28,000 and 58,000 are not Valkey's limit: their confirmations had a p99 of 3.5 and 5.4 ms. Early trials of 3 s had failed, and a bisection
 never returns to a half that it has left. The first two trials now get a second attempt, for every system. The table is from before that change.
+
+## Three nodes
+
+Three nodes of 4 cores shared a 32-vCPU machine and its disk, with `--threads 6 --warm-up 15 --peak-duration 5 --step 3 --duration 60 --concurrency 2048,8192`.
+With 2 M keys, one run each:
+
+| System | At p99 <= 10 ms for 60 s | Peak | 512 connections |
+|---|---|---|---|
+| Tessaline | 779; 18.7 ms at 866 | 1,280 | 314 |
+| Valkey | None. Trials of 3 s passed up to 506, but every minute from there down to 242 had 118 ms or more, while logs were rewritten. | 522 | 124 |
+| Valkey without rewrites | 12-13 ms at 448-554. We stopped it before its verdict, because the disk was filling. | 709 | |
