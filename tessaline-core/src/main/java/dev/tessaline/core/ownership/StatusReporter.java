@@ -84,10 +84,16 @@ final class StatusReporter {
 
     /**
      * Returns whether the node votes on all its target ranges. A NORMAL node may lack those that a voting owner is handing to
-     * it, because they have their three replicas.
+     * it, because they have their three replicas. A JOINING node does not know its ranges while another member has precedence
+     * for its tokens, as the predecessor of a replacement has.
      */
     boolean isCaughtUp() {
         Member local = context.clusterView().getMember(context.process().node());
+        if (local != null
+                && local.state() == NodeState.JOINING
+                && context.clusterView().getTokenMap().hasLostTokens(local.id())) {
+            return false;
+        }
         OwnershipStatus status = createStatus();
         if (local == null || local.state() != NodeState.NORMAL) {
             return status.ready() && ownsOnlyVotingRanges();

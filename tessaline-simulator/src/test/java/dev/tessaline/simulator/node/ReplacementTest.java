@@ -52,6 +52,24 @@ class ReplacementTest {
         cluster.verifyFinalState();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void replacementIsReadyOnlyOnceItHasTheRanges(boolean predecessorRuns) {
+        NetworkRule blockedStreams = cluster.getNetwork().drop(packet -> packet.lane() == Lane.BULK);
+        if (!predecessorRuns) {
+            cluster.getNode("a2").retire();
+        }
+
+        SimulatedNode spare = startReplacement("a4", "a2");
+        cluster.runFor(Duration.ofSeconds(45));
+        assertThat(spare.getNode().getReadiness().findProblem()).contains("catching up or joining; see /status");
+
+        blockedStreams.remove();
+        cluster.runUntil(
+                "a4 is ready",
+                () -> spare.getNode().getReadiness().findProblem().isEmpty());
+    }
+
     @Test
     void largerReplacementContinuesAfterARestart() {
         SimulatedNode spare = cluster.getNodes().addNode("a4");
