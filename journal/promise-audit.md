@@ -171,7 +171,7 @@ This reading covered the changes named here, and most removed assertions in the 
 
 ### The final check
 
-Each run was made once on ba6f9ceb; [fault-testing.md](../docs/fault-testing.md#results) has the results. To fit 20 minutes, seven clusters ran at a time, each
+Each run was made once on ba6f9ceb, and all but `crashes` passed. To fit 20 minutes, seven clusters ran at a time, each
 on one half of 32 vCPUs, at a load average of up to 120. The auditor also read the changes to the product since e6ade641, and found no fault in them.
 
 | | Symptom | Cause | Resolution |
@@ -212,6 +212,32 @@ Not checked:
 - S1, and S2 and S3 at 1,000 nodes; TLS, ioredis, node-redis and redis-py under this checker.
 - The cost of the locks above. In the 10 GB run, which shared its CPUs with other clusters, p99 rose from 6 ms to 190 ms during the full backup. The 5 GB run, on a quieter
   machine, had 7 ms. The cause was not isolated.
+
+### The check after the fix of finding 38
+
+A further model made each run once on cbd6ac9f, four clusters at a time on 18 vCPUs; [fault-testing.md](../docs/fault-testing.md#results) now has these results. All passed.
+6da151ce, which changes the readiness of a replacement, landed meanwhile, so `crashes`, `moves`, `replacements` and `conflicts` also ran on it (2,944,331 calls).
+None of them asserts that a replacement is unready; only `ReplacementTest` does.
+
+| Promise | Evidence on cbd6ac9f |
+|---|---|
+| P1, P2, P6; a refusal means not applied | 48,227,420 calls with a legal order for every key, and 706,233 requests of the fault runner (seed 105) |
+| P1 through power loss | 62 losses, 32 of them of all nodes. Of 267 disks, 125 dropped sectors, and 75 of those kept others. |
+| P3 | 18,300 of 18,300 calls of the scenarios were refused in time, the slowest after 1,979 ms. |
+| One node or rack may fail | 5,431,832 of 5,431,832 calls were served. |
+| Finding 38 | Its reproduction fails after 1.36 s, also after ten clients have disconnected in the middle of such a pipeline. Two pipelines at once take 2.9 s and eight 5.7-6.8 s (three times each), which is the documented remainder. |
+
+The FUSE drive was rewritten from the description above, with a flush of 1 ms. `dd` with `O_DIRECT` lost 405 of 800 sectors on it, and none with `O_DSYNC` too.
+A control needs no `recover` if all drives ignore flushes for 2 s and then keep nothing: the nodes restart from older states, and 1,914 of 14,057 keys had no legal order.
+Jedis and Lettuce wrote reports and single-use keys, one command at a time per thread, and each of their errors counted as uncertain.
+
+This auditor's mistakes:
+
+- The first two runs of power losses had disks of 1.5 GiB. That counts as low space, so the logs never grew. Two further runs had 12 GiB.
+- The second run paused its own writers, so four of its eight losses struck an idle cluster.
+
+Not repeated: `import`, `restore --match`, `bench backup`, the audit's own cluster client, cluster clients in a partition, and the simulator. Whether the tables were compressed was not checked.
+Physical power loss, TLS under faults, and S1 to S3 at scale remain unchecked.
 
 ## The audit of 0.4.0
 
