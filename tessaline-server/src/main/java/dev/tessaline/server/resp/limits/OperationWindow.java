@@ -15,13 +15,14 @@ import java.util.SequencedSet;
  */
 public final class OperationWindow {
     private static final int FIXED_COST_BYTES = 1024;
-    /** An operation overtakes the wait queue if the first waiter's costs this many times as much. */
+    /** An operation does not wait for others that cost this many times as much. */
     private static final int OVERTAKING_COST_RATIO = 4;
 
     private final WindowController controller;
     private final SequencedSet<Share> waiters = new LinkedHashSet<>();
     private long usedBytes;
     private long totalLeadingBytes;
+    private int leadingOperationCount;
     private int activeShareCount;
     private long queueAdvanceCount;
 
@@ -47,6 +48,17 @@ public final class OperationWindow {
     /** No cost exceeds half of the window, so a value larger than the window leaves room for small ones. */
     private int computeCostBytes(int transferBytes) {
         return (int) Math.min(FIXED_COST_BYTES + transferBytes, controller.getWindowBytes() / 2);
+    }
+
+    /** A small operation overtakes the first waiter, or if there is none, the running operations that fill the window. */
+    private boolean canStartLeadingOperation(int costBytes) {
+        long windowBytes = controller.getWindowBytes();
+        if (waiters.isEmpty() && totalLeadingBytes < windowBytes) {
+            return true;
+        }
+        long earlierCostBytes =
+                waiters.isEmpty() ? totalLeadingBytes / leadingOperationCount : waiters.getFirst().awaitedBytes;
+        return totalLeadingBytes < 2 * windowBytes && costBytes <= earlierCostBytes / OVERTAKING_COST_RATIO;
     }
 
     private void admitWaiters() {
@@ -120,6 +132,7 @@ public final class OperationWindow {
             }
             if (leadingBytes > 0) {
                 totalLeadingBytes -= leadingBytes;
+                leadingOperationCount--;
                 leadingBytes = 0;
                 admitWaiters();
             }
@@ -139,12 +152,7 @@ public final class OperationWindow {
             if (isWaiting()) {
                 return 0;
             }
-            long windowBytes = controller.getWindowBytes();
-            boolean admitted = waiters.isEmpty()
-                    ? totalLeadingBytes < windowBytes
-                    : totalLeadingBytes < 2 * windowBytes
-                            && costBytes <= waiters.getFirst().awaitedBytes / OVERTAKING_COST_RATIO;
-            if (admitted) {
+            if (canStartLeadingOperation(costBytes)) {
                 addLeadingOperation(costBytes);
                 return costBytes;
             }
@@ -157,6 +165,7 @@ public final class OperationWindow {
             activeShareCount++;
             leadingBytes = costBytes;
             totalLeadingBytes += costBytes;
+            leadingOperationCount++;
             addHeldBytes(costBytes);
         }
 

@@ -108,6 +108,17 @@ class OperationWindowTest {
     }
 
     @Test
+    void smallOperationStartsBesideLargeOnesThatFillTheWindow() {
+        OperationWindow window = new OperationWindow(1 << 20, BottleneckModel.TIMEOUT, 0);
+
+        List<Boolean> started = Stream.of(1 << 20, 1 << 20, SMALL_BYTES, 1 << 20)
+                .map(valueBytes -> window.openShare(() -> {}).tryAcquire(valueBytes) > 0)
+                .toList();
+
+        assertThat(started).containsExactly(true, true, true, false);
+    }
+
+    @Test
     void pipelinesWithoutAQuorumLeaveRoomForOthers() {
         model.setNetwork(100_000_000, Duration.ofMillis(10));
         addClients(300, SMALL_BYTES, UNLIMITED_DEPTH).forEach(Client::loseQuorum);
