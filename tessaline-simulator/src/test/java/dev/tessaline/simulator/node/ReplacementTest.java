@@ -68,6 +68,7 @@ class ReplacementTest {
         cluster.runUntil(
                 "a4 is ready",
                 () -> spare.getNode().getReadiness().findProblem().isEmpty());
+        assertThat(spare.isReady()).as("a4 votes on its target ranges").isTrue();
     }
 
     @Test
