@@ -4,7 +4,7 @@ The manual gives each figure as a range. This file has the single runs, and thos
 
 ## Throughput of 0.5.0
 
-All runs are of commit e6ade641, on three nodes of 4 cores. Later commits leave the request path unchanged. No run that reached its verdict had a violation.
+All runs are of commit e6ade641, on three nodes of 4 cores. Later commits change the request path only where its buffers or its window are full. No run that reached its verdict had a violation.
 
 ### Fixed rates
 

@@ -45,12 +45,13 @@ These runs had seven nodes of one core, 200,000 keys and 40,000 requests/s. The 
 
 ## Result
 
-**The goal of 1.5 is missed: p99 rises 2.6 to 3.6 times,** against 9 to 19 times in 0.4.0, and moves take two to three times as long. [performance.md](../docs/performance.md#joins-and-leaves) has the
+**The goal of 1.5 is missed: p99 rises 2.3 to 3.6 times,** against 9 to 123 times in 0.4.0, and moves take two to six times as long. [performance.md](../docs/performance.md#joins-and-leaves) has the
 runs. Only on 57 machines, where the joiners are a small part and the usual p99 is 117 ms, did the moves not show.
 
 - On 2 cores, the worst windows are the first 30 s, while the move code is compiled. About twice the usual p99 remains afterwards. We suspect smaller batches, as every node gains peers.
 - Moves do not use half of what clients leave of a link: 7-8 MB/s per joiner on 2 cores, where the CPU is the limit, and 10-45 MB/s on the virtual machines.
-- The highest rate while ranges move was not measured.
+- Three earlier runs on 2 cores were not alternated with 0.4.0. They had 3.6 and 2.5 times the usual p99 on 1 Gbit/s, for 79 and 82 s, and 3.2 times on unlimited links, for 60 s.
+- The highest rate while ranges move was not searched; [560,000/s held](measurements.md#while-ranges-move).
 
 ## Failures that remain unexplained
 

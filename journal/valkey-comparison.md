@@ -57,3 +57,17 @@ With 2 M keys, one run each:
 | Tessaline | 779; 18.7 ms at 866 | 1,280 | 314 |
 | Valkey | None. Trials of 3 s passed up to 506, but every minute from there down to 242 had 118 ms or more, while logs were rewritten. | 522 | 124 |
 | Valkey without rewrites | 12-13 ms at 448-554. We stopped it before its verdict, because the disk was filling. | 709 | |
+
+With 1 M keys, in this order. A peak is the best closed loop, which for Valkey was always its warm-up.
+
+| System and storage | At p99 <= 10 ms for 60 s | For 3 s | Peak | µs per request there | 512 connections |
+|---|---|---|---|---|---|
+| Tessaline, disk | 955; 78 ms at 1,061 | 1,061 | 1,306 | 7.5 | 384 |
+| Valkey, disk | None: 2.1-2.7 s in each of seven minutes from 653 down to 347. We stopped it there, before its verdict. | 653, the most that the search tried | 722 | 7.6 | |
+| Valkey, tmpfs | 561; 42 ms at 623 | 1,055 | 1,878 | 5.5 | 373 |
+| Tessaline, tmpfs | 1,079; 10.5 ms at 1,199, and 1.4 s at 1,332 | 1,332 | 1,776 | 5.9 | 418 |
+| Valkey, tmpfs | 515; 12 ms at 572 | 872 | 1,813 | 5.4 | 416 |
+| Tessaline, tmpfs | 1,486 | 1,486 | 1,902 | 5.4 | 424 |
+
+We moved both to tmpfs because 18 processes that rewrite logs on one disk are not how Valkey is deployed. **Our lead is in the tail and in tolerating slow syncs, not in CPU time.**
+Per request, the two cost the same, although ours includes a quorum. The shared disk also holds our peak about 30% below what the CPUs allow.
