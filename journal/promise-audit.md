@@ -244,7 +244,7 @@ Physical power loss, TLS under faults, and S1 to S3 at scale remain unchecked.
 | | Symptom | Cause | Resolution |
 |---|---|---|---|
 | 39 | Following the manual, a replacement passed `/ready` 8 s before it had any data. | Its predecessor still had precedence for their tokens, so it had no target ranges, and voted on all of none. | A JOINING node that has lost tokens is not caught up. Another model then ran the 19 scenarios (18,727,672 calls), and all passed. A replacement that is cancelled while it waits can still be ready as it leaves. |
-| 40 | `RespServerTest` failed once on two cores: a small command was refused after 5 s beside two stalled writes of 512 KiB. Repeated, it failed in 6 of 74 runs. | A small operation could overtake a large waiter. If large operations filled the window and none waited yet, it became the first waiter itself. The first guess, the fix of finding 38, was wrong: it failed as often without. | Without a waiter, it is compared with the mean of the running operations. The unchanged test then passed 600 of 600 runs. |
+| 40 | `RespServerTest` failed once on two cores: a small command was refused after 5 s beside two stalled writes of 512 KiB. Repeated, it failed in 6 of 74 runs. | A small operation could overtake a large waiter. If large operations filled the window and none waited yet, it became the first waiter itself. The first guess, the fix of finding 38, was wrong: it failed as often without. | Without a waiter, it is compared with the mean of the running operations. The unchanged test then passed 600 of 600 runs. A further model reviewed the fix, and ran the 19 scenarios on 8494bcee (18,322,547 calls). All passed. |
 
 ## The audit of 0.4.0
 

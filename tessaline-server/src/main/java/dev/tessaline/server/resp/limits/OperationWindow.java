@@ -10,7 +10,7 @@ import java.util.SequencedSet;
  *
  * <p>A connection with running operations starts another while the window has room, or while it holds less than an equal share.
  * Otherwise it waits for its own. The operations with which connections leave the idle state are counted against a window by
- * themselves and wait in arrival order, so pipelines on keys without a quorum cannot exclude other clients. At most three windows
+ * themselves and wait in arrival order, so pipelines on keys without a quorum cannot exclude other clients. At most about four windows
  * are in use in all.
  */
 public final class OperationWindow {
