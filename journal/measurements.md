@@ -335,7 +335,7 @@ took 43 to 67 s on a virtual machine with 8 vCPUs. All figures are simulated.
 | Virtual time | 50 days |
 | Seeds that fail any check | 1 |
 
-**Seed 26726 fails `ENDED_RESTORE`, and the defect is not fixed.** A node that pauses during `backup restore --match` can store a key after
+**Seed 26726 fails `ENDED_RESTORE`, a defect that was [fixed later](ended-jobs.md).** A node that pauses during `backup restore --match` can store a key after
 that restore has ended, and overwrite a later acknowledged write of it.
 
 ## Simulated scale of 0.1.0 and 0.4.0
