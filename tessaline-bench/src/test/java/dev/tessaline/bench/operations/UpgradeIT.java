@@ -19,13 +19,16 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import redis.clients.jedis.Jedis;
 
-/** Upgrades clusters of real processes of releases 0.3.0 and 0.4.0, which it builds from the repository's history. */
+/** Upgrades clusters of real processes of releases 0.3.0 to 0.5.0, which it builds from the repository's history. */
 @Tag("external")
 class UpgradeIT {
     private static String release3Launcher;
     private static String release4Launcher;
+    private static String release5Launcher;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
@@ -34,11 +37,17 @@ class UpgradeIT {
     static void buildOldReleases() throws Exception {
         release3Launcher = buildCommit("4108232");
         release4Launcher = buildCommit("eb2553b");
+        release5Launcher = buildCommit("d7bc246f");
     }
 
     @Test
     void rollingUpgradeUnderLoadFailsNoRequest() throws Exception {
         runUpgrade("kill-node", "--launcher", release4Launcher);
+    }
+
+    @Test
+    void rollingUpgradeFromThePreviousReleaseUnderLoadFailsNoRequest() throws Exception {
+        runUpgrade("kill-node", "--launcher", release5Launcher);
     }
 
     @Test
@@ -73,24 +82,26 @@ class UpgradeIT {
             cluster.getNodes().forEach(node -> node.setLauncher(Commands.getLauncher()));
             cluster.startStoppedNodes();
             cluster.waitUntilSettled(TIMEOUT);
-            waitUntilLogged(first, "feature level 3, which is now active");
+            waitUntilLogged(first, "feature level 4, which is now active");
             try (Jedis client = connect(first)) {
                 assertThat(client.get("vehicle")).isEqualTo("written by the old release");
             }
         }
     }
 
-    @Test
-    void oldReleaseRunsAgainOnlyUntilTheLevelRises() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void oldReleaseRunsAgainOnlyUntilTheLevelRises(int oldLevel) throws Exception {
+        String oldLauncher = oldLevel == 2 ? release4Launcher : release5Launcher;
         try (LocalCluster cluster =
-                LocalCluster.start(ClusterSettings.createSmall(directory).withLauncher(release4Launcher), 3)) {
+                LocalCluster.start(ClusterSettings.createSmall(directory).withLauncher(oldLauncher), 3)) {
             NodeProcess first = cluster.getNode(0);
             restartNode(cluster, first, Commands.getLauncher());
             try (Jedis client = connect(first)) {
                 client.set("vehicle", "written by the new release");
             }
 
-            restartNode(cluster, first, release4Launcher);
+            restartNode(cluster, first, oldLauncher);
             assertThat(first.getDataDirectory().resolve("damaged")).doesNotExist();
             try (Jedis client = connect(first)) {
                 assertThat(client.get("vehicle")).isEqualTo("written by the new release");
@@ -99,16 +110,16 @@ class UpgradeIT {
             for (NodeProcess node : cluster.getNodes()) {
                 restartNode(cluster, node, Commands.getLauncher());
             }
-            waitUntilLogged(first, "feature level 3, which is now active");
+            waitUntilLogged(first, "feature level 4, which is now active");
             NodeProcess oldJoiner = cluster.addNode("r1");
             oldJoiner.start();
-            waitUntilLogged(oldJoiner, "supports feature levels 1 to 2, got 3; upgrade this node");
+            waitUntilLogged(oldJoiner, "supports feature levels 1 to %d, got 4; upgrade this node".formatted(oldLevel));
 
             first.terminate();
-            first.setLauncher(release4Launcher);
+            first.setLauncher(oldLauncher);
             first.start();
             assertThat(first.awaitExit(TIMEOUT)).isOne();
-            assertThat(first.getLogFile()).content().contains("names the format 'tessaline-data 4'");
+            assertThat(first.getLogFile()).content().contains("names the format 'tessaline-data 5'");
         }
     }
 
@@ -130,7 +141,7 @@ class UpgradeIT {
         for (Path file : listLogFiles()) {
             assertThat(file)
                     .content()
-                    .containsOnlyOnce("feature level 3, which is now active")
+                    .containsOnlyOnce("feature level 4, which is now active")
                     .doesNotContain("rejected peer");
         }
     }

@@ -18,10 +18,12 @@ public enum FeatureLevel implements Encodable {
     /** The formats of release 0.4.0. */
     LEVEL_2(2),
     /** The formats of release 0.5.0. */
-    LEVEL_3(3);
+    LEVEL_3(3),
+    /** The formats of release 0.6.0. */
+    LEVEL_4(4);
 
     /** The highest level that this release supports. */
-    public static final FeatureLevel LATEST = LEVEL_3;
+    public static final FeatureLevel LATEST = LEVEL_4;
 
     /** The lowest level at which a process of this release is a member. */
     public static final FeatureLevel OLDEST_SERVED = LEVEL_2;

@@ -15,8 +15,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Models a cluster that runs release 0.4.0 and is being upgraded. An old process runs the present code at feature
- * level 2, and neither sends nor receives the message types that were added since.
+ * Models a cluster that runs release 0.4.0 or 0.5.0 and is being upgraded. An old process runs the present code at that
+ * release's feature level, and neither sends nor receives the message types that were added since.
  *
  * <p>It checks that the level does not rise while a founder has never been upgraded.
  */
@@ -25,19 +25,29 @@ public final class MixedReleases implements NodeObserver {
             1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 12, 16, 17, 18, 19, 20, 21, 22, 32, 33, 37, 38, 39, 40, 48, 49, 50, 80, 81,
             82, 83, 84, 112, 113, 114, 115, 116, 117, 118, 160, 161, 170);
 
+    private static final Set<Integer> TYPES_ADDED_AT_LEVEL_3 = Set.of(41, 85, 86, 87, 125, 171);
+
+    private final FeatureLevel oldLevel;
     private final List<SimulatedNode> founders;
     private final Set<NodeId> upgradedIds = new HashSet<>();
     private final Set<SimulatedNode> raisedNodes = new HashSet<>();
 
-    private MixedReleases(SimulatedCluster cluster) {
+    private MixedReleases(SimulatedCluster cluster, FeatureLevel oldLevel) {
+        this.oldLevel = oldLevel;
         founders = cluster.getNodes().getActiveNodes();
     }
 
-    /** Initializes {@code cluster} with {@code founderCount} old nodes. Nodes that are added later run the new release. */
+    /** Initializes {@code cluster} with {@code founderCount} nodes of release 0.4.0. */
     public static MixedReleases initializeCluster(SimulatedCluster cluster, int founderCount, TokenScheme scheme) {
-        cluster.initialize(founderCount, scheme, FeatureLevel.LEVEL_2);
+        return initializeCluster(cluster, founderCount, scheme, FeatureLevel.LEVEL_2);
+    }
+
+    /** Initializes {@code cluster} with nodes that support {@code oldLevel}. Nodes that are added later run the new release. */
+    public static MixedReleases initializeCluster(
+            SimulatedCluster cluster, int founderCount, TokenScheme scheme, FeatureLevel oldLevel) {
+        cluster.initialize(founderCount, scheme, oldLevel);
         cluster.awaitSettled();
-        MixedReleases releases = new MixedReleases(cluster);
+        MixedReleases releases = new MixedReleases(cluster, oldLevel);
         cluster.getNodes().addObserver(releases);
         cluster.getNetwork().addSendListener(releases::recordSender);
         cluster.getNetwork().drop(MixedReleases::isUnknownToOldRelease);
@@ -45,7 +55,7 @@ public final class MixedReleases implements NodeObserver {
     }
 
     public static boolean runsOldRelease(SimulatedHost host) {
-        return host.getSupportedLevel() == FeatureLevel.LEVEL_2;
+        return host.getSupportedLevel() != FeatureLevel.LATEST;
     }
 
     public void upgradeNode(SimulatedNode node) {
@@ -57,7 +67,7 @@ public final class MixedReleases implements NodeObserver {
         if (raisedNodes.contains(node)) {
             return false;
         }
-        installRelease(node, FeatureLevel.LEVEL_2);
+        installRelease(node, oldLevel);
         return true;
     }
 
@@ -95,7 +105,13 @@ public final class MixedReleases implements NodeObserver {
     }
 
     private static boolean isUnknownToOldRelease(Packet packet) {
-        return (runsOldRelease(packet.source()) || runsOldRelease(packet.destination()))
-                && !LEVEL_2_MESSAGE_TYPES.contains(packet.requestType());
+        return !knowsType(packet.source(), packet.requestType())
+                || !knowsType(packet.destination(), packet.requestType());
+    }
+
+    private static boolean knowsType(SimulatedHost host, int type) {
+        return !runsOldRelease(host)
+                || LEVEL_2_MESSAGE_TYPES.contains(type)
+                || (host.getSupportedLevel() == FeatureLevel.LEVEL_3 && TYPES_ADDED_AT_LEVEL_3.contains(type));
     }
 }

@@ -1,5 +1,6 @@
 package dev.tessaline.simulator.schedule;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.simulator.cluster.MixedReleases;
 import dev.tessaline.simulator.node.SimulatedNode;
@@ -19,7 +20,8 @@ final class RollingUpgrade {
         this.releases = MixedReleases.initializeCluster(
                 context.cluster,
                 context.parameters.founderCount(),
-                context.random.drawElement(List.of(TokenScheme.values())));
+                context.random.drawElement(List.of(TokenScheme.values())),
+                context.random.drawElement(List.of(FeatureLevel.LEVEL_2, FeatureLevel.LEVEL_3)));
         this.upgradeProbability = context.random.drawElement(List.of(0.1, 0.3, 0.6));
         beginFault();
     }

@@ -45,6 +45,22 @@ class FeatureLevelTest {
     }
 
     @Test
+    void levelRisesToTheHighestThatAllOfThreeReleasesSupport() {
+        upgradeNodes("a1", "b1", "c1");
+        SimulatedNode node = cluster.getNode("a2");
+        node.crash();
+        node.getHost().setSupportedLevel(FeatureLevel.LEVEL_3);
+        node.start();
+        cluster.runFor(SEVERAL_POLLS);
+        assertThat(getLevels()).containsOnly(FeatureLevel.LEVEL_3);
+
+        upgradeNodes("a2");
+        cluster.runFor(SEVERAL_POLLS);
+
+        assertThat(getLevels()).containsOnly(FeatureLevel.LEVEL_4);
+    }
+
+    @Test
     void deadMemberBlocksTheLevelUntilItIsRemoved() {
         upgradeNodes("a1", "b1", "c1");
         cluster.getNode("a2").crash();

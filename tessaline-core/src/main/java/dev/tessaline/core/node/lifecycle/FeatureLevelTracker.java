@@ -20,8 +20,8 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Raises this node's feature level once one poll finds that every member supports it, or that any member has raised its
- * own. Confined to the control loop.
+ * Raises this node's feature level to the highest one that one poll finds every member to support, or any member to have
+ * activated. Confined to the control loop.
  *
  * <p>A silent member may run an earlier release, so it blocks the raise until it answers or departs.
  * Meanwhile this node asks only one such member and one random peer, so the traffic does not grow with the cluster.
@@ -85,9 +85,11 @@ public final class FeatureLevelTracker {
     void start() {
         context.rpc()
                 .register(
-                        GET_LEVELS,
-                        (_, _, reply) -> reply.accept(
-                                new Levels(localProcess.getFeatureLevel().getNumber(), getSupportedNumber())));
+                        GET_LEVELS, (_, _, reply) -> reply.accept(new Levels(getActiveNumber(), getSupportedNumber())));
+        pollUnlessAtSupportedLevel();
+    }
+
+    private void pollUnlessAtSupportedLevel() {
         if (!localProcess.isActive(localProcess.getSupportedLevel())) {
             pollAllPeers();
         }
@@ -97,10 +99,14 @@ public final class FeatureLevelTracker {
         pollPeers(getPeers(), replies -> {
             // The members are read again, because one may have joined during the poll.
             List<Member> blockers = getPeers().stream()
-                    .filter(peer -> !supportsLevel(replies, peer.id()))
+                    .filter(peer -> !supportsNextLevel(replies, peer.id()))
                     .toList();
             if (blockers.isEmpty()) {
-                raiseLevel();
+                raiseLevel(replies.values().stream()
+                        .mapToInt(Levels::supportedNumber)
+                        .filter(number -> number > getActiveNumber())
+                        .min()
+                        .orElse(getSupportedNumber()));
             } else {
                 scheduleBlockerPoll(drawMember(blockers).id());
             }
@@ -118,7 +124,7 @@ public final class FeatureLevelTracker {
             return;
         }
         pollPeers(Stream.of(blocker, drawMember(getPeers())).distinct().toList(), replies -> {
-            if (supportsLevel(replies, blockerId)) {
+            if (supportsNextLevel(replies, blockerId)) {
                 pollAllPeers();
             } else {
                 scheduleBlockerPoll(blockerId);
@@ -129,28 +135,37 @@ public final class FeatureLevelTracker {
     /** Raises the level if one of {@code peers} has; otherwise passes their replies to {@code onReplies}. */
     private void pollPeers(List<Member> peers, Consumer<Map<NodeId, Levels>> onReplies) {
         context.createPoll(GET_LEVELS, POLL_TIMEOUT).collectReplies(peers, Empty.INSTANCE, replies -> {
-            if (replies.values().stream().anyMatch(levels -> levels.activeNumber >= getSupportedNumber())) {
-                raiseLevel();
+            int highestNumber = replies.values().stream()
+                    .mapToInt(Levels::activeNumber)
+                    .max()
+                    .orElse(0);
+            if (highestNumber > getActiveNumber()) {
+                raiseLevel(highestNumber);
             } else {
                 onReplies.accept(replies);
             }
         });
     }
 
-    private void raiseLevel() {
-        FeatureLevel level = localProcess.getSupportedLevel();
+    private void raiseLevel(int number) {
+        FeatureLevel level = FeatureLevel.fromNumber(Math.min(number, getSupportedNumber()));
         MetadataBatch batch = new MetadataBatch();
         addLevel(batch, level);
         context.persist(batch, () -> {
             localProcess.setFeatureLevel(level);
             context.getLog()
                     .info("every member supports feature level %d, which is now active".formatted(level.getNumber()));
+            pollUnlessAtSupportedLevel();
         });
     }
 
-    private boolean supportsLevel(Map<NodeId, Levels> replies, NodeId id) {
+    private boolean supportsNextLevel(Map<NodeId, Levels> replies, NodeId id) {
         Levels levels = replies.get(id);
-        return levels != null && levels.supportedNumber >= getSupportedNumber();
+        return levels != null && levels.supportedNumber > getActiveNumber();
+    }
+
+    private int getActiveNumber() {
+        return localProcess.getFeatureLevel().getNumber();
     }
 
     private int getSupportedNumber() {

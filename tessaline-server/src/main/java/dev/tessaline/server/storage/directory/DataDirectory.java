@@ -20,7 +20,7 @@ public final class DataDirectory implements Closeable {
      * tables. Each later format has the index of its {@link FeatureLevel}.
      */
     private static final List<String> FORMATS =
-            List.of("tessaline-data 1", "tessaline-data 2", "tessaline-data 3", "tessaline-data 4");
+            List.of("tessaline-data 1", "tessaline-data 2", "tessaline-data 3", "tessaline-data 4", "tessaline-data 5");
 
     private static final Set<Path> LOCKED_PATHS = ConcurrentHashMap.newKeySet();
 
