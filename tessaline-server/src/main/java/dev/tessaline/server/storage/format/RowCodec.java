@@ -67,7 +67,10 @@ public final class RowCodec {
     }
 
     public static boolean isPurgeCandidate(RecordBuffer record) {
-        return isPurgeCandidate(record.isTombstone(), record.getExpiresAtMillis()) && !record.isPermanentTombstone();
+        return !record.isAbsent()
+                && RecordHeader.computePurgeDueMillis(
+                                record.getVersion(), record.isTombstone(), record.getExpiresAtMillis())
+                        != Long.MAX_VALUE;
     }
 
     public static boolean needsSideRows(RecordBuffer record) {

@@ -13,15 +13,22 @@ import java.util.TreeMap;
 public final class ErasedRanges {
     private final NavigableMap<Long, List<TokenRange>> rangesByPosition = new TreeMap<>();
     private volatile RangeSet union = RangeSet.EMPTY;
+    private volatile long erasureCount;
     private RangeSet unreclaimed = RangeSet.EMPTY;
 
     public RangeSet getUnion() {
         return union;
     }
 
+    /** Returns the number of erasures since the opening. It rises after {@link #getUnion}, and before the log drops their keys. */
+    public long getErasureCount() {
+        return erasureCount;
+    }
+
     synchronized void add(long position, List<TokenRange> ranges) {
         rangesByPosition.put(position, ranges);
         union = union.union(RangeSet.of(ranges));
+        erasureCount++;
     }
 
     public synchronized RangeSet getUnionBefore(long position) {

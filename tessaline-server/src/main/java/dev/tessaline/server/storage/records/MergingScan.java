@@ -8,7 +8,6 @@ import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.storage.cold.ColdCursor;
 import dev.tessaline.server.storage.cold.ScanKind;
-import dev.tessaline.server.storage.format.RowCodec;
 import dev.tessaline.server.storage.hot.HotStore;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -20,7 +19,8 @@ import org.rocksdb.RocksDBException;
 /**
  * Reads one page of a scan from both the log and the cold store, in passes. A pass lists tokens of the log, then takes a
  * snapshot of the cold store, and decodes only the records that the page takes. In this order, a record that a checkpoint
- * moves meanwhile is in the list or in the snapshot. If a listed record may have left the log, a new pass begins.
+ * moves meanwhile is in the list or in the snapshot. If a listed record may have left the log, a new pass begins. So
+ * each item, and each omission, is a state that its key had at some time during the scan.
  *
  * <p>Values that are only in the file of the log are read last, in parallel.
  */
@@ -39,6 +39,8 @@ final class MergingScan<T> {
     private @Nullable Key lastKey;
     private @Nullable Key coldKey;
     private long remainingWeight;
+    private long passHead;
+    private long passErasureCount;
 
     MergingScan(RecordDatabase records, ScanKind<T> kind, TokenRange range, @Nullable Key afterKey, int maxWeight) {
         this.records = records;
@@ -67,7 +69,8 @@ final class MergingScan<T> {
 
     /** Returns whether the pass reached the end of {@code run}. */
     private boolean runPass(HotStore.TokenRun run) throws IOException {
-        long head = records.hot().getHeaders().getHead();
+        passHead = records.hot().getHeaders().getHead();
+        passErasureCount = records.hot().getErasedRanges().getErasureCount();
         RangeSet coldRanges = RangeSet.of(run.range())
                 .subtract(records.hot().getErasedRanges().getUnion());
         return records.cold().readSnapshot(snapshot -> {
@@ -76,7 +79,7 @@ final class MergingScan<T> {
                 while (run.tokens().hasNext()) {
                     List<HotStore.Row> rows =
                             records.hot().readRows(run.tokens().nextLong());
-                    if (rows.isEmpty() || records.hot().getHeaders().getHead() != head || !addHotRows(rows, cursor)) {
+                    if (rows.isEmpty() || isSnapshotOutdated() || !addHotRows(rows, cursor)) {
                         return false;
                     }
                 }
@@ -85,7 +88,7 @@ final class MergingScan<T> {
         });
     }
 
-    /** Adds {@code rows} and the cold rows before them. Returns false if the page is full first. */
+    /** Adds {@code rows} and the cold rows before them. Returns false if the pass must end first. */
     private boolean addHotRows(List<HotStore.Row> rows, ColdCursor<T> cursor) throws RocksDBException {
         for (HotStore.Row row : rows) {
             Key key = row.record().toKey();
@@ -108,25 +111,39 @@ final class MergingScan<T> {
         return true;
     }
 
-    /** Adds the cold rows before {@code endKey}, or all if that is null. Returns false if the page is full first. */
+    /** Adds the cold rows before {@code endKey}, or all if that is null. Returns false if the pass must end first. */
     private boolean addColdRows(ColdCursor<T> cursor, @Nullable Key endKey) throws RocksDBException {
         while (coldKey != null && (endKey == null || coldKey.compareTo(endKey) < 0)) {
             if (remainingWeight <= 0) {
                 return false;
             }
-            advance(coldKey, isOutdatedCandidate(coldKey) ? null : cursor.readItem(coldKey));
+            RecordBuffer logged = readUnlistedEntry(coldKey);
+            if (logged == null && kind.isPurgeCandidatesOnly() && isSnapshotOutdated()) {
+                return false;
+            }
+            advance(
+                    coldKey,
+                    logged == null
+                            ? cursor.readItem(coldKey)
+                            : kind.entryDecoder().decode(logged, coldKey));
             coldKey = cursor.readNextKey();
         }
         return true;
     }
 
-    /** A scan of purge candidates does not list the log's other keys, though they too replace cold records. */
-    private boolean isOutdatedCandidate(Key key) {
+    /** A scan of purge candidates does not list the log's other entries, though each replaces the cold row of its key. */
+    private @Nullable RecordBuffer readUnlistedEntry(Key key) {
         if (!kind.isPurgeCandidatesOnly()) {
-            return false;
+            return null;
         }
         RecordBuffer record = RecordBuffer.of(key, null);
-        return records.hot().readHeader(record, record) != HotStore.NOT_FOUND && !RowCodec.isPurgeCandidate(record);
+        return records.hot().readHeader(record, record) == HotStore.NOT_FOUND ? null : record;
+    }
+
+    /** Returns whether an entry that hid a row of the snapshot may have left the log. Call it after the lookup in the log. */
+    private boolean isSnapshotOutdated() {
+        return records.hot().getHeaders().getHead() != passHead
+                || records.hot().getErasedRanges().getErasureCount() != passErasureCount;
     }
 
     /** Replaces the placeholders. A key whose entry has left the log meanwhile gets its present record, if any. */

@@ -4,6 +4,7 @@ import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.Page;
+import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.server.storage.cold.ScanKind;
 import dev.tessaline.server.storage.hot.PurgeSchedule;
@@ -38,8 +39,7 @@ public final class PurgeScanner {
             int lastSlot = Math.min(dueSlots.nextClearBit(firstSlot), firstSlot + MAX_RUN_SLOT_COUNT) - 1;
             TokenRange slots = getRange(firstSlot, lastSlot);
             var run = new TokenRange(Math.max(range.first(), slots.first()), Math.min(range.last(), slots.last()));
-            Page<RecordHeader> page =
-                    records.scan(ScanKind.selectPurgeCandidates(dueByMillis), run, afterKey, maxWeight - weight);
+            Page<RecordHeader> page = scanConfirmedCandidates(run, afterKey, dueByMillis, maxWeight - weight);
             items.addAll(page.items());
             weight += page.items().stream()
                     .mapToInt(header -> header.key().getScanWeight())
@@ -53,6 +53,31 @@ public final class PurgeScanner {
             }
         }
         return new Page<>(items, true);
+    }
+
+    /**
+     * A purge round stores a tombstone for each candidate on all replicas, so an outdated one could delete a later write. Each is
+     * therefore confirmed by a point read. An incomplete page is never empty.
+     */
+    private Page<RecordHeader> scanConfirmedCandidates(
+            TokenRange range, @Nullable Key afterKey, long dueByMillis, int maxWeight) throws IOException {
+        List<RecordHeader> confirmed = new ArrayList<>();
+        while (true) {
+            Page<RecordHeader> page =
+                    records.scan(ScanKind.selectPurgeCandidates(dueByMillis), range, afterKey, maxWeight);
+            for (RecordHeader candidate : page.items()) {
+                afterKey = candidate.key();
+                RecordBuffer present = RecordBuffer.of(afterKey, null);
+                records.read(present, 0);
+                RecordHeader header = present.toHeader(afterKey);
+                if (header != null && header.getPurgeDueMillis() <= dueByMillis) {
+                    confirmed.add(header);
+                }
+            }
+            if (page.complete() || !confirmed.isEmpty()) {
+                return new Page<>(confirmed, page.complete());
+            }
+        }
     }
 
     private synchronized void refreshSchedule(int firstSlot, int lastSlot) throws IOException {
