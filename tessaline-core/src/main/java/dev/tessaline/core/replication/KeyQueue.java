@@ -68,8 +68,9 @@ final class KeyQueue {
             }
             previous.nextInBucket = batch.nextInBucket;
         }
-        // A spare batch refers to its last requests, so it would keep their large values from being collected.
+        // The rounds of a batch have buffers of their own, which would keep a large value from being collected.
         if (!batch.hadLargeValue) {
+            batch.releaseRequests();
             spareBatches.release(batch);
         }
     }
@@ -87,8 +88,8 @@ final class KeyQueue {
 
     /** The running requests of one key, of which all or none are SETNEWER, and the requests that wait behind them. */
     final class Batch {
-        @SuppressWarnings("NullAway.Init") // start() sets it before each use.
-        private KeyRequest first;
+        /** Null only in a spare batch. */
+        private @Nullable KeyRequest first;
 
         private @Nullable KeyRequest firstSuccessor;
         private @Nullable KeyRequest lastSuccessor;
@@ -99,12 +100,12 @@ final class KeyQueue {
         private final Operation setNewerOperation = new SetNewerOperation(context, this);
 
         RecordBuffer getKey() {
-            return first.getRecord();
+            return getFirst().getRecord();
         }
 
         /** Returns the first running request, which has the earliest deadline and links to the others. */
         KeyRequest getFirst() {
-            return first;
+            return Objects.requireNonNull(first);
         }
 
         int countRequests() {
@@ -130,6 +131,7 @@ final class KeyQueue {
             }
             while (request != null) {
                 KeyRequest next = request.next;
+                request.next = null;
                 request.onSuccess(request.keyExisted);
                 request = next;
             }
@@ -147,8 +149,9 @@ final class KeyQueue {
 
         /** Fails the first of several running requests, between two rounds. */
         void refuseFirst(RequestException refusal) {
-            KeyRequest refused = first;
+            KeyRequest refused = getFirst();
             first = Objects.requireNonNull(refused.next);
+            refused.next = null;
             refused.onFailure(refusal);
         }
 
@@ -175,6 +178,14 @@ final class KeyQueue {
                 lastSuccessor = last;
             }
             startSuccessors(failures);
+        }
+
+        /** A spare batch must not refer to requests, whose owners reuse them for other values or drop them. */
+        private void releaseRequests() {
+            first = null;
+            lastSuccessor = null;
+            registerOperation.releaseRequests();
+            setNewerOperation.releaseRequests();
         }
 
         private void addSuccessor(KeyRequest request) {
@@ -209,6 +220,7 @@ final class KeyQueue {
             failures.forEach(Runnable::run);
             while (expired != null && !expired.equals(next)) {
                 KeyRequest following = expired.next;
+                expired.next = null;
                 expired.onFailure(noQuorum);
                 expired = following;
             }

@@ -69,6 +69,16 @@ abstract class Operation {
         return new RecordBuffer();
     }
 
+    /** Drops every reference to the requests of the finished batch, and to their records. */
+    void releaseRequests() {
+        if (queryRound != null) {
+            queryRound.releaseRecords();
+        }
+        if (storeRound != null) {
+            storeRound.releaseRecords();
+        }
+    }
+
     /** See {@code Round.prefetch}. */
     final long prefetch() {
         return peerTimeMillis + batch.getFirst().queryDeadlineNanos + (batch.getFirst().next == null ? 0 : 1);

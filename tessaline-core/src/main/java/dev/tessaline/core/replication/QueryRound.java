@@ -151,6 +151,13 @@ final class QueryRound extends Round {
         operation.handleQueryTimeout();
     }
 
+    @Override
+    public void releaseRecords() {
+        super.releaseRecords();
+        knownValue = null;
+        Arrays.fill(records, null);
+    }
+
     private RecordBuffer copyBorrowedRecord() {
         if (buffers[borrowedIndex] == null) {
             buffers[borrowedIndex] = new RecordBuffer();

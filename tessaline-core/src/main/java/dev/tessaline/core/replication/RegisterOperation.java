@@ -60,6 +60,12 @@ final class RegisterOperation extends Operation {
         }
     }
 
+    @Override
+    void releaseRequests() {
+        super.releaseRequests();
+        queriedValue = null;
+    }
+
     private @Nullable KeyRequest findLastWrite() {
         KeyRequest lastWrite = null;
         for (KeyRequest request = batch.getFirst(); request != null; request = request.next) {

@@ -58,6 +58,12 @@ final class SetNewerOperation extends Operation {
         }
     }
 
+    @Override
+    void releaseRequests() {
+        super.releaseRequests();
+        newest = null;
+    }
+
     private KeyRequest selectNewest() {
         KeyRequest selected = batch.getFirst();
         Versions.setReportVersion(selected, now);

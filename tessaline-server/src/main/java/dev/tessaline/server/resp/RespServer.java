@@ -201,16 +201,15 @@ public final class RespServer implements AutoCloseable {
         ClientConnection connection = new ClientConnection(state, commands::execute, channel, loopIndex, chunkBytes);
         channel.pipeline().addLast(connection.getSocket());
         state.getDataLoop(loopIndex).connections().add(connection);
-        Cancellable stallCheck = connection
-                .getLoop()
-                .scheduleRepeatedly(
-                        STALL_CHECK_INTERVAL,
-                        () -> connection
-                                .getSocket()
-                                .checkStall(
-                                        state.getBudget().isOverHalfFull()
-                                                ? MAX_STALLED_CHECKS_UNDER_PRESSURE
-                                                : MAX_STALLED_CHECKS));
+        Cancellable stallCheck = connection.getLoop().scheduleRepeatedly(STALL_CHECK_INTERVAL, () -> {
+            connection.trimMemory();
+            connection
+                    .getSocket()
+                    .checkStall(
+                            state.getBudget().isOverHalfFull()
+                                    ? MAX_STALLED_CHECKS_UNDER_PRESSURE
+                                    : MAX_STALLED_CHECKS);
+        });
         var _ = channel.closeFuture().addListener(_ -> {
             stallCheck.cancel();
             state.getDataLoop(loopIndex).connections().remove(connection);

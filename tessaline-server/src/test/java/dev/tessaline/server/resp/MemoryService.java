@@ -18,9 +18,11 @@ import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
@@ -40,6 +42,9 @@ final class MemoryService implements KeyValueService {
 
     /** If false, every read behaves like one that shares the query of another. */
     volatile boolean enforcesReadLimit;
+
+    /** Every request so far. Like pooled objects of a coordinator, it keeps alive whatever a finished request refers to. */
+    private final Set<KeyRequest> submittedRequests = new HashSet<>();
 
     private final EventLoop loop;
     private final NavigableMap<Key, VersionedValue> values = new TreeMap<>();
@@ -69,6 +74,7 @@ final class MemoryService implements KeyValueService {
 
     @Override
     public void submit(KeyRequest request) {
+        submittedRequests.add(request);
         RecordBuffer record = request.getRecord();
         Key key = record.toKey();
         Callback<VersionedValue> callback = Callback.of(

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cluster clients whose slot map predates a join. The tests share a server, because its map takes seconds to settle. */
@@ -98,10 +99,34 @@ class RedirectTest {
         assertThat(client.runInline("SET " + movedKey + " 1")).isEqualTo("+OK");
         server.advanceClock(Duration.ofSeconds(1));
         assertThat(client.runInline("SET " + movedKey + " 2")).startsWith("-MOVED ");
+        // A pipeline of redis-py takes the target only from the second redirect.
+        assertThat(client.runInline("SET " + movedKey + " 2")).startsWith("-MOVED ");
         assertThat(client.runInline("SET " + movedKey + " 2")).isEqualTo("+OK");
 
         assertThat(client.runInline("SET " + movedKey + " 3")).startsWith("-MOVED ");
         assertThat(client.runInline("SET " + movedKey + " 2")).startsWith("-MOVED ");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"GET,GET", "EXISTS,GET", "GET,MGET", "MGET,GET"})
+    void runsNoLaterReadOfARedirectedRead(String firstCommand, String laterCommand) throws IOException {
+        assertThat(client.runInline("MGET " + movedKey + "\r\nPING")).startsWith("*");
+        assertThat(client.readReply()).isEqualTo("+PONG");
+        server.advanceClock(Duration.ofSeconds(1));
+
+        client.send("%s %s\r\n".formatted(firstCommand, movedKey)
+                + "%s %s\r\n".formatted(laterCommand, movedKey).repeat(4));
+
+        for (int index = 0; index < 5; index++) {
+            assertThat(client.readReply()).as("reply %d", index).startsWith("-MOVED ");
+        }
+    }
+
+    @Test
+    void servesARedirectedReadThatComesBackTwice() throws IOException {
+        assertThat(client.runInline("EXISTS " + movedKey)).startsWith("-MOVED ");
+        assertThat(client.runInline("EXISTS " + movedKey)).startsWith("-MOVED ");
+        assertThat(client.runInline("EXISTS " + movedKey)).startsWith(":");
     }
 
     @Test
@@ -291,7 +316,7 @@ class RedirectTest {
         }
     }
 
-    private static Client connectClusterClient(TestServer node, List<String> localKeys) throws IOException {
+    static Client connectClusterClient(TestServer node, List<String> localKeys) throws IOException {
         Client newClient = node.connect();
         for (String key : localKeys) {
             newClient.runInline("GET " + key);
@@ -299,7 +324,7 @@ class RedirectTest {
         return newClient;
     }
 
-    private static List<String> findLocalKeys(TestServer node) throws IOException {
+    static List<String> findLocalKeys(TestServer node) throws IOException {
         String localLine = node.connect()
                 .runInline("CLUSTER NODES")
                 .lines()

@@ -140,6 +140,11 @@ public abstract class Round {
         }
     }
 
+    /** Drops the references of a finished round to the records of its caller. */
+    public void releaseRecords() {
+        request.prepareQuery(table.getEmptyRecord(), 0);
+    }
+
     protected final boolean wasRetried() {
         return retryCount > 0;
     }

@@ -25,6 +25,7 @@ import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.runtime.EventLoop;
+import dev.tessaline.core.store.RecordBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,6 +50,7 @@ public final class RoundTable {
     private final ReplySetCache replySets = new ReplySetCache();
     private final SequenceTable<Round> rounds;
     private final Reply decodedReply = new Reply();
+    private final RecordBuffer emptyRecord = new RecordBuffer();
     private final long[] decodedRoundIds = new long[RequestBatch.MAX_REQUEST_COUNT];
     private boolean timerScheduled;
 
@@ -111,6 +113,11 @@ public final class RoundTable {
 
     HedgePolicy getHedges() {
         return hedges;
+    }
+
+    /** Returns the record to which the requests of idle rounds refer. Nobody may modify it. */
+    RecordBuffer getEmptyRecord() {
+        return emptyRecord;
     }
 
     ReplySetCache getReplySets() {

@@ -48,12 +48,13 @@ public final class ClientConnection {
     private final ReplyWriter writer;
     private final CommandAdmission admission;
     private final Redirector redirector;
-    private final ArrayDeque<UnansweredCommand> requests = new ArrayDeque<>();
+    private ArrayDeque<UnansweredCommand> requests = new ArrayDeque<>();
     private @Nullable Request blockingRequest;
     private long requestCount;
     /** The requests from this sequence number on include no write and no scan. */
     private long firstRestartableNumber;
 
+    private boolean ranSinceTrim;
     private long nowNanos;
     private int stepsUntilClockRead;
 
@@ -73,7 +74,7 @@ public final class ClientConnection {
         this.writer = new ReplyWriter(channel, account, loop.encoder(), chunkBytes);
         this.socket = new ClientSocket(server, this, channel, task, reader, writer);
         this.admission = new CommandAdmission(server, loop, account, task::runSoon);
-        this.redirector = new Redirector(server, session);
+        this.redirector = new Redirector(server, session, account);
     }
 
     public ClientSocket getSocket() {
@@ -150,9 +151,21 @@ public final class ClientConnection {
         requests.forEach(UnansweredCommand::abandon);
         requests.clear();
         blockingRequest = null;
-        admission.discardCommands();
         writer.discardBacklog();
-        account.close();
+        admission.close();
+    }
+
+    /** Frees what earlier commands have left behind, which an idle connection would hold for good. Call it periodically. */
+    public void trimMemory() {
+        redirector.expireRedirects(server.getClock().getTimeNanos(), !ranSinceTrim);
+        account.returnSurplus();
+        if (ranSinceTrim) {
+            ranSinceTrim = false;
+            requests = new ArrayDeque<>(requests);
+            admission.trimQueue();
+            reader.trimQueue();
+            writer.trimQueue();
+        }
     }
 
     /** Queues a request without arguments, which carries an error that belongs to no complete command. */
@@ -177,6 +190,7 @@ public final class ClientConnection {
             return false;
         }
         nowNanos = startNanos;
+        ranSinceTrim = true;
         boolean progressed;
         boolean hadBacklog;
         try {

@@ -39,8 +39,9 @@ public final class CommandAdmission {
     private final OperationWindow.Share share;
     private final Runnable onProgress;
     private final long timeoutNanos;
-    private final ArrayDeque<PendingCommand> commands = new ArrayDeque<>(1);
+    private ArrayDeque<PendingCommand> commands = new ArrayDeque<>(1);
     private int runningCount;
+    private boolean closed;
     private boolean waiting;
     private boolean pollScheduled;
     private long waitStartNanos;
@@ -111,9 +112,23 @@ public final class CommandAdmission {
         onProgress.run();
     }
 
-    void discardCommands() {
+    /** Frees the capacity that the queue needed earlier. */
+    void trimQueue() {
+        commands = new ArrayDeque<>(commands);
+    }
+
+    /** Discards the pending commands. The account closes with the last running operation, which holds its value until then. */
+    void close() {
+        closed = true;
         commands.clear();
         cancelWait();
+        closeAccountIfIdle();
+    }
+
+    private void closeAccountIfIdle() {
+        if (closed && runningCount == 0) {
+            account.close();
+        }
     }
 
     /** Starts or refuses the next command or a part of it. Returns false if there is none, or it has to wait. */
@@ -146,6 +161,7 @@ public final class CommandAdmission {
         }
         runningCount--;
         share.release(costBytes);
+        closeAccountIfIdle();
     }
 
     /**

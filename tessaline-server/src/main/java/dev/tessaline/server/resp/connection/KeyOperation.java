@@ -29,7 +29,10 @@ final class KeyOperation extends KeyRequest {
     }
 
     /** Returns the operation to the pool of {@code loop}. */
+    @SuppressWarnings("NullAway") // An idle operation must not keep a request or a connection from being collected.
     void recycle(DataLoop loop) {
+        command = null;
+        admission = null;
         getRecord().setAbsent();
         readBytes = 0;
         loop.operationPool().release(this);

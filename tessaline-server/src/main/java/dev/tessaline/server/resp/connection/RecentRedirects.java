@@ -2,6 +2,7 @@ package dev.tessaline.server.resp.connection;
 
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.server.resp.protocol.Arguments;
+import dev.tessaline.server.resp.protocol.BufferBudget;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,30 +19,79 @@ final class RecentRedirects {
 
     private static final long MIXED = -1;
 
+    /** An estimate of the heap that an entry of either map takes. */
+    private static final int ENTRY_BYTES = 160;
+
+    /** A pipeline of redis-py repeats a command at the same node, and takes the target only from the second redirect. */
+    private static final int MIN_LOOP_REDIRECT_COUNT = 2;
+
+    private final BufferBudget.Account account;
     private final Map<Integer, SlotRedirects> redirectsBySlot = new HashMap<>();
     private final Map<Long, Long> sequenceNumbersByChecksum = new HashMap<>();
-    private long lastRedirectNumber;
-    private long lastRenewalNumber;
+    private long reservedBytes;
+    private long lastRedirectNumber = -1;
+    private long lastRenewalNumber = -1;
     private long lastWrittenNumber = -1;
     private long expiryNanos;
 
-    /** {@code onlyChecksum} is that of the slot's redirected commands if they are all identical, and otherwise {@link #MIXED}. */
-    private record SlotRedirects(NodeAddress target, long onlyChecksum) {}
+    /** The latest command that no input followed, and the latest such command before the present one. */
+    private long inputEndNumber = -1;
 
-    /** {@code renews} is false if the present map would not cause the redirect, so that such redirects cannot go on forever. */
-    void addRedirect(int slot, NodeAddress target, Request request, boolean renews) {
+    private long earlierInputEndNumber = -1;
+
+    /** Whether the present command is all that the connection has: neither unanswered commands nor input surround it. */
+    private boolean unpipelined;
+
+    /**
+     * The redirects of one slot.
+     *
+     * @param onlyChecksum that of the commands if each was a repetition of the first, and otherwise {@link #MIXED}
+     * @param lastUnpipelined whether the last command was not pipelined
+     */
+    private record SlotRedirects(NodeAddress target, long onlyChecksum, int count, boolean lastUnpipelined) {}
+
+    RecentRedirects(BufferBudget.Account account) {
+        this.account = account;
+    }
+
+    /** Must precede the other calls for each data command. Takes the arguments of {@link Redirector#findRedirect}. */
+    void recordCommand(long sequenceNumber, int earlierCount, boolean hasLaterInput) {
+        earlierInputEndNumber = inputEndNumber;
+        if (!hasLaterInput) {
+            inputEndNumber = sequenceNumber;
+        }
+        unpipelined = earlierCount == 0 && !hasLaterInput && earlierInputEndNumber >= lastRedirectNumber;
+    }
+
+    /**
+     * Records a redirect, or returns false if the client buffers have no room for its slot.
+     *
+     * @param renews false if the present map would not cause the redirect, so that such redirects cannot go on forever
+     */
+    boolean tryAddRedirect(int slot, NodeAddress target, Request request, boolean renews) {
+        SlotRedirects earlier = redirectsBySlot.get(slot);
+        if (earlier == null && !tryReserveEntry()) {
+            return false;
+        }
         long checksum = computeChecksum(request.getRawArguments());
-        redirectsBySlot.merge(
+        boolean onlyCommand = earlier == null || (earlier.onlyChecksum == checksum && isRepetition(checksum));
+        redirectsBySlot.put(
                 slot,
-                new SlotRedirects(target, checksum),
-                (earlier, _) -> new SlotRedirects(target, earlier.onlyChecksum == checksum ? checksum : MIXED));
+                new SlotRedirects(
+                        target, onlyCommand ? checksum : MIXED, earlier == null ? 1 : earlier.count + 1, unpipelined));
         lastRedirectNumber = request.getSequenceNumber();
         if (renews) {
             lastRenewalNumber = lastRedirectNumber;
         }
-        if (sequenceNumbersByChecksum.size() < ClientConnection.MAX_UNANSWERED_COMMANDS) {
+        if (sequenceNumbersByChecksum.containsKey(checksum)
+                || (sequenceNumbersByChecksum.size() < ClientConnection.MAX_UNANSWERED_COMMANDS && tryReserveEntry())) {
             sequenceNumbersByChecksum.put(checksum, lastRedirectNumber);
         }
+        return true;
+    }
+
+    void releaseMemory() {
+        account.release(reservedBytes);
     }
 
     void recordWrittenReply(long sequenceNumber, long nowNanos) {
@@ -52,7 +102,7 @@ final class RecentRedirects {
     }
 
     boolean isExpired(long nowNanos) {
-        return lastWrittenNumber >= lastRedirectNumber && nowNanos - expiryNanos >= 0;
+        return lastRedirectNumber < 0 || (lastWrittenNumber >= lastRedirectNumber && nowNanos - expiryNanos >= 0);
     }
 
     @Nullable
@@ -62,21 +112,41 @@ final class RecentRedirects {
     }
 
     void removeSlot(int slot) {
-        redirectsBySlot.remove(slot);
+        if (redirectsBySlot.remove(slot) != null) {
+            account.release(ENTRY_BYTES);
+            reservedBytes -= ENTRY_BYTES;
+        }
     }
 
     /** Returns whether {@code request} is a redirected command that has come back, because its target refused it or is down. */
     boolean isRepetition(Request request) {
-        Long sequenceNumber = sequenceNumbersByChecksum.get(computeChecksum(request.getRawArguments()));
-        return sequenceNumber != null && sequenceNumber <= lastWrittenNumber;
+        return isRepetition(computeChecksum(request.getRawArguments()));
     }
 
-    /** Like {@link #isRepetition}, if no different command of {@code slot} was redirected. Running it then overtakes nothing. */
-    boolean isOnlyRepetition(int slot, Request request) {
+    /**
+     * Returns whether {@code request} keeps coming back, and no other command of {@code slot} was redirected. Running it then overtakes
+     * nothing. If it were merely identical, a write would still have the same effect, but a read would return an older value than
+     * its redirected predecessor. So a {@code read} counts only from a client that evidently awaits each reply.
+     */
+    boolean isInLoop(int slot, Request request, boolean read) {
         SlotRedirects redirects = redirectsBySlot.get(slot);
         return redirects != null
+                && redirects.count >= MIN_LOOP_REDIRECT_COUNT
+                && (!read || (unpipelined && redirects.lastUnpipelined))
                 && redirects.onlyChecksum == computeChecksum(request.getRawArguments())
-                && isRepetition(request);
+                && isRepetition(redirects.onlyChecksum);
+    }
+
+    /** A command that arrived together with its identical predecessor was sent before the redirect of that one. */
+    private boolean isRepetition(long checksum) {
+        Long sequenceNumber = sequenceNumbersByChecksum.get(checksum);
+        return sequenceNumber != null && sequenceNumber <= Math.min(lastWrittenNumber, earlierInputEndNumber);
+    }
+
+    private boolean tryReserveEntry() {
+        boolean reserved = account.tryReserve(ENTRY_BYTES, BufferBudget.Priority.PIPELINED);
+        reservedBytes += reserved ? ENTRY_BYTES : 0;
+        return reserved;
     }
 
     private static long computeChecksum(Arguments arguments) {

@@ -2,13 +2,14 @@ package dev.tessaline.server.resp.connection;
 
 import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.NodeAddress;
+import dev.tessaline.server.resp.protocol.BufferBudget;
 import dev.tessaline.server.resp.session.ClientSession;
 import dev.tessaline.server.resp.slots.HintHistory;
 import dev.tessaline.server.resp.slots.RedirectPolicy;
 import dev.tessaline.server.resp.slots.SlotHints;
 import java.time.Duration;
 import java.util.BitSet;
-import java.util.Objects;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +36,7 @@ public final class Redirector {
     /** How long a due redirect waits for a read, and how much longer for the end of the input. */
     private static final long SELECTION_TIMEOUT_NANOS = Duration.ofMillis(100).toNanos();
 
-    /** What a command does to its keys. Two reads of a key may run in any order, and so may two reports. */
+    /** What a command does to its keys. Two reports of a key may run in any order. */
     public enum Effect {
         READ,
         REPORT,
@@ -50,11 +51,13 @@ public final class Redirector {
 
     private final ServerState server;
     private final RedirectPolicy policy;
-    private final BitSet redirectedSlots = new BitSet(0);
-    private final BitSet slotsWithRedirectedWrite = new BitSet(0);
-    private final BitSet slotsWithRedirectedMultiKeyRead = new BitSet(0);
-    /** A hash of the key of each other redirected read. */
-    private final BitSet redirectedKeys = new BitSet(0);
+    private final BufferBudget.Account account;
+    /** The slots of which every later command depends on a redirected one. */
+    private BitSet redirectedSlots = new BitSet(0);
+    /** The slots of the redirected reads of one key, and a hash of each such key. */
+    private BitSet slotsWithRedirectedRead = new BitSet(0);
+
+    private BitSet redirectedKeys = new BitSet(0);
 
     private @Nullable PipelineObserver pipeline;
     private @Nullable RecentRedirects recent;
@@ -63,7 +66,8 @@ public final class Redirector {
     private long firstRedirectNanos;
     private long nextRedirectNanos;
 
-    Redirector(ServerState server, ClientSession session) {
+    Redirector(ServerState server, ClientSession session, BufferBudget.Account account) {
+        this.account = account;
         this.server = server;
         this.policy = session.redirectPolicy;
     }
@@ -95,9 +99,9 @@ public final class Redirector {
         }
         pipeline.observeCommand(
                 firstKeyToken, effect.isRead() ? Effect.READ : effect, earlierCount, hasLaterInput, nowNanos);
-        if (recent != null && recent.isExpired(nowNanos)) {
-            recent = null;
-            forgetLocalSlots(history);
+        if (recent != null) {
+            recent.recordCommand(request.getSequenceNumber(), earlierCount, hasLaterInput);
+            expireRedirects(nowNanos, false);
         }
         if (historyVersion != history.getVersion()) {
             historyVersion = history.getVersion();
@@ -117,13 +121,37 @@ public final class Redirector {
         boolean redirects = dependent
                 ? presentTarget || recentTarget != null
                 : presentTarget && isRedirectDue(pipeline, history, slot, effect, hasLaterInput, nowNanos);
-        if (!redirects || canEndRedirectLoop(history, slot, request)) {
+        if (!redirects || canEndRedirectLoop(history, slot, request, effect)) {
+            return null;
+        }
+        if (recent == null) {
+            recent = new RecentRedirects(account);
+            recent.recordCommand(request.getSequenceNumber(), earlierCount, hasLaterInput);
+        }
+        // Without a record of the target, later commands could reach another node, so an optional redirect is omitted.
+        if (!recent.tryAddRedirect(slot, target, request, presentTarget) && !dependent) {
             return null;
         }
         recordRedirect(slot, keyHash, effect);
-        recent = Objects.requireNonNullElseGet(recent, RecentRedirects::new);
-        recent.addRedirect(slot, target, request, presentTarget);
         return "MOVED " + slot + " " + target.host() + ":" + target.port();
+    }
+
+    /** Frees the records of the redirects that the client has had time to read. An {@code idle} connection keeps only their slots. */
+    void expireRedirects(long nowNanos, boolean idle) {
+        if (recent != null && recent.isExpired(nowNanos)) {
+            recent.releaseMemory();
+            recent = null;
+            HintHistory history = server.getBackend().slotHints().findHistory();
+            if (history != null) {
+                forgetLocalSlots(history);
+            }
+        }
+        if (idle && recent == null && !redirectedKeys.isEmpty()) {
+            redirectedSlots.or(slotsWithRedirectedRead);
+            redirectedSlots = BitSet.valueOf(redirectedSlots.toLongArray());
+            slotsWithRedirectedRead = new BitSet(0);
+            redirectedKeys = new BitSet(0);
+        }
     }
 
     /** Must follow the writing of each reply that may be a redirect. */
@@ -145,11 +173,11 @@ public final class Redirector {
     }
 
     /** The target may have another map and send a command back. A node that is fit then serves it, if that reorders nothing. */
-    private boolean canEndRedirectLoop(HintHistory history, int slot, Request request) {
+    private boolean canEndRedirectLoop(HintHistory history, int slot, Request request, Effect effect) {
         return recent != null
                 && history.hasLocalSlots()
                 && !server.getBackend().slotHints().isUnfit()
-                && recent.isOnlyRepetition(slot, request);
+                && recent.isInLoop(slot, request, effect.isRead());
     }
 
     private boolean isPresentTarget(int slot, NodeAddress target) {
@@ -157,11 +185,10 @@ public final class Redirector {
     }
 
     private boolean dependsOnRedirectedCommand(int slot, int keyHash, Effect effect) {
-        return slotsWithRedirectedWrite.get(slot)
-                || (!effect.isRead()
-                        && redirectedSlots.get(slot)
-                        && (effect == Effect.MULTI_KEY_WRITE
-                                || slotsWithRedirectedMultiKeyRead.get(slot)
+        return redirectedSlots.get(slot)
+                || (slotsWithRedirectedRead.get(slot)
+                        && (effect == Effect.MULTI_KEY_READ
+                                || effect == Effect.MULTI_KEY_WRITE
                                 || redirectedKeys.get(keyHash)));
     }
 
@@ -182,28 +209,27 @@ public final class Redirector {
     }
 
     private void recordRedirect(int slot, int keyHash, Effect effect) {
-        redirectedSlots.set(slot);
         if (effect == Effect.READ) {
+            slotsWithRedirectedRead.set(slot);
             redirectedKeys.set(keyHash);
-        } else if (effect == Effect.MULTI_KEY_READ) {
-            slotsWithRedirectedMultiKeyRead.set(slot);
         } else {
-            slotsWithRedirectedWrite.set(slot);
+            redirectedSlots.set(slot);
         }
     }
 
     private void forgetLocalSlots(HintHistory history) {
-        for (int slot = redirectedSlots.nextSetBit(0); slot >= 0; slot = redirectedSlots.nextSetBit(slot + 1)) {
-            if (history.isLocal(slot) && (recent == null || recent.findTarget(slot) == null)) {
-                forgetSlot(slot);
+        for (BitSet slots : List.of(redirectedSlots, slotsWithRedirectedRead)) {
+            for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
+                if (history.isLocal(slot) && (recent == null || recent.findTarget(slot) == null)) {
+                    forgetSlot(slot);
+                }
             }
         }
     }
 
     private void forgetSlot(int slot) {
         redirectedSlots.clear(slot);
-        slotsWithRedirectedWrite.clear(slot);
-        slotsWithRedirectedMultiKeyRead.clear(slot);
+        slotsWithRedirectedRead.clear(slot);
     }
 
     /** Returns whether a redirect has been due for {@code minDelayNanos}, and then schedules the next one. */

@@ -290,8 +290,15 @@ public final class Request implements UnansweredCommand {
     /** Leaves {@code remainingBytes} reserved, for the command that replaces this request. */
     void returnToPool(long remainingBytes) {
         connection.getAccount().resize(reservedBytes, remainingBytes);
+        discard(connection.getAdmission().getLoop());
+    }
+
+    /** Returns a request that holds no reservation to the pool of {@code loop}. */
+    @SuppressWarnings("NullAway") // An idle request must not keep a closed connection from being collected.
+    void discard(DataLoop loop) {
         arguments.clear();
-        connection.getAdmission().getLoop().requestPool().release(this);
+        connection = null;
+        loop.requestPool().release(this);
     }
 
     @Override

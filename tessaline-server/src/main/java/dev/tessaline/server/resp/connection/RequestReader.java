@@ -34,7 +34,11 @@ final class RequestReader implements PendingCommand {
     void discardInput() {
         inputs.clear();
         parser.discardPartialRequest();
-        partialRequest = null;
+        discardPartialRequest();
+    }
+
+    void trimQueue() {
+        inputs.trimQueue();
     }
 
     boolean hasInput() {
@@ -72,10 +76,16 @@ final class RequestReader implements PendingCommand {
             if (parser.readRequest(inputs.getFirstBytes(), request.getRawArguments(), authenticated)) {
                 return request;
             }
+        } catch (CommandException | ProtocolException refusal) {
+            request.discard(connection.getAdmission().getLoop());
+            throw refusal;
         } finally {
             inputs.removeFirstIfConsumed();
         }
         partialRequest = request;
+        if (!parser.hasPartialRequest()) {
+            discardPartialRequest();
+        }
         if (parser.isAwaitingMemory()) {
             connection.getAdmission().addCommand(this);
         }
@@ -112,7 +122,14 @@ final class RequestReader implements PendingCommand {
     }
 
     private void refuseRequest(CommandException cause) {
-        partialRequest = null;
+        discardPartialRequest();
         connection.addEmptyRequest().refuse(cause);
+    }
+
+    private void discardPartialRequest() {
+        if (partialRequest != null) {
+            partialRequest.discard(connection.getAdmission().getLoop());
+            partialRequest = null;
+        }
     }
 }

@@ -8,6 +8,7 @@ import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.server.resp.limits.ValueSizeEstimator;
 import dev.tessaline.server.resp.protocol.BufferBudget.Priority;
+import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.Reply;
 import dev.tessaline.server.resp.protocol.ReplyEncoder;
 import dev.tessaline.server.resp.protocol.ReplyWriter;
@@ -77,7 +78,12 @@ public final class SingleKeyCommand extends KeyRequest implements UnansweredComm
 
     private void replaceRequest(Request request, Redirector.Effect effect) {
         connection = request.getConnection();
-        connection.checkRedirect(request, getRecord().getToken(), effect);
+        try {
+            connection.checkRedirect(request, getRecord().getToken(), effect);
+        } catch (CommandException redirect) {
+            returnToPool();
+            throw redirect;
+        }
         command = request.getCommand();
         timer = request.getTimer();
         sequenceNumber = request.getSequenceNumber();
@@ -204,9 +210,15 @@ public final class SingleKeyCommand extends KeyRequest implements UnansweredComm
             slowLog.recordKeyCommand(
                     connection.getSession(), command, getRecord().toKey(), argumentCount, durationNanos);
         }
-        releaseValue();
         connection.getAccount().release(commandBytes);
-        loop.commandPool().release(this);
+        returnToPool();
+    }
+
+    @SuppressWarnings("NullAway") // An idle command must not keep a closed connection from being collected.
+    private void returnToPool() {
+        releaseValue();
+        connection.getAdmission().getLoop().commandPool().release(this);
+        connection = null;
     }
 
     /** A running read starts again only after its outcome has arrived. */
@@ -227,6 +239,10 @@ public final class SingleKeyCommand extends KeyRequest implements UnansweredComm
     @Override
     public void abandon() {
         outcomeDiscarded = true;
+        reply = null;
+        if (costBytes == 0) {
+            releaseValue();
+        }
     }
 
     private boolean isRead() {

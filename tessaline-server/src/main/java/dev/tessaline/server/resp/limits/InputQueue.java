@@ -22,7 +22,7 @@ public final class InputQueue {
 
     private final BufferBudget budget;
     private final BufferBudget.Account account;
-    private final Queue<Input> inputs = new ArrayDeque<>(2);
+    private Queue<Input> inputs = new ArrayDeque<>(2);
 
     private final EventLoop loop;
     private final Runnable onStandstill;
@@ -91,6 +91,11 @@ public final class InputQueue {
         if (!getFirstBytes().isReadable()) {
             removeFirst();
         }
+    }
+
+    /** Frees the capacity that the queue needed earlier. */
+    public void trimQueue() {
+        inputs = new ArrayDeque<>(inputs);
     }
 
     public void clear() {

@@ -23,7 +23,7 @@ public final class ReplyWriter {
     private final Channel channel;
     private final BufferBudget.Account account;
     private final ReplyEncoder encoder;
-    private final Queue<byte[]> backlog = new ArrayDeque<>(0);
+    private Queue<byte[]> backlog = new ArrayDeque<>(0);
     private final int chunkBytes;
     private long backlogBytes;
     /** The bytes of the backlog's first array that the channel already has. */
@@ -143,6 +143,11 @@ public final class ReplyWriter {
         backlog.clear();
         backlogBytes = 0;
         unwrittenElements = null;
+    }
+
+    /** Frees the capacity that the backlog needed earlier. */
+    public void trimQueue() {
+        backlog = new ArrayDeque<>(backlog);
     }
 
     public boolean hasBacklog() {

@@ -62,7 +62,8 @@ public final class RedirectPolicy {
             return;
         }
         if (mapMask != ALL_MAPS) {
-            mapMask <<= Math.min(history.getVersion() - historyVersion, Long.SIZE - 1);
+            int versionCount = history.getVersion() - historyVersion;
+            mapMask = versionCount < Long.SIZE ? mapMask << versionCount : 0;
         }
         historyVersion = history.getVersion();
         subsetDetector.reset();

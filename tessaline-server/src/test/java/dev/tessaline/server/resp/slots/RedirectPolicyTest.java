@@ -82,6 +82,18 @@ class RedirectPolicyTest {
     }
 
     @Test
+    void keysSentUnderAForgottenMapAreNoEvidence() {
+        HintHistory history = new HintHistory(SlotMapTest.computeSlotMap(new TestClusterView(1)), LOCAL);
+        findRedirectedSlots(policy, history, random.ints(100, 0, KeyTokens.SLOT_COUNT));
+        for (int count = 0; count < 70; count++) {
+            history = history.withMap(OLD_MAP);
+        }
+
+        assertThat(policy.observeSlot(history, chooseLocalSlots(OLD_MAP, 1).sum()))
+                .isFalse();
+    }
+
+    @Test
     void neverRedirectsRandomKeys() {
         assertThat(findRedirectedSlots(policy, AFTER_JOIN, random.ints(2_000_000, 0, KeyTokens.SLOT_COUNT)))
                 .isEmpty();
