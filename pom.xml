@@ -21,6 +21,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <argLine>--enable-native-access=ALL-UNNAMED -Xmx4g</argLine>
+    <jqwik.database>target/jqwik-database</jqwik.database>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.*</errorprone.options>
   </properties>
 
@@ -260,7 +261,7 @@
         <configuration>
           <properties>
             <configurationParameters>
-              jqwik.database=target/jqwik-database
+              jqwik.database=${jqwik.database}
               jqwik.reporting.onlyfailures=true
             </configurationParameters>
           </properties>
@@ -287,4 +288,52 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <profile>
+      <!-- Runs test classes in groups side by side. A group takes the next class when it is idle. -->
+      <id>test-groups</id>
+      <activation>
+        <property>
+          <name>testGroupCount</name>
+        </property>
+      </activation>
+      <properties>
+        <!-- The groups would write one file at once. -->
+        <jqwik.database/>
+      </properties>
+      <build>
+        <pluginManagement>
+          <plugins>
+            <plugin>
+              <artifactId>maven-surefire-plugin</artifactId>
+              <configuration>
+                <forkCount>${testGroupCount}</forkCount>
+                <jvm>${maven.multiModuleProjectDirectory}/.ci/test-group/bin/java</jvm>
+                <runOrder>alphabetical</runOrder>
+                <environmentVariables>
+                  <JAVA_HOME>${java.home}</JAVA_HOME>
+                  <TEST_GROUP_COUNT>${testGroupCount}</TEST_GROUP_COUNT>
+                  <TEST_GROUP>group-${surefire.forkNumber}</TEST_GROUP>
+                </environmentVariables>
+              </configuration>
+            </plugin>
+            <plugin>
+              <artifactId>maven-failsafe-plugin</artifactId>
+              <configuration>
+                <forkCount>${testGroupCount}</forkCount>
+                <jvm>${maven.multiModuleProjectDirectory}/.ci/test-group/bin/java</jvm>
+                <runOrder>alphabetical</runOrder>
+                <environmentVariables>
+                  <JAVA_HOME>${java.home}</JAVA_HOME>
+                  <TEST_GROUP_COUNT>${testGroupCount}</TEST_GROUP_COUNT>
+                  <TEST_GROUP>group-${surefire.forkNumber}</TEST_GROUP>
+                </environmentVariables>
+              </configuration>
+            </plugin>
+          </plugins>
+        </pluginManagement>
+      </build>
+    </profile>
+  </profiles>
 </project>
