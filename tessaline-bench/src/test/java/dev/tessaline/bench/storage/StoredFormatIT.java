@@ -30,7 +30,7 @@ class StoredFormatIT {
     Path directory;
 
     @ParameterizedTest
-    @CsvSource({"format-1.zip, 0", "format-2.zip, 32", "format-3.zip, 32"})
+    @CsvSource({"format-1.zip, 0", "format-2.zip, 32", "format-3.zip, 32", "format-4.zip, 32"})
     void servesTheStoredData(String archiveName, int loadedKeyCount) throws Exception {
         extractArchive(archiveName);
         // The stored member tables name a host that no longer exists; an empty hosts file keeps its lookup off the
