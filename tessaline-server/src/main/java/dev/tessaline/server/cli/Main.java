@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
 
@@ -72,7 +73,13 @@ public final class Main {
                     "error: arguments must be UTF-8; for binary data use `tessaline import` or a Redis client");
             System.exit(ExitCode.USAGE);
         }
-        System.exit(createCommandLine(arguments).execute(expandHelpCommand(arguments)));
+        int exitCode = createCommandLine(arguments).execute(expandHelpCommand(arguments));
+        // A PrintStream never throws, so a full disk would leave a truncated result behind exit code 0.
+        if (System.out.checkError() && exitCode == ExitCode.OK) {
+            System.err.println("error: cannot write to standard output");
+            exitCode = ExitCode.SOFTWARE;
+        }
+        System.exit(exitCode);
     }
 
     /** Turns {@code help COMMAND} into {@code COMMAND --help}, and no command into {@code --help}. */
@@ -97,13 +104,26 @@ public final class Main {
                         .usageMessage()
                         .sortOptions(false)
                         .abbreviateSynopsis(true));
-        // A key, a value or a password may start with '@'.
+        // A key, a value or a password may start with '@' or "-h".
         return commandLine
                 .setExpandAtFiles(false)
+                .setPosixClusteredShortOptionsAllowed(false)
+                .setExecutionStrategy(Main::executeCommand)
                 .setUsageHelpWidth(110)
                 .setUsageHelpLongOptionsMaxWidth(32)
                 .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))
                 .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command));
+    }
+
+    /** Help exits with 0 and runs nothing, so it must not be granted for what a script meant as an operand. */
+    private static int executeCommand(ParseResult result) {
+        CommandLine command = result.asCommandLineList().getLast();
+        if (command.isUsageHelpRequested()
+                && !command.getParseResult().matchedPositionals().isEmpty()) {
+            throw new ParameterException(
+                    command, "-h and --help take no operands; put -- before an operand that starts with a dash");
+        }
+        return new CommandLine.RunLast().execute(result);
     }
 
     /** Reflection over every subcommand is a large part of start-up, so only the invoked one is loaded. */

@@ -34,7 +34,11 @@ public final class NodeProcess {
         Thread.setDefaultUncaughtExceptionHandler((_, error) -> haltProcess(error));
         Runtime.getRuntime().addShutdownHook(new Thread(this::handleShutdown, "shutdown"));
         try {
-            boolean restartRequired = true;
+            // The lookup is repeated until it succeeds, which a signal must not wait for.
+            CompletableFuture.anyOf(
+                            signal, CompletableFuture.runAsync(options.getAddressOptions()::resolveListenAddress))
+                    .join();
+            boolean restartRequired = !signal.isDone();
             while (restartRequired) {
                 restartRequired = runNode();
             }
