@@ -83,6 +83,7 @@ refusal; safety does not depend on them.
 | A first report with an old event time while one replica still has the tombstone | That copy is pending erasure, so the report wins. |
 | A `SET` or `DEL` whose query missed a concurrent first report | Every replica that receives both, in either order, marks the write's version. Later writes inherit the mark, and it makes a tombstone permanent. |
 | That report history reaches one replica during a round | That replica refuses to prepare the erasure, so none erases the tombstone. Repair then spreads the history. |
+| A late step, store or repair reply with a tombstone pending erasure, after a restore | That tombstone replaces and erases no other write. |
 | A new owner | It takes over the purged round before it accepts stores, and the other bounds when its transfer completes. |
 | An old disk, or a former owner's leftover copy | Its replicated round is below the others' purged round. They take none of its old records, and it erases its copy of the range before it merges theirs. |
 | A copy that lost its metadata, and with it its rounds | It sends no records to continuous repair. A takeover erases it, and only `recover` merges it. |

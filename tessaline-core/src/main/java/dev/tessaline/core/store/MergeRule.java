@@ -4,16 +4,17 @@ package dev.tessaline.core.store;
  * Decides which of two records of one key a replica keeps.
  *
  * <ol>
- *   <li>A tombstone pending erasure loses to every record with a report history. Replicas do not erase it at the same instant, so a
- *       remaining copy must not remove a report that was stored on those that have.
- *   <li>Otherwise the higher version wins, pending erasure or not.
+ *   <li>A tombstone pending erasure replaces only the ordinary form of its own write, and loses to every other ordinary record. The
+ *       records that it deleted are gone, and replicas do not erase it at the same instant. So an older record is a first report or
+ *       was restored from a backup, and neither a remaining copy nor a delayed message may remove it.
+ *   <li>Otherwise the higher version wins.
  *   <li>Within one version the order is: tombstone pending erasure, tombstone, earlier expiry, later expiry. So repeating a report
  *       neither extends its expiry nor undoes it.
  *   <li>The winner inherits the loser's report history, which its query misses if the two writes are concurrent. Inheriting it
  *       does not count in rules 2 and 3.
  * </ol>
  *
- * <p>Rule 1 makes the relation cyclic: a report can lose to a tombstone and beat it once that is pending erasure. Purge rounds keep the three
+ * <p>Rule 1 makes the relation cyclic: a record can lose to a tombstone and beat it once that is pending erasure. Purge rounds keep the three
  * from coexisting: they prepare an erasure after all older records are gone, and erase once every copy is pending erasure.
  */
 final class MergeRule {
@@ -38,6 +39,7 @@ final class MergeRule {
     }
 
     private static boolean replacesPendingErasure(Version version, Version pendingErasure) {
-        return version.hasReportHistory() || version.compareTo(pendingErasure.withoutPendingErasure()) > 0;
+        return version.hasReportHistory()
+                || !version.equals(pendingErasure.withoutPendingErasure().withoutInheritedHistory());
     }
 }

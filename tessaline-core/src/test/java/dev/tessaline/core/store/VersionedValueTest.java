@@ -46,6 +46,23 @@ class VersionedValueTest {
                 .isEqualTo(VersionedValue.createTombstone(version.withInheritedHistory()));
     }
 
+    @Test
+    void aTombstonePendingErasureReplacesNoOlderWrite() {
+        var deletion = new Version(2, WriteKind.PLAIN.createWriteId(0));
+        var olderWrite = new Version(1, WriteKind.PLAIN.createWriteId(0));
+        VersionedValue pendingErasure = VersionedValue.createTombstone(deletion.withPendingErasure());
+
+        for (VersionedValue restored :
+                List.of(new VersionedValue(olderWrite, new byte[1], 0), VersionedValue.createTombstone(olderWrite))) {
+            assertThat(pendingErasure.mergeInto(restored)).isEqualTo(restored);
+            assertThat(restored.mergeInto(pendingErasure)).isEqualTo(restored);
+        }
+        assertThat(pendingErasure.mergeInto(VersionedValue.createTombstone(deletion)))
+                .isEqualTo(pendingErasure);
+        assertThat(VersionedValue.createTombstone(deletion).mergeInto(pendingErasure))
+                .isEqualTo(pendingErasure);
+    }
+
     private static List<VersionedValue> createUnsealedRecords() {
         List<VersionedValue> records = new ArrayList<>();
         long[] writeIds = {

@@ -36,7 +36,7 @@ class StorageEngineTest {
     Path directory;
 
     @Test
-    void tombstonePendingErasureInTheTablesRejectsAnOlderValue() throws IOException {
+    void tombstonePendingErasureInTheTablesRejectsItsOrdinaryForm() throws IOException {
         Key key = Key.of("deleted");
         VersionedValue pendingErasure = VersionedValue.createTombstone(new Version(10, 1).withPendingErasure());
         try (var store = new TestStore(directory)) {
@@ -44,8 +44,23 @@ class StorageEngineTest {
         }
         // Another memory setting moves the log to the tables, and leaves the caches empty.
         try (var store = new TestStore(directory, StorageSettings.DEFAULT)) {
-            store.write(key, TestStore.createValue(5, 10));
+            store.write(key, VersionedValue.createTombstone(new Version(10, 1)));
             assertThat(store.read(key)).isEqualTo(pendingErasure);
+        }
+    }
+
+    @Test
+    void aRestoredValueSurvivesAnEarlierTombstonePendingErasureAndItsPurge() throws IOException {
+        var pendingErasure =
+                new KeyedValue(KEY, VersionedValue.createTombstone(new Version(10, 1).withPendingErasure()));
+        var restored = new KeyedValue(KEY, TestStore.createValue(5, 10));
+        try (var store = new TestStore(directory)) {
+            store.write(KEY, pendingErasure.value());
+            store.loadRecords(TokenRange.ALL, List.of(restored));
+            store.write(KEY, pendingErasure.value());
+            TestStore.mutate(done -> store.session.purge(List.of(pendingErasure.getHeader()), done));
+
+            assertThat(store.read(KEY)).isEqualTo(restored.value());
         }
     }
 

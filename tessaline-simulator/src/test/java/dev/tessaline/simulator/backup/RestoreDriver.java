@@ -37,6 +37,7 @@ final class RestoreDriver {
     private final List<KeyedValue> records;
     private int runningCount;
     private boolean stopped;
+    private long initialPurgedRound;
 
     RestoreDriver(SimulatedCluster cluster, List<KeyedValue> records) {
         this.cluster = cluster;
@@ -57,7 +58,13 @@ final class RestoreDriver {
     }
 
     void begin() {
-        cluster.getNodes().getRunningMembers().forEach(node -> getRestore(node).begin(BACKUP_ID, 0, _ -> {}));
+        initialPurgedRound = cluster.getNodes().getRunningMembers().stream()
+                .mapToLong(node -> getRestore(node).getPurgedRound())
+                .max()
+                .orElseThrow();
+        cluster.getNodes()
+                .getRunningMembers()
+                .forEach(node -> getRestore(node).begin(BACKUP_ID, initialPurgedRound, _ -> {}));
         cluster.runFor(Duration.ofSeconds(1));
     }
 
@@ -93,7 +100,10 @@ final class RestoreDriver {
         LocalRestore restore = getRestore(node);
         RangeSet ranges = node.getNode().getBackupService().getVotingRanges().subtract(restore.getLoadedRanges());
         runningCount++;
-        restore.begin(BACKUP_ID, 0, _ -> loadRanges(restore, ranges.getRanges().iterator()));
+        restore.begin(
+                BACKUP_ID,
+                initialPurgedRound,
+                _ -> loadRanges(restore, ranges.getRanges().iterator()));
     }
 
     private static RestoreAbandonment getAbandonment(SimulatedNode node) {

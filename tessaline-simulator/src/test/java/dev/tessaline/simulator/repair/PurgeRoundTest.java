@@ -10,6 +10,7 @@ import dev.tessaline.core.ownership.descriptor.Epoch;
 import dev.tessaline.core.ownership.descriptor.ProcessRef;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
+import dev.tessaline.core.repair.protocol.PurgeBounds;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
@@ -201,6 +202,42 @@ class PurgeRoundTest {
         cluster.simulation.runFor(Duration.ofMinutes(2));
 
         assertThat(replicas).noneMatch(replica -> replica.getRecords().containsKey(deletedKey));
+    }
+
+    @Test
+    void aDelayedRoundOfACopyWithUnknownBoundsStoresNoPurgedTombstone() {
+        List<Replica> replicas = List.of(first, second, third);
+        replicas.forEach(replica ->
+                replica.service.getPullContext().copy().getBounds().update(RangeSet.ALL, _ -> PurgeBounds.UNKNOWN));
+        cluster.simulation.getNetwork().drop(packet -> packet.requestType() != PURGE_STEP_TYPE);
+        NetworkRule otherSweepers = cluster.simulation
+                .getNetwork()
+                .drop(packet -> !packet.isReply() && !packet.source().equals(first.host));
+        NetworkRule delayedSteps = cluster.simulation
+                .getNetwork()
+                .hold(packet -> !packet.isReply() && packet.source().equals(first.host));
+        Key key = createKey(1000);
+        RepairOnlyCluster.writeRecord(
+                key,
+                VersionedValue.createTombstone(new Version(2, WriteKind.PLAIN.createWriteId(0))),
+                first,
+                second,
+                third);
+        cluster.waitUntil("the first replica has read the tombstone", () -> delayedSteps.getMatchCount() > 0);
+        otherSweepers.remove();
+        cluster.waitUntil(
+                "another replica has purged it",
+                () -> replicas.stream()
+                        .noneMatch(replica -> replica.getRecords().containsKey(key)));
+        var report = new VersionedValue(new Version(1, WriteKind.REPORT.createWriteId(0)), new byte[1], 0);
+        RepairOnlyCluster.writeRecord(key, report, first, second, third);
+
+        delayedSteps.release();
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(replicas)
+                .extracting(replica -> replica.getRecords().get(key))
+                .containsOnly(report);
     }
 
     @Test

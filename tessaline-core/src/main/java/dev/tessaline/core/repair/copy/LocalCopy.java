@@ -86,7 +86,9 @@ public final class LocalCopy {
         this.gaps = new ChangeLogGaps(metadata);
         this.feed = new ChangeFeed(store, gaps, environment.clock(), settings);
         this.loads = new RangeLoads(store, gaps, environment);
-        this.restoreMarker = new RestoreMarker(metadata, environment.clock(), loadFence);
+        // A restore repeats writes that this node may have applied, deleted and purged.
+        this.restoreMarker =
+                new RestoreMarker(metadata, environment.clock(), loadFence, () -> feed.forgetLocalWrites(RangeSet.ALL));
         Metrics metrics = environment.metrics();
         this.receivedBytes =
                 metrics.registerCounter("streaming_received_bytes", "Record bytes received by transfers and repair");

@@ -23,13 +23,16 @@ public final class RestoreMarker {
     private final MetadataStore metadata;
     private final Clock clock;
     private final LoadFence fence;
+    private final Runnable beginListener;
     private @Nullable UnfinishedRestore restore;
     private boolean durable;
     private long epoch;
     private long writeCount;
     private long lastActivityNanos;
 
-    public RestoreMarker(MetadataStore metadata, Clock clock, LoadFence fence) {
+    /** {@code beginListener} runs when this process first records a restore, before any member loads a record of it. */
+    public RestoreMarker(MetadataStore metadata, Clock clock, LoadFence fence, Runnable beginListener) {
+        this.beginListener = beginListener;
         this.metadata = metadata;
         this.clock = clock;
         this.fence = fence;
@@ -81,6 +84,7 @@ public final class RestoreMarker {
         if (restore == null) {
             restore = newRestore;
             fence.refuseReads(RangeSet.ALL);
+            beginListener.run();
         }
         recordActivity();
         if (durable) {

@@ -10,6 +10,7 @@ import dev.tessaline.core.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
@@ -36,11 +37,23 @@ public final class RecordBatch implements Encodable {
     }
 
     public static RecordBatch of(List<KeyedValue> records, IntervalSnapshot<PurgeBounds> boundsBeforeRead) {
+        return createBatch(
+                records, boundsBeforeRead, bounds -> bounds.isUnknown() ? UNKNOWN_ROUND : bounds.replicatedRound());
+    }
+
+    /** Like {@link #of}, but unknown bounds pass no purged round, since another round may have erased {@code tombstones} meanwhile. */
+    public static RecordBatch createPurgeBatch(
+            List<KeyedValue> tombstones, IntervalSnapshot<PurgeBounds> boundsBeforeRead) {
+        return createBatch(tombstones, boundsBeforeRead, PurgeBounds::replicatedRound);
+    }
+
+    private static RecordBatch createBatch(
+            List<KeyedValue> records, IntervalSnapshot<PurgeBounds> bounds, ToLongFunction<PurgeBounds> roundSelector) {
         long[] replicatedRounds = new long[records.size()];
-        Arrays.setAll(replicatedRounds, index -> {
-            PurgeBounds bounds = boundsBeforeRead.get(records.get(index).key().getToken());
-            return bounds.isUnknown() ? UNKNOWN_ROUND : bounds.replicatedRound();
-        });
+        Arrays.setAll(
+                replicatedRounds,
+                index -> roundSelector.applyAsLong(
+                        bounds.get(records.get(index).key().getToken())));
         return new RecordBatch(records, replicatedRounds);
     }
 

@@ -80,7 +80,7 @@ final class PurgeRound {
             if (tombstones.isEmpty()) {
                 outcome.onComplete(new RepairException("nothing is purgeable by the slowest clock"));
             } else {
-                startPass(RecordBatch.of(tombstones, boundsBeforeRead), replies, outcome);
+                startPass(RecordBatch.createPurgeBatch(tombstones, boundsBeforeRead), replies, outcome);
             }
         });
     }
@@ -119,13 +119,13 @@ final class PurgeRound {
         return erasableTombstones.stream().mapToLong(KeyedValue::getSizeBytes).sum();
     }
 
-    /** A tombstone pending erasure supersedes nothing that is still valid, so it may be sent under any replicated round. */
+    /** A tombstone pending erasure supersedes no other write, so it may be sent under any replicated round. */
     private RecordBatch createErasureBatch(List<KeyedValue> tombstones) {
         List<KeyedValue> pendingErasure = tombstones.stream()
                 .map(tombstone -> createTombstone(
                         tombstone.key(), tombstone.value().version().withPendingErasure()))
                 .toList();
-        return RecordBatch.of(pendingErasure, context.bounds().getSnapshot());
+        return RecordBatch.createPurgeBatch(pendingErasure, context.bounds().getSnapshot());
     }
 
     private static KeyedValue createTombstone(Key key, Version version) {
