@@ -210,6 +210,11 @@ public final class MembershipService implements ClusterView, MembershipControl {
         return view.isUp(id);
     }
 
+    /** Returns whether this node hears nobody, which makes all other members DOWN in its view. */
+    public boolean isIsolated() {
+        return view.verdicts().isolated();
+    }
+
     /** See {@link SlotReports#isReportedDown}. */
     public boolean isReportedDown(NodeId id) {
         return !view.isPresent(id) || view.verdicts().downIds().contains(id);

@@ -55,7 +55,13 @@ public final class Node {
         for (LoopContext dataLoop : dataLoops) {
             dataLoop.dispatcher().setSenderListener(peerProgress::recordSender);
         }
-        lifecycle = new NodeLifecycle(context, services, peerProgress, disk, listener);
+        lifecycle = new NodeLifecycle(
+                context,
+                services,
+                peerProgress,
+                disk,
+                listener,
+                callback -> getAdmin().getStatus(callback));
         admin = new NodeAdmin(context, lifecycle, services);
         healthMonitor = new HealthMonitor(context, services, admin, control.store());
     }

@@ -5,6 +5,7 @@ import static dev.tessaline.core.ownership.OwnershipScenario.LONG_WAIT;
 import static dev.tessaline.core.ownership.OwnershipScenario.TOKEN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.node.admin.NodeAdmin;
 import dev.tessaline.core.ownership.persistence.Stage;
 import dev.tessaline.core.ownership.status.MoveKind;
@@ -227,17 +228,73 @@ class OperatorExitScenarioTest {
         scenario.healAndVerify();
     }
 
+    @Test
+    void recoverWaitsForASurvivorThatIsDown() {
+        scenario.writeKeys(scenario.ownerA);
+        cluster.getLiveness().awaitReplicasConverged();
+        VersionedValue expected = scenario.ownerC.getStoredValue(Key.of(KEY));
+        cluster.acceptDataLoss();
+        scenario.ownerA.restartWithDisk(SimulatedDisk::wipe);
+        scenario.ownerB.restartWithDisk(SimulatedDisk::wipe);
+        cluster.runFor(LONG_WAIT);
+        NetworkRule blockedStreams = scenario.network.drop(packet -> packet.lane() == Lane.BULK);
+        startRecovery();
+        cluster.runFor(LONG_WAIT);
+
+        NetworkRule partition = cluster.partition(scenario.ownerC.getName());
+        blockedStreams.remove();
+        cluster.runFor(LONG_WAIT.multipliedBy(2));
+
+        assertThat(List.of(scenario.ownerA, scenario.ownerB)).noneMatch(OwnershipScenario::isVoting);
+        assertBlocked(scenario.ownerA, MoveKind.RECOVERY, scenario.ownerC, "may have a copy");
+        partition.remove();
+        cluster.awaitSettled();
+        assertKeyIsOnAllTargets(expected);
+    }
+
+    /** The survivor's copy has a higher purged round than the records of a partial copy that is merged before it. */
+    @Test
+    void recoverKeepsAWriteThatOnlyAPartialReceiverHolds() {
+        purgeKey();
+        SimulatedNode receiver = scenario.getSuccessor(scenario.ownerB);
+        cluster.leave(scenario.ownerB.getName());
+        scenario.awaitStage(receiver, Stage.RECEIVING);
+        scenario.network.drop(OwnershipScenario.matchTransferRequests(receiver));
+        cluster.runFor(Duration.ofSeconds(1));
+        scenario.withholdWrites(scenario.ownerC);
+        scenario.writeKey(scenario.ownerA);
+        VersionedValue expected = Objects.requireNonNull(receiver.getStoredValue(Key.of(KEY)));
+        cluster.acceptDataLoss();
+        scenario.ownerA.restartWithDisk(SimulatedDisk::wipe);
+        scenario.ownerB.restartWithDisk(SimulatedDisk::wipe);
+        scenario.ownerC.restartWithDisk(SimulatedDisk::discardProof);
+        cluster.runFor(LONG_WAIT);
+        scenario.network.heal();
+        // Only the target in rack a may finish, so that no voting copy precedes the other two.
+        scenario.network.drop(OwnershipScenario.matchTransferRequests(receiver));
+        scenario.withholdWrites(scenario.ownerC);
+
+        startRecovery();
+        scenario.awaitVoting(scenario.ownerA);
+
+        assertThat(scenario.ownerA.getStoredValue(Key.of(KEY))).isEqualTo(expected);
+    }
+
     private void purgeKey() {
         scenario.writeKey(scenario.ownerA);
         cluster.delete(scenario.ownerA.getName(), KEY);
         cluster.getLiveness().awaitTombstonesPurged();
     }
 
-    private void recoverAndSettle() {
+    private void startRecovery() {
         NodeAdmin admin = cluster.getNodes().getRunningMembers().getFirst().getAdmin();
         RangeSet ranges =
                 cluster.runCommand("recover", callback -> admin.recoverUnavailableRanges(callback::onSuccess));
         assertThat(ranges.isEmpty()).isFalse();
+    }
+
+    private void recoverAndSettle() {
+        startRecovery();
         cluster.awaitSettled();
     }
 

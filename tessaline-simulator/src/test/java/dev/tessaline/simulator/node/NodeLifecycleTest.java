@@ -3,6 +3,7 @@ package dev.tessaline.simulator.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.node.context.AdminException;
 import dev.tessaline.core.node.context.NodeListener.StopReason;
 import dev.tessaline.core.node.status.ClusterStatus;
@@ -13,7 +14,11 @@ import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenMap;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.disk.SimulatedDisk;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeLifecycleTest {
     private final SimulatedCluster cluster = SimulatedCluster.create(1, 6);
@@ -87,5 +92,16 @@ class NodeLifecycleTest {
 
         assertThat(status.underReplicatedRanges()).isEqualTo(firstRanges.union(secondRanges));
         assertThat(status.unavailableRanges()).isEqualTo(firstRanges.intersect(secondRanges));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a1", "b1"})
+    void refusesToRemoveARunningNodeWhileDatagramsAreBlocked(String blockedName) {
+        cluster.getNetwork().partition(List.of(cluster.getNode(blockedName).getHost()), Set.of(Lane.DATAGRAM));
+
+        assertThatThrownBy(() -> cluster.remove("a1", "b1"))
+                .hasMessageContaining(blockedName.equals("a1") ? "a1 hears no other member" : "b1 is UP");
+        assertThat(cluster.getNode("a1").isKnownDeparted(cluster.getNode("b1").getId()))
+                .isFalse();
     }
 }

@@ -2,13 +2,17 @@ package dev.tessaline.simulator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.node.context.AdminException;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.ring.TokenSets;
 import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.simulator.cluster.MixedReleases;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
+import dev.tessaline.simulator.disk.SimulatedDisk;
 import dev.tessaline.simulator.environment.NetworkRule;
 import java.time.Duration;
 import java.util.HashSet;
@@ -16,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -157,6 +162,142 @@ class ReplacementTest {
         }
     }
 
+    @Test
+    void predecessorsThatBootLateAfterAPowerLossFinishTheirHandoffs() {
+        cluster = SimulatedCluster.create(1, 3);
+        int valueId = cluster.set("c1", "vehicle").getValueId();
+        NetworkRule blockedStreams = cluster.getNetwork().drop(packet -> packet.lane() == Lane.BULK);
+        startReplacement("a2", "a1");
+        startReplacement("b2", "b1");
+        awaitState("a1", NodeState.LEAVING);
+        awaitState("b1", NodeState.LEAVING);
+        cluster.runFor(Duration.ofSeconds(2));
+
+        cluster.getNodes().getAllNodes().forEach(SimulatedNode::losePower);
+        blockedStreams.remove();
+        Stream.of("c1", "a2", "b2").map(cluster::getNode).forEach(SimulatedNode::start);
+        cluster.runFor(Duration.ofSeconds(30));
+        assertThat(List.of(getState("a1"), getState("b1"))).containsOnly(NodeState.LEAVING);
+
+        Stream.of("a1", "b1").map(cluster::getNode).forEach(SimulatedNode::start);
+        cluster.awaitSettled();
+        assertThat(cluster.get("c1", "vehicle").getValueId()).isEqualTo(valueId);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void stoppedNodeIsNotRemovedWhileAnotherRackHasNoVotingOwner(boolean otherRackRebuilds) {
+        cluster = SimulatedCluster.create(1, 3);
+        int valueId = cluster.set("c1", "vehicle").getValueId();
+        cluster.getNode("a1").retire();
+        NetworkRule blockedStreams = cluster.getNetwork().drop(packet -> packet.lane() == Lane.BULK);
+        if (otherRackRebuilds) {
+            startReplacement("a2", "a1");
+            awaitState("a1", NodeState.REMOVED);
+        }
+        cluster.runFor(Duration.ofSeconds(15));
+
+        cluster.getNode("b1").stopGracefully();
+        startReplacement("b2", "b1");
+        cluster.runFor(Duration.ofSeconds(25));
+
+        assertThat(getState("b1")).isEqualTo(NodeState.NORMAL);
+        assertThat(cluster.getNode("b2").getNode().getHealth().findProblems())
+                .anyMatch(problem -> problem.kind() == ProblemKind.MOVE_BLOCKED
+                        && problem.cause().contains("b1"));
+        blockedStreams.remove();
+        cluster.getNode("b1").start();
+        cluster.runFor(Duration.ofSeconds(10));
+        assertThat(cluster.get("c1", "vehicle").getValueId()).isEqualTo(valueId);
+    }
+
+    @Test
+    void restartedReplacementDoesNotRemoveAPredecessorThatWasHandingOff() {
+        cluster.getNetwork().drop(packet -> packet.lane() == Lane.BULK);
+        SimulatedNode spare = startReplacement("a4", "a2");
+        awaitState("a2", NodeState.LEAVING);
+        cluster.runFor(Duration.ofSeconds(2));
+
+        cluster.getNode("a2").crash();
+        spare.restart();
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(getState("a2")).isEqualTo(NodeState.LEAVING);
+    }
+
+    @Test
+    void replacesANodeThatDiedDuringItsLeave() {
+        NetworkRule blockedStreams = cluster.getNetwork().drop(packet -> packet.lane() == Lane.BULK);
+        cluster.leave("a2");
+        cluster.runFor(Duration.ofSeconds(2));
+        cluster.getNode("a2").retire();
+        blockedStreams.remove();
+
+        startReplacement("a4", "a2");
+        cluster.awaitSettled();
+
+        assertThat(getState("a2")).isEqualTo(NodeState.REMOVED);
+    }
+
+    @Test
+    void predecessorThatLacksOnlyDatagramsIsNotRemoved() {
+        cluster.getNetwork().partition(List.of(cluster.getNode("a2").getHost()), Set.of(Lane.DATAGRAM));
+
+        startReplacement("a4", "a2");
+        cluster.runFor(Duration.ofSeconds(45));
+
+        assertThat(getState("a2")).isEqualTo(NodeState.NORMAL);
+    }
+
+    @Test
+    void predecessorThatAnsweredWithAFailedDiskIsRemovedOnceItIsDown() {
+        cluster.getNode("a2").getDisk().setFull(true);
+        startReplacement("a4", "a2");
+        cluster.runFor(Duration.ofSeconds(15));
+        assertThat(getState("a2")).isEqualTo(NodeState.NORMAL);
+
+        cluster.getNode("a2").retire();
+
+        awaitState("a2", NodeState.REMOVED);
+    }
+
+    @Test
+    void leftoverSettingDoesNotRetireALaterNodeOfThatName() {
+        SimulatedNode spare = startReplacement("a4", "a2");
+        cluster.awaitSettled();
+        cluster.getNode("a2").restartWithDisk(SimulatedDisk::wipe);
+        cluster.awaitSettled();
+        cluster.leave("a4");
+        cluster.awaitSettled();
+
+        spare.restartWithDisk(SimulatedDisk::wipe);
+        cluster.awaitSettled();
+
+        assertThat(List.of(getState("a2"), getState("a4"))).containsOnly(NodeState.NORMAL);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void replacementDuringAnUpgradeProceedsOrIsReported(boolean predecessorIsUpgraded) {
+        cluster = new SimulatedCluster(1, ClusterSettings.DEFAULT);
+        MixedReleases releases = MixedReleases.initializeCluster(cluster, 3, TokenScheme.GROUPED);
+        if (predecessorIsUpgraded) {
+            releases.upgradeNode(cluster.getNode("a1"));
+            cluster.awaitSettled();
+        }
+
+        SimulatedNode spare = startReplacement("a2", "a1");
+
+        if (!predecessorIsUpgraded) {
+            cluster.runFor(Duration.ofSeconds(30));
+            assertThat(spare.getNode().getHealth().findProblems())
+                    .anyMatch(problem -> problem.kind() == ProblemKind.MOVE_BLOCKED
+                            && String.valueOf(problem.advice()).contains("tessaline leave"));
+            cluster.leave("a1");
+        }
+        awaitState("a1", NodeState.LEFT);
+    }
+
     private SimulatedNode startReplacement(String name, String replacedName) {
         SimulatedNode node = cluster.getNodes().addNode(name);
         node.setReplacedName(replacedName);
@@ -171,8 +312,12 @@ class ReplacementTest {
                 .getTargetRanges(cluster.getNode(name).getId());
     }
 
+    private void awaitState(String name, NodeState state) {
+        cluster.runUntil(name + " is " + state, () -> getState(name) == state);
+    }
+
     private NodeState getState(String name) {
-        return Objects.requireNonNull(cluster.getNode("b1")
+        return Objects.requireNonNull(cluster.getNode("c1")
                         .getView()
                         .getMember(cluster.getNode(name).getId()))
                 .state();

@@ -8,6 +8,7 @@ import dev.tessaline.core.node.context.NodeServices;
 import dev.tessaline.core.node.discovery.ClusterCreation;
 import dev.tessaline.core.node.lifecycle.NameConflictResolver;
 import dev.tessaline.core.node.lifecycle.NodeLifecycle;
+import dev.tessaline.core.node.lifecycle.RemovalProbe;
 import dev.tessaline.core.node.status.Availability;
 import dev.tessaline.core.node.status.ClusterStatus;
 import dev.tessaline.core.node.status.ClusterStatus.MemberStatus;
@@ -148,7 +149,13 @@ public final class NodeAdmin {
     public void removeMember(String name, Completion onDurable) throws AdminException {
         Member member = findRemovableMember(name);
         checkRackRemains(member);
-        membership.publishRemoval(member.id(), onDurable);
+        RemovalProbe.probeMember(context, member, answered -> {
+            if (answered || membership.isUp(member.id())) {
+                onDurable.onComplete(createRunningMemberRefusal(name, member));
+            } else {
+                membership.publishRemoval(member.id(), onDurable);
+            }
+        });
     }
 
     /** Reverses this node's unfinished join or leave, and returns its new state. */
@@ -255,11 +262,20 @@ public final class NodeAdmin {
         }
         Member member = matches.getFirst();
         if (membership.isUp(member.id())) {
+            throw createRunningMemberRefusal(name, member);
+        }
+        if (membership.isIsolated()) {
             throw new AdminException(
-                    "node %s is UP, and only a DOWN node can be removed; run 'tessaline leave --host %s' instead, or if it has just stopped, retry in 10 s"
-                            .formatted(name, member.address()));
+                    "node %s hears no other member, so it cannot tell whether %s is DOWN; pass another node as --host"
+                            .formatted(getLocalName(), name));
         }
         return member;
+    }
+
+    private static AdminException createRunningMemberRefusal(String name, Member member) {
+        return new AdminException(
+                "node %s is UP, and only a DOWN node can be removed; run 'tessaline leave --host %s' instead, or if it has just stopped, retry in 10 s"
+                        .formatted(name, member.address()));
     }
 
     private static String qualifyName(Member member) {

@@ -55,7 +55,7 @@ public final class NodeMessages {
     public static final RpcMethod<Empty, Empty> REBALANCE =
             new RpcMethod<>(170, Lane.DATAGRAM, Empty::decode, Empty::decode);
 
-    /** Asks the member with the given id to leave, because the sender replaces it. Since level 3. */
+    /** Asks the member with the given id to leave, because the sender replaces it. Release 0.4.0 drops it. */
     public static final RpcMethod<NodeId, Empty> REQUEST_LEAVE =
             new RpcMethod<>(171, Lane.DATAGRAM, NodeId::decode, Empty::decode);
 

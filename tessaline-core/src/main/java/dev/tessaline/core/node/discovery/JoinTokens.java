@@ -9,13 +9,14 @@ import dev.tessaline.core.ring.RackBalance;
 import dev.tessaline.core.ring.TokenAllocator;
 import dev.tessaline.core.ring.TokenMap;
 import dev.tessaline.core.ring.TokenSetAllocator;
+import dev.tessaline.core.ring.TokenSets;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the tokens of a new member, or refuses its {@code --weight} or {@code --replace}. */
-final class JoinTokens {
+public final class JoinTokens {
     private JoinTokens() {}
 
     static Function<NodeId, NodeTokens> createChooser(NodeSettings settings, List<Member> members, int rack)
@@ -26,6 +27,11 @@ final class JoinTokens {
             return id -> TokenAllocator.chooseTokens(TokenMap.of(members), id, rack, settings.tokenLimit());
         }
         Member predecessor = findPredecessor(settings, members, rack);
+        if (predecessor != null && !(predecessor.tokens() instanceof TokenSets)) {
+            throw new AdminException(
+                    "--replace needs replica groups, but %s still has independent tokens; start this node with that --name, or wait until the rebalance of rack %s has converted it"
+                            .formatted(predecessor.name(), settings.rackName()));
+        }
         int addedWeight = settings.weight()
                 - (predecessor == null ? 0 : predecessor.tokens().getWeight());
         Optional<String> refusal = addedWeight > 0
@@ -37,6 +43,19 @@ final class JoinTokens {
         return _ -> predecessor == null
                 ? allocator.chooseSets(settings.weight())
                 : allocator.inheritSets(predecessor, settings.weight());
+    }
+
+    /**
+     * Returns whether {@code --replace} may be left from an earlier membership of this node: members of both its own name and the
+     * replaced name have departed. A present member of the replaced name may then have joined after that replacement.
+     */
+    public static boolean isReplacementOutdated(NodeSettings settings, List<Member> members, int rack) {
+        List<String> departedNames = members.stream()
+                .filter(member -> member.rack() == rack && member.state().isDeparted())
+                .map(Member::name)
+                .toList();
+        return settings.replacedName() != null
+                && departedNames.containsAll(List.of(settings.name(), settings.replacedName()));
     }
 
     private static void checkIndependentSettings(NodeSettings settings) throws AdminException {
@@ -63,7 +82,7 @@ final class JoinTokens {
                     .formatted(settings.rackName(), settings.replacedName()));
         }
         return matches.stream()
-                .filter(member -> !member.state().isDeparted())
+                .filter(member -> !member.state().isDeparted() && !isReplacementOutdated(settings, members, rack))
                 .findFirst()
                 .orElse(null);
     }

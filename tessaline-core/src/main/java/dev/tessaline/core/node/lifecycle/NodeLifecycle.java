@@ -14,6 +14,7 @@ import dev.tessaline.core.node.identity.ClusterName;
 import dev.tessaline.core.node.identity.ClusterRoster;
 import dev.tessaline.core.node.identity.IdentityRecord;
 import dev.tessaline.core.node.identity.PeerProgressTable;
+import dev.tessaline.core.node.status.ClusterStatus;
 import dev.tessaline.core.ownership.OwnershipService;
 import dev.tessaline.core.ownership.persistence.StartMode;
 import dev.tessaline.core.ring.ClusterIdentity;
@@ -49,16 +50,19 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
     private final NodeListener listener;
     private final ClusterJoin join;
     private final PredecessorCheck predecessorCheck;
+    private final NodeReplacement replacement;
     private @Nullable IdentityRecord identity;
     private boolean stopped;
     private volatile boolean started;
 
+    /** @param statusSource passes the result of a new status poll to its argument */
     public NodeLifecycle(
             ControlContext context,
             NodeServices services,
             PeerProgressTable peerProgress,
             DiskInspection disk,
-            NodeListener listener) {
+            NodeListener listener,
+            Consumer<Consumer<ClusterStatus>> statusSource) {
         this.context = context;
         this.services = services;
         this.membership = services.getMembership();
@@ -69,6 +73,8 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
                 identity, context.localProcess().createStamp().durablePosition(), disk, context.getLog());
         this.join = new ClusterJoin(context, listener, this);
         this.predecessorCheck = new PredecessorCheck(context, peerProgress, membership);
+        this.replacement = new NodeReplacement(context, membership, statusSource);
+        services.getHealth().addCheck(replacement::findBlockedReplacement);
     }
 
     public void start() {
@@ -231,7 +237,7 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
             membership.addListener(this::stopIfDeparted);
             new FeatureLevelTracker(context, membership).start();
             new NameConflictResolver(context, membership).start();
-            new TokenSetSelector(context, membership).start();
+            new TokenSetSelector(context, membership, replacement).start();
             context.getLoop()
                     .scheduleRepeatedly(PROGRESS_PERSIST_INTERVAL, () -> peerProgress.persistChanges(membership));
             started = true;

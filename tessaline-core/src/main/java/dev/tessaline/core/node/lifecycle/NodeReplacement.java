@@ -1,23 +1,25 @@
 package dev.tessaline.core.node.lifecycle;
 
+import dev.tessaline.core.health.Problem;
+import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.liveness.MembershipService;
-import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.Sender;
 import dev.tessaline.core.node.context.ControlContext;
 import dev.tessaline.core.node.context.NodeMessages;
+import dev.tessaline.core.node.discovery.JoinTokens;
+import dev.tessaline.core.node.status.ClusterStatus;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.NodeState;
-import dev.tessaline.core.ring.TokenMap;
-import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenSets;
 import dev.tessaline.core.wire.Empty;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
+import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the predecessor of a node that started with {@code --replace} depart. The node has joined with the predecessor's token
@@ -29,17 +31,25 @@ final class NodeReplacement {
     private static final Duration START_DELAY = Duration.ofSeconds(3);
 
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
-    private static final int ATTEMPTS_PER_WARNING = 20;
+    private static final Duration BLOCKED_THRESHOLD = Duration.ofSeconds(20);
 
     private final ControlContext context;
     private final MembershipService membership;
-    private boolean pending;
-    private boolean predecessorAnswered;
-    private int attemptCount;
+    private final Consumer<Consumer<ClusterStatus>> statusSource;
+    private @Nullable NodeId pendingPredecessorId;
+    private long startNanos;
 
-    NodeReplacement(ControlContext context, MembershipService membership) {
+    /** Whether the predecessor was LEAVING before this node joined, and has not answered since. Any other leaver may be handing off to it. */
+    private boolean silentLeaver;
+
+    private boolean publishingLeave;
+
+    /** @param statusSource passes the result of a new status poll to its argument */
+    NodeReplacement(
+            ControlContext context, MembershipService membership, Consumer<Consumer<ClusterStatus>> statusSource) {
         this.context = context;
         this.membership = membership;
+        this.statusSource = statusSource;
     }
 
     /** Runs {@code onEnd} when {@link #isPending} becomes false. */
@@ -49,13 +59,26 @@ final class NodeReplacement {
         if (!(local.tokens() instanceof TokenSets sets)) {
             return;
         }
+        if (JoinTokens.isReplacementOutdated(context.settings(), membership.getMembers(), local.rack())) {
+            if (local.state() == NodeState.JOINING) {
+                context.getLog()
+                        .warn("--replace %s is ignored, because earlier members named %s and %s have both departed"
+                                .formatted(
+                                        context.settings().replacedName(),
+                                        local.name(),
+                                        context.settings().replacedName()));
+            }
+            return;
+        }
         membership.getMembers().stream()
                 .filter(member -> member.name().equals(context.settings().replacedName())
                         && !member.id().equals(local.id()))
                 .filter(member -> member.rack() == local.rack() && sets.overlapsWith(member.tokens()))
                 .findFirst()
                 .ifPresent(predecessor -> {
-                    pending = true;
+                    pendingPredecessorId = predecessor.id();
+                    startNanos = context.getTimeNanos();
+                    silentLeaver = predecessor.state() == NodeState.LEAVING && local.generation() == 1;
                     context.getLog().info("replacing %s, with %s".formatted(predecessor.name(), sets));
                     context.getLoop().schedule(START_DELAY, () -> advanceDeparture(predecessor.id(), onEnd));
                 });
@@ -63,47 +86,81 @@ final class NodeReplacement {
 
     /** Returns whether this node must keep its sets although the predecessor may still have precedence. */
     boolean isPending() {
-        return pending;
+        return pendingPredecessorId != null;
+    }
+
+    /** Reports a replacement whose predecessor has not begun to depart, since no move shows that wait. */
+    Optional<Problem> findBlockedReplacement(String localName) {
+        if (pendingPredecessorId == null || context.getTimeNanos() - startNanos < BLOCKED_THRESHOLD.toNanos()) {
+            return Optional.empty();
+        }
+        Member predecessor = getMember(pendingPredecessorId);
+        boolean down = membership.isReportedDown(predecessor.id());
+        return Optional.of(new Problem(
+                ProblemKind.MOVE_BLOCKED,
+                localName,
+                "%s waits to replace %s, which %s"
+                        .formatted(
+                                localName,
+                                predecessor.name(),
+                                down
+                                        ? "is DOWN, but still answers over TCP or has keys that lack another replica"
+                                        : "does not begin to leave"),
+                down
+                        ? "restart it or the missing replica; run `tessaline remove %s` only if its disk is lost"
+                                .formatted(predecessor.name())
+                        : "run `tessaline leave --host %s`, or stop it if its disk has failed"
+                                .formatted(predecessor.address())));
     }
 
     private void advanceDeparture(NodeId predecessorId, Runnable onEnd) {
-        Member predecessor = getMember(predecessorId);
-        if (predecessor.state().isDeparted()
-                || (predecessor.state() == NodeState.LEAVING && predecessorAnswered)
-                || getMember(context.localProcess().getNodeId()).state() != NodeState.JOINING) {
-            pending = false;
+        if (!isAwaited(predecessorId)) {
+            pendingPredecessorId = null;
             onEnd.run();
             return;
         }
-        boolean up = membership.isUp(predecessorId);
-        if (up && context.localProcess().isActive(FeatureLevel.LEVEL_3)) {
+        Runnable retry = () -> context.getLoop().schedule(RETRY_INTERVAL, () -> advanceDeparture(predecessorId, onEnd));
+        if (membership.isReportedDown(predecessorId)) {
+            removeIfDispensable(getMember(predecessorId), retry);
+        } else {
+            // Release 0.4.0 drops the request.
             context.createPoll(NodeMessages.REQUEST_LEAVE, RETRY_INTERVAL)
                     .collectReplies(
-                            List.of(predecessor), predecessorId, replies -> predecessorAnswered |= !replies.isEmpty());
-        } else if (!up && !predecessorAnswered && areOtherReplicasUp(predecessor)) {
-            context.getLog().info("removing %s, which is DOWN".formatted(predecessor.name()));
-            membership.publishRemoval(predecessorId, _ -> {});
+                            List.of(getMember(predecessorId)),
+                            predecessorId,
+                            replies -> silentLeaver &= replies.isEmpty());
+            retry.run();
         }
-        if (++attemptCount % ATTEMPTS_PER_WARNING == 0) {
-            context.getLog()
-                    .warn(
-                            "waiting to replace %s: it must answer at feature level 3, or be DOWN while the other replicas of its ranges are UP; `leave` or `remove` also ends the wait"
-                                    .formatted(predecessor.name()));
-        }
-        context.getLoop().schedule(RETRY_INTERVAL, () -> advanceDeparture(predecessorId, onEnd));
     }
 
-    /** A removal discards a copy for good, so it waits until both sources of the rebuild are there. */
-    private boolean areOtherReplicasUp(Member predecessor) {
-        TokenMap map = membership.getTokenMap();
-        Set<NodeId> replicaIds = new HashSet<>();
-        for (TokenRange range : map.getTokenRanges(predecessor.id()).getRanges()) {
-            for (int offset = 1; offset < Member.RACK_COUNT; offset++) {
-                map.forEachTarget(
-                        range, (predecessor.rack() + offset) % Member.RACK_COUNT, (_, id) -> replicaIds.add(id));
+    private boolean isAwaited(NodeId predecessorId) {
+        NodeState state = getMember(predecessorId).state();
+        return (state.isStaying() || (state == NodeState.LEAVING && silentLeaver))
+                && getMember(context.localProcess().getNodeId()).state() == NodeState.JOINING;
+    }
+
+    /** A removal discards a copy for good, so both sources of the rebuild must vote. A node that is merely UP may have no data. */
+    private void removeIfDispensable(Member predecessor, Runnable onDone) {
+        RemovalProbe.probeMember(context, predecessor, answered -> {
+            if (answered) {
+                onDone.run();
+                return;
             }
-        }
-        return replicaIds.stream().allMatch(membership::isUp);
+            statusSource.accept(status -> {
+                RangeSet ranges = membership
+                        .getTokenMap()
+                        .getTokenRanges(predecessor.id())
+                        .union(status.availability().findRangesAwaiting(predecessor));
+                if (status.unavailableRanges().intersect(ranges).isEmpty()
+                        && isAwaited(predecessor.id())
+                        && membership.isReportedDown(predecessor.id())) {
+                    context.getLog().info("removing %s, which is DOWN".formatted(predecessor.name()));
+                    membership.publishRemoval(predecessor.id(), _ -> onDone.run());
+                } else {
+                    onDone.run();
+                }
+            });
+        });
     }
 
     private void handleLeaveRequest(Sender sender, NodeId predecessorId, Consumer<Empty> reply) {
@@ -114,9 +171,10 @@ final class NodeReplacement {
                 || !successor.state().isStaying()) {
             return;
         }
-        if (local.state().isStaying()) {
+        if (local.state().isStaying() && !publishingLeave) {
+            publishingLeave = true;
             context.getLog().info("leaving, because %s replaces this node".formatted(successor.name()));
-            membership.publishState(NodeState.LEAVING, _ -> {});
+            membership.publishState(NodeState.LEAVING, _ -> publishingLeave = false);
         }
         reply.accept(Empty.INSTANCE);
     }

@@ -40,11 +40,11 @@ final class TokenSetSelector {
     private long checkedMapDigest;
     private boolean publishing;
 
-    TokenSetSelector(ControlContext context, MembershipService membership) {
+    TokenSetSelector(ControlContext context, MembershipService membership, NodeReplacement replacement) {
         this.context = context;
         this.membership = membership;
         this.localId = context.localProcess().getNodeId();
-        this.replacement = new NodeReplacement(context, membership);
+        this.replacement = replacement;
     }
 
     void start() {

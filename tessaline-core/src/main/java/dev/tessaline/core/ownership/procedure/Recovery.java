@@ -23,7 +23,7 @@ import java.util.List;
 /**
  * A takeover without two witnesses, for a range that lost two racks. Only an operator starts it, because writes that
  * were on the lost replicas alone are gone, and an old copy can bring back deleted keys. The target keeps its own copy
- * and merges every other that a live node retains, whatever that node's role.
+ * and merges every other that a member retains, whatever that node's role.
  */
 final class Recovery implements RangeProcedure {
     /** The number of nodes per rack, clockwise, that are asked for copies. Former owners are the nearest ones. */
@@ -56,8 +56,8 @@ final class Recovery implements RangeProcedure {
     @Override
     public void reconcileRange(LocalRange range) {
         RangeWork work = range.getWork();
-        if (work.takeover instanceof TakeoverState.Recovering(Claim claim)) {
-            mergeCopies(range, claim);
+        if (work.takeover instanceof TakeoverState.Recovering(Claim claim, boolean mergedOnce)) {
+            mergeCopies(range, claim, mergedOnce);
         } else if (work.recoveryRequested) {
             work.recoveryRequested = range.isLocalTarget() && !hasVotingOwner(range);
             if (work.recoveryRequested) {
@@ -83,12 +83,12 @@ final class Recovery implements RangeProcedure {
             context.events()
                     .recordEvent(
                             OwnershipEvent.RECOVERY_STARTED, range.getEntry().owner());
-            work.takeover = new TakeoverState.Recovering(takeover.makeClaim(range, TERM_INCREMENT));
+            work.takeover = new TakeoverState.Recovering(takeover.makeClaim(range, TERM_INCREMENT), false);
         }
         work.waitFor(MoveKind.RECOVERY, WaitCause.COPY_SEARCH, NodeId.NONE);
     }
 
-    private void mergeCopies(LocalRange range, Claim claim) {
+    private void mergeCopies(LocalRange range, Claim claim, boolean mergedOnce) {
         RangeWork work = range.getWork();
         CopySearch search = searchForCopies(range, new RangeRequest.RecordClaim(claim));
         List<SnapshotPull> pulls = work.getPulls(MoveKind.RECOVERY);
@@ -101,19 +101,35 @@ final class Recovery implements RangeProcedure {
                 .anyMatch(pull -> pull.outcome() == SnapshotPull.Outcome.REJECTED
                         || !search.copyHolders().contains(pull.source()))) {
             // The source died, or deleted its copy because its own rack has recovered and now holds the records.
-            work.resetPulls(MoveKind.RECOVERY);
-            range.dirty = true;
+            startPass(range, claim, false);
         } else if (puller.awaitPulls(range, MoveKind.RECOVERY)) {
             // One copy at a time: concurrent transfers from copies with different purged rounds would undo each other.
             search.copyHolders().stream()
                     .filter(holder ->
                             pulls.stream().noneMatch(pull -> pull.source().equals(holder)))
                     .findFirst()
-                    .ifPresentOrElse(holder -> puller.startPull(range, MoveKind.RECOVERY, holder, _ -> true), () -> {
-                        takeover.becomeOwner(range, claim);
-                        range.startVoting();
-                    });
+                    .ifPresentOrElse(
+                            holder -> puller.startPull(range, MoveKind.RECOVERY, holder, _ -> true),
+                            () -> finishPass(range, claim, mergedOnce));
         }
+    }
+
+    /**
+     * The second pass transfers only differences. It restores the records that a later copy's higher purged round has erased, and its
+     * new search finds a copy that moved within its rack during the first.
+     */
+    private void finishPass(LocalRange range, Claim claim, boolean mergedOnce) {
+        if (mergedOnce) {
+            takeover.becomeOwner(range, claim);
+            range.startVoting();
+        } else {
+            startPass(range, claim, true);
+        }
+    }
+
+    private static void startPass(LocalRange range, Claim claim, boolean mergedOnce) {
+        range.getWork().resetTakeover(new TakeoverState.Recovering(claim, mergedOnce));
+        range.dirty = true;
     }
 
     private CopySearch searchForCopies(LocalRange range, RangeRequest request) {
@@ -126,10 +142,8 @@ final class Recovery implements RangeProcedure {
                     // before.
                     search.copyHolders()
                             .add(report.voting() ? 0 : search.copyHolders().size(), node);
-                } else if (report == null
-                        && !context.isLocal(node)
-                        && !context.isInOtherRack(node, rack)
-                        && context.clusterView().isUp(node)) {
+                } else if (report == null && context.findPeer(node) != null && !context.isInOtherRack(node, rack)) {
+                    // A member that is DOWN may hold the only copy. Only an operator's removal ends the wait for it.
                     search.missingNodes().add(node);
                 }
             }

@@ -31,6 +31,10 @@ public sealed interface TakeoverState {
      */
     record Merging(Claim claim, List<Witness> sources) implements Claimed {}
 
-    /** A {@link Recovery} runs in place of both steps. */
-    record Recovering(Claim claim) implements Claimed {}
+    /**
+     * A {@link Recovery} runs in place of both steps.
+     *
+     * @param mergedOnce whether a first pass has merged every copy that it found
+     */
+    record Recovering(Claim claim, boolean mergedOnce) implements Claimed {}
 }

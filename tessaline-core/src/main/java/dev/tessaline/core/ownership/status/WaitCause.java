@@ -20,7 +20,7 @@ public enum WaitCause {
     TARGET_DISK(
             true, "the peer cannot store the range; free space on its disk or replace the disk, or cancel the move"),
     REPEATED_ABORTS(true, "handoffs to the peer fail repeatedly; check its log and its disk, or cancel its join"),
-    RETAINED_COPY(true, "the peer is UP and may have a copy, but does not answer"),
+    RETAINED_COPY(true, "the peer may have a copy, but does not answer; restart it, or remove it if its disk is lost"),
     METADATA_WRITE(true, "this node cannot write its ownership metadata; free disk space or replace the disk"),
     STALLED_SNAPSHOT(true, "the transfer from the peer makes no progress; check that node and both disks"),
     SNAPSHOT(false, "transferring records"),
