@@ -31,8 +31,14 @@ final class ConnectionOptions {
             description = "PEM certificates to trust in place of the JDK's. Implies --tls.")
     private @Nullable Path authorityFile;
 
-    ClientSettings createSettings() {
-        return new ClientSettings(credentialOptions.loadCredentials(System.getenv()), createTlsSocketFactory());
+    private @Nullable ClientSettings settings;
+
+    /** Reads the files on the first call only, because one may be a pipe. Thread-safe. */
+    synchronized ClientSettings createSettings() {
+        if (settings == null) {
+            settings = new ClientSettings(credentialOptions.loadCredentials(System.getenv()), createTlsSocketFactory());
+        }
+        return settings;
     }
 
     private @Nullable SSLSocketFactory createTlsSocketFactory() {

@@ -96,6 +96,18 @@ class ClusterChoiceTest {
     }
 
     @Test
+    void rejectedStartDoesNotNameTheCluster() {
+        createClusters("", "");
+        cluster.getNode("a1").setMemberName("other");
+        assertRejected(restartWithName("a1", "staging"), "belongs to node a1");
+
+        cluster.getNode("a1").setMemberName("a1");
+        cluster.runUntil("a1 is ready", restartWithName("a1", "")::isReady);
+
+        assertThat(cluster.getStatus("a1").clusterName().isSet()).isFalse();
+    }
+
+    @Test
     void rollingRestartGivesAClusterOneName() {
         createClusters("", "");
         cluster.runUntil("a1 is ready", restartWithName("a1", "fleet")::isReady);

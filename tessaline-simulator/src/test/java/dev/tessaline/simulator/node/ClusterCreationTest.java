@@ -3,6 +3,7 @@ package dev.tessaline.simulator.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tessaline.core.node.context.NodeMessages;
 import dev.tessaline.core.node.status.InitProgress;
 import dev.tessaline.core.node.status.InitProgress.Phase;
 import dev.tessaline.core.ring.TokenScheme;
@@ -59,6 +60,31 @@ class ClusterCreationTest {
 
         assertThatThrownBy(() -> initialize("a1", 4)).hasMessageContaining("founders [c2] stopped or restarted");
         assertThat(cluster.getNode("c2").getMember().generation()).isEqualTo(2);
+    }
+
+    @Test
+    void restartedInitiatorThatIsNoSeedInvitesTheFoundersAgain() {
+        List<SimulatedNode> founders = Stream.of("a1", "b1", "c1", "a2")
+                .map(cluster.getNodes()::addNode)
+                .toList();
+        for (SimulatedNode founder : founders) {
+            founder.setSeeds(founders.subList(0, 3));
+            founder.start();
+        }
+        cluster.runFor(Duration.ofSeconds(2));
+        SimulatedNode initiator = founders.getLast();
+        NetworkRule loss = cluster.getNetwork().drop(packet -> packet.type() == NodeMessages.INVITE.type());
+        initialize("a2", 4);
+        cluster.runUntil("a2 has created the cluster", initiator::isMember);
+        initiator.crash();
+        loss.remove();
+        cluster.runFor(Duration.ofSeconds(10));
+        assertThat(founders).noneMatch(SimulatedNode::isMember);
+
+        initiator.start();
+
+        cluster.runUntil("every founder is ready", () -> founders.stream().allMatch(SimulatedNode::isReady));
+        assertThat(cluster.set("b1", "vehicle").isSuccessful()).isTrue();
     }
 
     @Test

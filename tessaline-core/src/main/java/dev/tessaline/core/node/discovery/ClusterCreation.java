@@ -33,7 +33,7 @@ public final class ClusterCreation {
     private static final Duration INVITE_INTERVAL = Duration.ofMillis(200);
     private static final int INVITES_PER_SOURCE = 6;
     private static final int MAX_INVITES_PER_ROUND = 200;
-    private static final Duration ACCEPT_TIMEOUT = Duration.ofSeconds(90);
+    static final Duration ACCEPT_TIMEOUT = Duration.ofSeconds(90);
 
     private final ControlContext context;
     private final Discovery discovery;

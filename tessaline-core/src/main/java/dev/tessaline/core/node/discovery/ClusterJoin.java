@@ -4,6 +4,7 @@ import dev.tessaline.core.node.context.AdminException;
 import dev.tessaline.core.node.context.ControlContext;
 import dev.tessaline.core.node.context.NodeListener;
 import dev.tessaline.core.node.identity.ClusterRoster;
+import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.NodeState;
@@ -66,6 +67,13 @@ public final class ClusterJoin implements Discovery.Listener {
         discovery.start();
     }
 
+    /** Resumes the distribution of the genesis record, if this restarted member has one. */
+    public void resumeInvitations(ClusterView view) {
+        if (genesis != null) {
+            new FounderInvitations(context, view, genesis).start();
+        }
+    }
+
     public Discovery getDiscovery() {
         return discovery;
     }
@@ -76,7 +84,6 @@ public final class ClusterJoin implements Discovery.Listener {
 
     /** Adds what a blank directory stores with its first identity. */
     public void addRecords(MetadataBatch batch, ClusterRoster roster) {
-        nameCheck.addName(batch);
         if (roster.genesis()) {
             // The other founders still need it if the initiator restarts before they have fetched it.
             batch.put(GENESIS_KEY, writer -> {

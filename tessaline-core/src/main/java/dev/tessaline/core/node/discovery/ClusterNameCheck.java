@@ -41,7 +41,8 @@ public final class ClusterNameCheck {
         return storedName.isSet() ? storedName : configuredName;
     }
 
-    void addName(MetadataBatch batch) {
+    /** Must be part of the batch that starts the process as a member, so that a rejected start names nothing. */
+    public void addName(MetadataBatch batch) {
         batch.put(KEY, writer -> {
             writer.writeByte(FORMAT_VERSION);
             getName().encode(writer);
@@ -58,7 +59,7 @@ public final class ClusterNameCheck {
             onRejected.accept("the data directory belongs to cluster %s, but --cluster-name is %s"
                     .formatted(storedName, configuredName));
         } else {
-            adoptName(
+            comparePeerNames(
                     members.stream()
                             .filter(member -> !member.state().isDeparted())
                             .toList(),
@@ -67,7 +68,7 @@ public final class ClusterNameCheck {
         }
     }
 
-    private void adoptName(List<Member> members, Runnable onAccepted, Consumer<String> onRejected) {
+    private void comparePeerNames(List<Member> members, Runnable onAccepted, Consumer<String> onRejected) {
         context.createPoll(NodeMessages.HELLO, POLL_TIMEOUT)
                 .collectReplies(members, new Hello(null, configuredName), replies -> {
                     for (Member member : members) {
@@ -80,9 +81,7 @@ public final class ClusterNameCheck {
                             return;
                         }
                     }
-                    MetadataBatch batch = new MetadataBatch();
-                    addName(batch);
-                    context.persist(batch, onAccepted);
+                    onAccepted.run();
                 });
     }
 }

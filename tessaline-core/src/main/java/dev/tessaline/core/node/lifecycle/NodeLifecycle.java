@@ -204,7 +204,9 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
         IdentityRecord record = new IdentityRecord(roster.cluster(), local, mode);
         MetadataBatch batch = record.createBatch();
         FeatureLevel level = FeatureLevelTracker.addStartLevel(batch, context.localProcess());
-        if (identity == null) {
+        join.getNameCheck().addName(batch);
+        boolean restarted = identity != null;
+        if (!restarted) {
             join.addRecords(batch, roster);
             MembershipService.addMembers(batch, roster.members());
             MembershipService.addMembers(batch, List.of(local));
@@ -236,6 +238,9 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
                     }));
             membership.addListener(this::stopIfDeparted);
             new FeatureLevelTracker(context, membership).start();
+            if (restarted) {
+                join.resumeInvitations(membership);
+            }
             new NameConflictResolver(context, membership).start();
             new TokenSetSelector(context, membership, replacement).start();
             context.getLoop()
