@@ -21,6 +21,11 @@ record ClockSample(NodeId node, int rack, long requestMicros, ClockReading readi
         return getOffset(reading.clusterTimeMicros().orElseThrow());
     }
 
+    /** Returns the offsets of the node's {@linkplain RememberedTime#getTimesMicros remembered times}. */
+    List<TimeBounds> getRememberedOffsets() {
+        return reading.rememberedTimesMicros().stream().map(this::getOffset).toList();
+    }
+
     /** Returns the distance between the node's wall clock and its cluster time, which must be present. */
     long getWallClockErrorMicros() {
         return Math.abs(reading.wallTimeMicros() - reading.clusterTimeMicros().orElseThrow());

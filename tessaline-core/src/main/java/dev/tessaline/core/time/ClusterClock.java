@@ -25,7 +25,7 @@ public interface ClusterClock {
 
     /**
      * Like {@link #getTime()}, after a peer has sent {@code peerTimeMillis} as its {@link #getAdvertisedTimeMillis}. If that is
-     * later, this machine may have been paused with all its clocks, and the time is unknown until the racks have been asked again.
+     * later, this machine may have been paused with all its clocks, and if it is earlier, they may all have jumped ahead. The time then is unknown until the racks have been asked again.
      */
     default TimeBounds getTimeAfter(long peerTimeMillis) {
         return getTime();

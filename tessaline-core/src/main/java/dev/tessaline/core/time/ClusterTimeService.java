@@ -1,5 +1,7 @@
 package dev.tessaline.core.time;
 
+import static dev.tessaline.core.time.TimeEstimate.MAX_ROUTINE_STEP_MICROS;
+
 import dev.tessaline.core.health.LocalHealth;
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.LocalProcess;
@@ -18,26 +20,31 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps this node's cluster time: the monotonic clock plus an offset that follows the racks' wall clocks by the rule of {@link
  * TimeEstimate}. Any thread may call {@link #getTime}; the rest is confined to the control loop.
  *
  * <p>A routine round reads one node per rack, so traffic does not grow with the cluster. The first estimate and every large
- * step need a full round of several nodes per rack, so that single wrong clocks in different racks cannot combine.
+ * step need a full round of several nodes per rack, and the replies of most of those that are UP, so that single wrong clocks in
+ * different racks cannot combine.
  *
  * <p>The monotonic clock stops while a machine is suspended, which looks like a jump of the wall clock. So after a jump the
  * old time is neither used nor passed on until the round that the jump triggers has confirmed it. A pause that stops both
- * clocks shows only in the time that peers advertise, which triggers a round in the same way.
+ * clocks shows only in the time that peers advertise, which triggers a round in the same way. So does a jump of both clocks
+ * ahead, and a large one also makes the last round look outdated.
  */
 public final class ClusterTimeService implements ClusterClock {
     private static final Duration ROUND_INTERVAL = Duration.ofSeconds(1);
 
     private static final int FULL_ROUND_NODES_PER_RACK = 5;
-    private static final long MAX_ROUTINE_STEP_MICROS = 100_000;
-    private static final long NO_PEER_OFFSET = Long.MIN_VALUE;
+    private static final long TOLERANCE_MICROS = TOLERANCE.toNanos() / 1000;
+
+    /** Exceeds the time from the start of one round to the end of the next, even if no peer answers. */
+    private static final long MAX_ROUND_AGE_MICROS = 6_000_000;
 
     private final Environment environment;
     private final Clock clock;
@@ -50,15 +57,21 @@ public final class ClusterTimeService implements ClusterClock {
     /** True while a round is running or has been requested, and before the start. */
     private final AtomicBoolean roundPending = new AtomicBoolean(true);
 
-    /** The highest offset that a peer has advertised since the last round started, among those that are ahead of this node's. */
-    private final AtomicLong peerOffsetMicros = new AtomicLong(NO_PEER_OFFSET);
+    /** Spans the offsets that peers have advertised since the last round started, among those that differ from this node's. */
+    private final AtomicReference<@Nullable TimeBounds> peerOffsets = new AtomicReference<>();
 
     private final Map<Integer, List<Member>> candidatesByRack = new HashMap<>();
     private Cancellable roundTimer = () -> {};
-    private volatile State state = new State(TimeEstimate.NONE, 0, NO_PEER_OFFSET);
+    private volatile State state = new State(TimeEstimate.NONE, 0, null);
+
+    /** The monotonic time at which the last finished round started, whatever its result. */
+    private volatile long lastRoundMicros;
 
     /** An estimate, and the offsets of the local wall clock and of the peers when its round started. */
-    private record State(TimeEstimate estimate, long wallOffsetMicros, long peerOffsetMicros) {
+    private record State(
+            TimeEstimate estimate,
+            long wallOffsetMicros,
+            @Nullable TimeBounds peerOffsets) {
         /** Returns the estimate, or none if the wall clock, whose offset is now {@code presentOffsetMicros}, has jumped since. */
         TimeEstimate getValidEstimate(long presentOffsetMicros) {
             return Math.abs(presentOffsetMicros - wallOffsetMicros) <= MAX_ROUTINE_STEP_MICROS
@@ -100,7 +113,7 @@ public final class ClusterTimeService implements ClusterClock {
         long monotonicMicros = getMonotonicMicros();
         TimeBounds offsets = state.getValidEstimate(clock.getWallTimeMicros() - monotonicMicros)
                 .bounds();
-        if (offsets.isKnown()) {
+        if (offsets.isKnown() && monotonicMicros - lastRoundMicros <= MAX_ROUND_AGE_MICROS) {
             return offsets.addMicros(monotonicMicros);
         }
         requestRound();
@@ -111,15 +124,16 @@ public final class ClusterTimeService implements ClusterClock {
     public TimeBounds getTimeAfter(long peerTimeMillis) {
         State checkedState = state;
         TimeBounds now = getTime();
-        long toleranceMillis = TOLERANCE.toMillis();
-        if (peerTimeMillis == NO_PEER_TIME || peerTimeMillis <= now.getLatestMillis() + toleranceMillis) {
+        long peerTimeMicros = Math.clamp(peerTimeMillis, 0, TimeBounds.MAX_MICROS / 1000) * 1000;
+        if (peerTimeMillis == NO_PEER_TIME
+                || now.getDistanceMicros(TimeBounds.ofExact(peerTimeMicros)) <= TOLERANCE_MICROS) {
             return now;
         }
-        long offsetMicros = Math.min(peerTimeMillis, TimeBounds.MAX_MICROS / 1000) * 1000 - getMonotonicMicros();
-        peerOffsetMicros.accumulateAndGet(offsetMicros, Math::max);
-        // A round that started after such a time arrived has refuted it, so a peer that is wrong delays requests only
-        // once.
-        if (offsetMicros - 1000 * toleranceMillis <= checkedState.peerOffsetMicros) {
+        TimeBounds offset = TimeBounds.ofExact(peerTimeMicros - getMonotonicMicros());
+        peerOffsets.updateAndGet(offsets -> offsets == null ? offset : offsets.extendTo(offset));
+        // A round that started after such a time arrived has refuted it, so a wrong or slow peer delays requests once.
+        if (checkedState.peerOffsets != null
+                && checkedState.peerOffsets.getDistanceMicros(offset) <= TOLERANCE_MICROS) {
             return now;
         }
         requestRound();
@@ -154,8 +168,7 @@ public final class ClusterTimeService implements ClusterClock {
 
     private void startRound() {
         roundTimer.cancel();
-        new Update(getTime().isExact() ? 1 : FULL_ROUND_NODES_PER_RACK, peerOffsetMicros.getAndSet(NO_PEER_OFFSET))
-                .start();
+        new Update(getTime().isExact() ? 1 : FULL_ROUND_NODES_PER_RACK, peerOffsets.getAndSet(null)).start();
     }
 
     /** Chooses random peers so that each rack has up to {@code nodesPerRack} nodes in the round, counting {@code local}. */
@@ -207,20 +220,28 @@ public final class ClusterTimeService implements ClusterClock {
         private final ClockSample localSample =
                 new ClockSample(local.id(), local.rack(), getMonotonicMicros(), readClocks(), getMonotonicMicros());
         private final long wallOffsetMicros = localSample.getWallOffset().latestMicros();
-        private final long checkedPeerOffsetMicros;
+        private final @Nullable TimeBounds checkedPeerOffsets;
+        private final List<Member> peers;
 
-        Update(int nodesPerRack, long checkedPeerOffsetMicros) {
+        Update(int nodesPerRack, @Nullable TimeBounds checkedPeerOffsets) {
             this.nodesPerRack = nodesPerRack;
-            this.checkedPeerOffsetMicros = checkedPeerOffsetMicros;
+            this.checkedPeerOffsets = checkedPeerOffsets;
+            this.peers = choosePeers(local, nodesPerRack);
         }
 
         void start() {
             new ClockPoll(
-                            samples -> computeEstimate(addLocalSample(samples))
-                                    .bounds()
-                                    .isExact(),
+                            samples -> isSufficient(addLocalSample(samples)),
                             samples -> applySamples(addLocalSample(samples)))
-                    .start(environment, rpc, choosePeers(local, nodesPerRack));
+                    .start(environment, rpc, peers);
+        }
+
+        /** A first estimate does without most nodes of a rack only after the last attempt. */
+        private boolean isSufficient(List<ClockSample> samples) {
+            TimeEstimate estimate = state.estimate.offsetMicros().isPresent()
+                    ? computeEstimate(samples)
+                    : computeMajorityEstimate(samples);
+            return estimate.bounds().isExact();
         }
 
         private List<ClockSample> addLocalSample(List<ClockSample> peerSamples) {
@@ -233,12 +254,13 @@ public final class ClusterTimeService implements ClusterClock {
                 long stepMicros =
                         estimate.bounds().extendTo(state.estimate.bounds()).getWidthMicros();
                 if (stepMicros > MAX_ROUTINE_STEP_MICROS && nodesPerRack < FULL_ROUND_NODES_PER_RACK) {
-                    new Update(FULL_ROUND_NODES_PER_RACK, checkedPeerOffsetMicros).start();
+                    new Update(FULL_ROUND_NODES_PER_RACK, checkedPeerOffsets).start();
                     return;
                 }
                 logLargeStep(state.estimate.bounds(), estimate.bounds());
-                state = new State(estimate, wallOffsetMicros, checkedPeerOffsetMicros);
+                state = new State(estimate, wallOffsetMicros, checkedPeerOffsets);
             }
+            lastRoundMicros = localSample.requestMicros();
             if (localProcess.isActive(FeatureLevel.LEVEL_3)) {
                 saveOffsets(samples, estimate);
             }
@@ -257,12 +279,27 @@ public final class ClusterTimeService implements ClusterClock {
         }
 
         private TimeEstimate computeEstimate(List<ClockSample> samples) {
-            TimeEstimate estimate = state.estimate.applySamples(samples, wallOffsetMicros);
+            TimeEstimate estimate = state.estimate.applySamples(samples, List.of());
+            if (state.estimate.isLargeStep(estimate, samples)) {
+                estimate = computeMajorityEstimate(samples);
+            }
             if (!estimate.bounds().isExact()) {
                 estimate = new TimeEstimate(
-                        state.getValidEstimate(wallOffsetMicros).offsetMicros(), estimate.bounds());
+                        state.getValidEstimate(wallOffsetMicros).offsetMicros(),
+                        estimate.bounds(),
+                        estimate.remainingRefinementCount());
             }
             return estimate;
+        }
+
+        /** Counts a rack only if most of its sampled nodes that are UP have answered. */
+        private TimeEstimate computeMajorityEstimate(List<ClockSample> samples) {
+            List<Member> silentPeers = peers.stream()
+                    .filter(peer -> cluster.isUp(peer.id())
+                            && samples.stream()
+                                    .noneMatch(sample -> sample.node().equals(peer.id())))
+                    .toList();
+            return state.estimate.applySamples(samples, silentPeers);
         }
     }
 }

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The last exact cluster time, relative to the boot clock and the wall clock. It outlives a jump, a suspend and a restart, after which
- * either clock may be the wrong one. So it never sets the time, and only corroborates one that another rack has kept. Confined
- * to the control loop.
+ * either clock may be the wrong one. So it only corroborates a time that another rack has kept, and selects a first
+ * estimate among the times that the racks allow. Confined to the control loop.
  */
 final class RememberedTime {
     private static final String KEY = "time/v1/offsets";
@@ -53,7 +53,7 @@ final class RememberedTime {
         this.savedOffsets = offsets;
     }
 
-    /** Returns the present time by each clock, or nothing if this node has never had an exact time. */
+    /** Returns the present time by the boot clock and by the wall clock, or nothing if this node has never had an exact time. */
     List<Long> getTimesMicros() {
         return offsets == null
                 ? List.of()

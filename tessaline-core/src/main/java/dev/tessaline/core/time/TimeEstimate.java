@@ -4,6 +4,7 @@ import dev.tessaline.core.ring.Member;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What a process knows about cluster time, as an offset from its monotonic clock.
@@ -20,19 +21,25 @@ import java.util.stream.IntStream;
  *
  * @param offsetMicros the last exact offset, or empty if there has been none
  * @param bounds the offsets that are possible now
+ * @param remainingRefinementCount the rounds in which a first estimate still moves to the peers' cluster time. The first samples of a
+ *     process often have long round trips.
  */
-record TimeEstimate(OptionalLong offsetMicros, TimeBounds bounds) {
-    static final TimeEstimate NONE = new TimeEstimate(OptionalLong.empty(), TimeBounds.UNKNOWN);
+record TimeEstimate(OptionalLong offsetMicros, TimeBounds bounds, int remainingRefinementCount) {
+    static final TimeEstimate NONE = new TimeEstimate(OptionalLong.empty(), TimeBounds.UNKNOWN, 0);
+    static final long MAX_ROUTINE_STEP_MICROS = 100_000;
+
+    private static final int REFINEMENT_ROUND_COUNT = 5;
 
     private static final long TOLERANCE_MICROS = ClusterClock.TOLERANCE.toNanos() / 1000;
 
     /**
      * Returns the estimate after one round. Its bounds are unknown unless {@code samples} cover two racks.
      *
-     * @param wallOffsetMicros the offset of the local wall clock, from which the first estimate starts
+     * @param samples the local sample, and then those of the peers
+     * @param silentMembers members whose clocks count as unbounded, so that a rack is known only if most of its nodes have answered
      */
-    TimeEstimate applySamples(List<ClockSample> samples, long wallOffsetMicros) {
-        List<TimeBounds> racks = findRackOffsets(samples);
+    TimeEstimate applySamples(List<ClockSample> samples, List<Member> silentMembers) {
+        List<TimeBounds> racks = findRackOffsets(samples, silentMembers);
         TimeBounds possible = TimeBounds.findMedian(racks);
         boolean allRacksAnswered = racks.stream().allMatch(TimeBounds::isKnown);
         if (possible.isKnown() && possible.getWidthMicros() > TOLERANCE_MICROS) {
@@ -42,23 +49,79 @@ record TimeEstimate(OptionalLong offsetMicros, TimeBounds bounds) {
                     : new TimeBounds(kept.earliestMicros(), possible.latestMicros());
         }
         if (possible.getWidthMicros() > TOLERANCE_MICROS && !allRacksAnswered) {
-            return new TimeEstimate(offsetMicros, possible);
+            return new TimeEstimate(offsetMicros, possible, remainingRefinementCount);
         }
         // Delays alone widen the median of three racks by at most the tolerance on each side.
-        long preferredMicros = possible.getWidthMicros() > 2 * TOLERANCE_MICROS
-                ? TimeBounds.findMedian(
-                                samples.stream().map(ClockSample::getWallOffset).toList())
-                        .earliestMicros()
-                : offsetMicros.orElse(wallOffsetMicros);
-        long newOffsetMicros = possible.clampValue(preferredMicros);
-        return new TimeEstimate(OptionalLong.of(newOffsetMicros), TimeBounds.ofExact(newOffsetMicros));
+        if (possible.getWidthMicros() > 2 * TOLERANCE_MICROS) {
+            TimeBounds median = TimeBounds.findMedian(
+                    samples.stream().map(ClockSample::getWallOffset).toList());
+            return createExact(possible.clampValue(median.earliestMicros()), 0);
+        }
+        if (offsetMicros.isEmpty()) {
+            return createFirstEstimate(samples, possible);
+        }
+        TimeBounds peerOffsets = remainingRefinementCount > 0 ? findPeerOffsets(samples) : TimeBounds.UNKNOWN;
+        return createExact(
+                possible.clampValue(peerOffsets.clampValue(offsetMicros.getAsLong())),
+                Math.max(0, remainingRefinementCount - 1));
     }
 
-    private static List<TimeBounds> findRackOffsets(List<ClockSample> samples) {
+    /** Returns whether {@code next} is a large step from this estimate or, for a first one, from the cluster time of a sampled node. */
+    boolean isLargeStep(TimeEstimate next, List<ClockSample> samples) {
+        if (offsetMicros.isPresent()) {
+            return next.bounds.extendTo(bounds).getWidthMicros() > MAX_ROUTINE_STEP_MICROS;
+        }
+        return samples.stream()
+                .filter(ClockSample::hasClusterTime)
+                .anyMatch(sample -> sample.getClusterOffset().getDistanceMicros(next.bounds) > MAX_ROUTINE_STEP_MICROS);
+    }
+
+    private static TimeEstimate createExact(long offsetMicros, int remainingRefinementCount) {
+        return new TimeEstimate(
+                OptionalLong.of(offsetMicros), TimeBounds.ofExact(offsetMicros), remainingRefinementCount);
+    }
+
+    /**
+     * With a rack down, {@code possible} spans an error of the local wall clock, so that clock decides last. The time that this machine
+     * remembers by its boot clock comes first, unless it is behind the peers', because a pause can delay either but advances neither.
+     */
+    private static TimeEstimate createFirstEstimate(List<ClockSample> samples, TimeBounds possible) {
+        ClockSample local = samples.getFirst();
+        TimeBounds peerOffsets = findPeerOffsets(samples);
+        long preferredMicros = local.getWallOffset().latestMicros();
+        List<TimeBounds> remembered = local.getRememberedOffsets();
+        if (!remembered.isEmpty()) {
+            TimeBounds byBootClock = remembered.getFirst();
+            TimeBounds byWallClock = remembered.getLast();
+            if (byBootClock.getDistanceMicros(possible) <= MAX_ROUTINE_STEP_MICROS
+                    && byBootClock.latestMicros() >= peerOffsets.earliestMicros()) {
+                return createExact(possible.clampValue(byBootClock.latestMicros()), 0);
+            }
+            if (byWallClock.getDistanceMicros(possible) <= MAX_ROUTINE_STEP_MICROS) {
+                preferredMicros = byWallClock.latestMicros();
+            }
+        }
+        return createExact(possible.clampValue(peerOffsets.clampValue(preferredMicros)), REFINEMENT_ROUND_COUNT);
+    }
+
+    /** Returns the median of the peers' cluster times, which is unknown if none has one. */
+    private static TimeBounds findPeerOffsets(List<ClockSample> samples) {
+        return TimeBounds.findMedian(samples.stream()
+                .skip(1)
+                .filter(ClockSample::hasClusterTime)
+                .map(ClockSample::getClusterOffset)
+                .toList());
+    }
+
+    private static List<TimeBounds> findRackOffsets(List<ClockSample> samples, List<Member> silentMembers) {
         return IntStream.range(0, Member.RACK_COUNT)
-                .mapToObj(rack -> TimeBounds.findMedian(samples.stream()
-                        .filter(sample -> sample.rack() == rack)
-                        .map(ClockSample::getWallOffset)
+                .mapToObj(rack -> TimeBounds.findMedian(Stream.concat(
+                                samples.stream()
+                                        .filter(sample -> sample.rack() == rack)
+                                        .map(ClockSample::getWallOffset),
+                                silentMembers.stream()
+                                        .filter(member -> member.rack() == rack)
+                                        .map(_ -> TimeBounds.UNKNOWN))
                         .toList()))
                 .toList();
     }

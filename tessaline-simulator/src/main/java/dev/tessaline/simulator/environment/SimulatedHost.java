@@ -89,6 +89,12 @@ public final class SimulatedHost {
         };
     }
 
+    /** Steps the wall clock and the monotonic clock ahead together, as a jump of their clock source does. */
+    public void advanceClockSource(Duration duration) {
+        getProcess().getLoops().forEach(loop -> loop.eventLoop().advanceClock(duration));
+        setClockSkew(Duration.ofNanos(clockSkewNanos).plus(duration));
+    }
+
     /** Leaves the boot clock as if it had stopped for {@code duration}. */
     public void delayBootClock(Duration duration) {
         bootClockOriginNanos += duration.toNanos();

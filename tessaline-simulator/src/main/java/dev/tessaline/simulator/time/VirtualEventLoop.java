@@ -75,6 +75,11 @@ public final class VirtualEventLoop implements EventLoop {
         scheduleWakeup();
     }
 
+    /** Steps the monotonic clock ahead. Timers that are already scheduled keep their virtual time. */
+    public void advanceClock(Duration duration) {
+        suspendedNanos -= duration.toNanos();
+    }
+
     /** Returns the virtual time less the time for which the loop was suspended. */
     public long getMonotonicNanos() {
         return suspendTimeNanos.orElse(scheduler.getTimeNanos()) - suspendedNanos;

@@ -21,12 +21,14 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterTimeTest {
     private static final Duration YEAR = Duration.ofDays(365);
     private static final Duration SETTLING_TIME = Duration.ofSeconds(10);
     private static final long TOLERANCE_MILLIS = 5;
+    private static final int READ_CLOCKS_TYPE = 33;
 
     private final SimulatedCluster cluster = SimulatedCluster.create(1, 3);
     private final SimulatedNode a1 = cluster.getNode("a1");
@@ -67,6 +69,76 @@ class ClusterTimeTest {
         }
 
         assertTimeIsOffBy(Duration.ZERO);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"600, false", "600, true", "-600, false", "-600, true"})
+    void aRestartWithARackDownAdoptsNoClockErrorWithinTheTolerance(int skewMillis, boolean reboots) {
+        cluster.runFor(SETTLING_TIME);
+        c1.crash();
+        a1.crash();
+        if (reboots) {
+            a1.getHost().reboot();
+        }
+        a1.getHost().setClockSkew(Duration.ofMillis(skewMillis));
+        NetworkRule slowRequests =
+                cluster.getNetwork().delay(packet -> packet.type() == READ_CLOCKS_TYPE, Duration.ofMillis(300));
+        a1.start();
+        cluster.runFor(Duration.ofSeconds(2));
+        slowRequests.remove();
+
+        assertTimeIsOffBy(Duration.ZERO);
+    }
+
+    @Test
+    void aRestartOfBothRemainingRacksAdoptsNoClockErrorWithinTheTolerance() {
+        c1.crash();
+        a1.getHost().setClockSkew(Duration.ofMillis(600));
+        cluster.runFor(SETTLING_TIME);
+        List.of(a1, b1).forEach(SimulatedNode::restart);
+
+        assertTimeIsOffBy(Duration.ZERO);
+    }
+
+    @Test
+    void aRestartWithARackDownAdoptsNoTimeThatAShortPauseHasDelayed() {
+        cluster.runFor(SETTLING_TIME);
+        c1.crash();
+        Runnable resume = b1.getHost().suspendWithWallClock();
+        cluster.runFor(Duration.ofMillis(600));
+        resume.run();
+        a1.restart();
+        cluster.runFor(SETTLING_TIME);
+
+        assertThat(a1.getNode().getClusterClock().getTime().getEarliestMillis())
+                .isCloseTo(getTrueTimeMillis(), within(TOLERANCE_MILLIS));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "a1", "c1"})
+    void twoWrongClocksMoveNoNodeWhileTheOtherNodesOfTheirRacksAreSilent(String restartedName) {
+        SimulatedCluster larger = SimulatedCluster.create(1, 6);
+        larger.runFor(SETTLING_TIME);
+        List.of("a1", "b1").forEach(name -> larger.getNode(name).getHost().setClockSkew(YEAR));
+        NetworkRule lostReplies = larger.getNetwork()
+                .drop(packet -> packet.requestType() == READ_CLOCKS_TYPE
+                        && packet.isReply()
+                        && Set.of("a2", "b2").contains(packet.source().getName()));
+        if (!restartedName.isEmpty()) {
+            larger.getNode(restartedName).restart();
+        }
+
+        for (int sample = 0; sample < 200; sample++) {
+            larger.runFor(Duration.ofMillis(100));
+            long trueTimeMillis = larger.getSimulation().getTrueTimeMillis();
+            assertThat(larger.getNodes().getRunningMembers())
+                    .allSatisfy(node -> assertThat(
+                                    node.getNode().getClusterClock().getTime().getEarliestMillis())
+                            .isLessThan(trueTimeMillis + ClusterClock.TOLERANCE.toMillis()));
+        }
+        lostReplies.remove();
+        larger.runFor(SETTLING_TIME);
+        assertEveryTime(larger, larger.getSimulation().getTrueTimeMillis(), TOLERANCE_MILLIS);
     }
 
     @Test
@@ -151,11 +223,10 @@ class ClusterTimeTest {
     @ParameterizedTest
     @ValueSource(ints = {3, 30})
     void eachNodeSendsTwoRequestsPerSecondWhateverTheClusterSize(int nodeCount) {
-        int readClocksType = 33;
         SimulatedCluster sized = SimulatedCluster.create(1, nodeCount);
         sized.runFor(SETTLING_TIME);
         AtomicInteger requestCount = new AtomicInteger();
-        sized.getNetwork().addSendListener(packet -> requestCount.addAndGet(packet.type() == readClocksType ? 1 : 0));
+        sized.getNetwork().addSendListener(packet -> requestCount.addAndGet(packet.type() == READ_CLOCKS_TYPE ? 1 : 0));
 
         sized.runFor(Duration.ofSeconds(10));
 

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The first request after a pause that has stopped both clocks of every machine in rack a. */
+/** The first request after both clocks of every machine in rack a have stopped during a pause, or have jumped ahead. */
 class PausedMachineTest {
     private static final Key KEY = Key.of("vehicle");
     private static final byte[] VALUE = {1};
@@ -149,6 +149,40 @@ class PausedMachineTest {
         }
 
         assertTimeIsBoundedUntilTheThirdRackReturns();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 7200})
+    void aJumpOfTheClockSourceExpiresNoKey(int jumpSeconds) {
+        this.<WriteResult>sendRequest(
+                "b1", (service, call) -> service.set(KEY, VALUE, Expiry.ofTimeToLive(2000), call));
+        advanceRackClocks(Duration.ofSeconds(jumpSeconds));
+
+        assertThat(readRecord("a1")).isNotNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 7200})
+    void aWriteAfterAJumpOfTheClockSourceTakesThePresentTime(int jumpSeconds) {
+        advanceRackClocks(Duration.ofSeconds(jumpSeconds));
+
+        WriteResult result = sendRequest("a2", (service, call) -> service.set(KEY, VALUE, EXPIRY, call));
+
+        assertIsPresentTime(result.version().timestampMicros() / 1000);
+    }
+
+    @Test
+    void aJumpOfTheClockSourceExtendsNoExpiryOfAReport() {
+        EventTimeWrite report = new EventTimeWrite(cluster.getSimulation().getTrueTimeMillis(), VALUE, EXPIRY);
+        advanceRackClocks(Duration.ofHours(2));
+
+        this.<WriteResult>sendRequest("a1", (service, call) -> service.setNewer(KEY, report, call));
+
+        assertIsPresentTime(readRecord("b1").expiresAtMillis() - EXPIRY.millis());
+    }
+
+    private void advanceRackClocks(Duration duration) {
+        cluster.getNodes().getActiveNodes(0).forEach(node -> node.getHost().advanceClockSource(duration));
     }
 
     private void assertTimeIsBoundedUntilTheThirdRackReturns() {

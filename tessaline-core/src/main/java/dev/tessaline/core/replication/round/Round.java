@@ -92,7 +92,7 @@ public abstract class Round {
         return startNanos + retryCount + request.getRoundId() + contacts.prefetch();
     }
 
-    /** Returns the latest time that a replica has advertised in a reply. */
+    /** Returns the latest time that a replica of another rack has advertised in a reply. The local rack may share a clock fault. */
     protected final long getPeerTimeMillis() {
         return peerTimeMillis;
     }
@@ -182,7 +182,9 @@ public abstract class Round {
         }
         replies = updated;
         contact.awaitingReply = false;
-        peerTimeMillis = Math.max(peerTimeMillis, reply.getTimeMillis());
+        if (!router.isLocalRack(contact.peer.getRack())) {
+            peerTimeMillis = Math.max(peerTimeMillis, reply.getTimeMillis());
+        }
         if (evaluateReplies(updated)) {
             return;
         }
