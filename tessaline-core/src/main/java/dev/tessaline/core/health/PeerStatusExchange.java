@@ -31,8 +31,7 @@ import java.util.function.Predicate;
  * so they find a member that is UP and yet unreachable, and one that is DOWN only because UDP is blocked. Confined to the control loop.
  */
 public final class PeerStatusExchange {
-    private static final RpcMethod<Empty, Reply> GET_STATUS =
-            new RpcMethod<>(40, Lane.CONTROL, Empty::decode, Reply::decode);
+    static final RpcMethod<Empty, Reply> GET_STATUS = new RpcMethod<>(40, Lane.CONTROL, Empty::decode, Reply::decode);
 
     /** Only release 0.4.0 sends this. */
     private static final RpcMethod<Empty, Empty> PING =
@@ -53,7 +52,7 @@ public final class PeerStatusExchange {
     private boolean viewChanged = true;
     private long roundNumber;
 
-    private record Reply(boolean voting) implements Encodable {
+    record Reply(boolean voting) implements Encodable {
         static Reply decode(WireReader reader) {
             return new Reply(reader.readBoolean());
         }

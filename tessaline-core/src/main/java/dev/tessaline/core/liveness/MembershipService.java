@@ -215,6 +215,12 @@ public final class MembershipService implements ClusterView, MembershipControl {
         return view.verdicts().isolated();
     }
 
+    /** Returns whether the latest known process of {@code id} has announced its stop. */
+    public boolean hasAnnouncedStop(NodeId id) {
+        GossipEntry entry = table.findEntry(id);
+        return entry != null && entry.report().stopped();
+    }
+
     /** See {@link SlotReports#isReportedDown}. */
     public boolean isReportedDown(NodeId id) {
         return !view.isPresent(id) || view.verdicts().downIds().contains(id);

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,7 @@ final class PeerSelector {
         localRanges.addListener(() -> mainOwners = null);
     }
 
-    /** If the usual peers {@code wereSilent}, a random one shows whose fault that is. */
+    /** If the usual peers {@code wereSilent}, a random one of another rack shows whose fault that is. */
     Set<Member> selectPeers(boolean wereSilent) {
         if (mainOwners == null) {
             mainOwners = IntStream.range(0, Member.RACK_COUNT)
@@ -51,15 +52,32 @@ final class PeerSelector {
                 .filter(this::isPeer)
                 .forEach(id -> peers.add(Objects.requireNonNull(membership.getMember(id))));
         if (peers.isEmpty() || wereSilent) {
-            peers.addAll(drawPeers(1));
+            peers.addAll(drawMembers(1, id -> isPeer(id) && mayServe(id)));
+        }
+        if (peers.isEmpty()) {
+            peers.addAll(drawMembers(1, this::mayServe));
         }
         return peers;
     }
 
     /** Returns at most {@code maxCount} different random peers. */
     List<Member> drawPeers(int maxCount) {
+        return drawMembers(maxCount, this::isPeer);
+    }
+
+    /** Returns whether {@code id} is a member of another rack that has neither departed nor announced its stop. */
+    boolean mayServe(NodeId id) {
+        Member member = membership.getMember(id);
+        Member local = Objects.requireNonNull(membership.getMember(localProcess.getNodeId()));
+        return member != null
+                && member.rack() != local.rack()
+                && !member.state().isDeparted()
+                && !membership.hasAnnouncedStop(id);
+    }
+
+    private List<Member> drawMembers(int maxCount, Predicate<NodeId> condition) {
         List<Member> candidates = new ArrayList<>(membership.getMembers());
-        candidates.removeIf(member -> !isPeer(member.id()));
+        candidates.removeIf(member -> !condition.test(member.id()));
         List<Member> peers = new ArrayList<>();
         while (peers.size() < maxCount && !candidates.isEmpty()) {
             peers.add(candidates.remove(random.nextInt(candidates.size())));
@@ -67,8 +85,10 @@ final class PeerSelector {
         return peers;
     }
 
+    /** Returns whether a member of another rack is UP. */
     boolean hasUpPeer() {
-        return membership.getMembers().stream().anyMatch(member -> isPeer(member.id()) && membership.isUp(member.id()));
+        return membership.getMembers().stream()
+                .anyMatch(member -> membership.isUp(member.id()) && mayServe(member.id()));
     }
 
     /** Returns the node of {@code rack} that owns the largest part of the ranges on which this node votes. */

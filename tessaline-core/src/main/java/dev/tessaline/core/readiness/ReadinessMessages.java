@@ -1,6 +1,7 @@
 package dev.tessaline.core.readiness;
 
 import dev.tessaline.core.messaging.Lane;
+import dev.tessaline.core.messaging.Padded;
 import dev.tessaline.core.messaging.RpcMethod;
 import dev.tessaline.core.wire.Empty;
 import dev.tessaline.core.wire.Encodable;
@@ -23,6 +24,10 @@ final class ReadinessMessages {
     /** Asks for the receiver's last sample, over a connection as requests travel. A call of feature level 3. */
     static final RpcMethod<Empty, LoadSample> GET_LOAD =
             new RpcMethod<>(41, Lane.CONTROL, Empty::decode, LoadSample::decode);
+
+    /** Like {@link #GET_LOAD}, for a node whose requests fail. A call of feature level 4. */
+    static final RpcMethod<Padded<Empty>, Padded<LoadSample>> GET_PADDED_LOAD = new RpcMethod<>(
+            44, Lane.CONTROL, Padded.createDecoder(Empty::decode), Padded.createDecoder(LoadSample::decode));
 
     private ReadinessMessages() {}
 

@@ -50,6 +50,11 @@ final class ShareController {
         return failing || disconnected;
     }
 
+    /** Returns whether the node has given up its share because no peer of another rack answers. */
+    boolean isDisconnected() {
+        return disconnected;
+    }
+
     /** Returns whether the node has reached its full share, or has had the time to. */
     boolean hasFinishedStart() {
         return hadFullShare || sampleCount >= WARM_UP_SAMPLES;

@@ -4,6 +4,7 @@ import dev.tessaline.core.liveness.MembershipService;
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.MemberPoll;
+import dev.tessaline.core.messaging.Padded;
 import dev.tessaline.core.messaging.Rpc;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
@@ -49,6 +50,7 @@ public final class SlotReporter implements SlotReports {
 
     private final Environment environment;
     private final MemberPoll<Empty, LoadSample> loadPoll;
+    private final MemberPoll<Padded<Empty>, Padded<LoadSample>> paddedLoadPoll;
     private final LocalProcess localProcess;
     private final MembershipService membership;
     private final PublishedRanges localRanges;
@@ -78,6 +80,7 @@ public final class SlotReporter implements SlotReports {
             LoadSampler sampler) {
         this.environment = environment;
         this.loadPoll = new MemberPoll<>(environment, rpc, ReadinessMessages.GET_LOAD, POLL_TIMEOUT);
+        this.paddedLoadPoll = new MemberPoll<>(environment, rpc, ReadinessMessages.GET_PADDED_LOAD, POLL_TIMEOUT);
         this.localProcess = localProcess;
         this.membership = membership;
         this.localRanges = localRanges;
@@ -86,6 +89,9 @@ public final class SlotReporter implements SlotReports {
         this.peerSelector = new PeerSelector(localProcess, membership, localRanges, environment.random());
         rpc.register(
                 ReadinessMessages.GET_LOAD, (_, _, reply) -> reply.accept(sample.withShare(controller.getShare())));
+        rpc.register(
+                ReadinessMessages.GET_PADDED_LOAD,
+                (_, _, reply) -> reply.accept(new Padded<>(sample.withShare(controller.getShare()))));
     }
 
     /** Call it once the process has started as a member. {@code commandTotal} covers the commands of clients. */
@@ -127,7 +133,8 @@ public final class SlotReporter implements SlotReports {
 
     @Override
     public boolean isReportedDown(NodeId id) {
-        return membership.isReportedDown(id);
+        // The nodes of a rack that is cut off agree that all others are DOWN, though those may serve.
+        return membership.isReportedDown(id) && !(controller.isDisconnected() && peerSelector.mayServe(id));
     }
 
     @Override
@@ -159,6 +166,19 @@ public final class SlotReporter implements SlotReports {
         if (peers.isEmpty()) {
             missedPollCounts.clear();
             scheduleSample();
+        } else if ((sample.hasFailedRounds() || disconnected) && localProcess.isActive(FeatureLevel.LEVEL_4)) {
+            paddedLoadPoll.collectResponses(
+                    peers,
+                    new Padded<>(Empty.INSTANCE),
+                    responses -> applyResponses(
+                            peers,
+                            responses.stream()
+                                    .map(response -> new MemberPoll.Response<>(
+                                            response.member(),
+                                            response.reply().body(),
+                                            response.requestNanos(),
+                                            response.replyNanos()))
+                                    .toList()));
         } else {
             loadPoll.collectResponses(peers, Empty.INSTANCE, responses -> applyResponses(peers, responses));
         }

@@ -19,6 +19,7 @@ import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
@@ -40,17 +41,21 @@ import java.util.concurrent.TimeUnit;
 /**
  * The read-only HTTP port. It has its own thread, so that scrapes delay neither requests nor gossip. A connection
  * serves one request and has a deadline, and connections are counted, which bounds its memory. Concurrent requests for one
- * path share one result, which bounds the work that they queue on the control loop.
+ * path share one result, which bounds the work that they queue on the control loop. A request never gets a result whose computation
+ * began before it arrived.
  */
 public final class HttpServer implements Closeable {
 
     private static final long CONNECTION_TIMEOUT_SECONDS = 10;
+    /** {@code /check-stop} can name a whole rack of a large cluster. */
+    private static final int MAX_REQUEST_LINE_BYTES = 64 << 10;
+
     private static final String CONTENT_SECURITY_POLICY = "default-src 'self'; frame-ancestors 'none'";
 
     private final EventLoopGroup loop = EventLoops.createGroup("http", 1);
     private final EvictingChannelSet connections =
             new EvictingChannelSet(DescriptorLimits.ofProcess().getMaxHttpConnectionCount());
-    /** For each path whose content is being computed, the open connections that wait for it. */
+    /** For each path whose content is being computed, the open connections that wait for the next computation. */
     private final Map<String, ChannelGroup> waitersByPath = new HashMap<>();
 
     private final ContentSource routes;
@@ -66,13 +71,15 @@ public final class HttpServer implements Closeable {
         this.routes = routes;
     }
 
-    public void bind(InetSocketAddress address) throws IOException {
+    /** Starts to accept connections, and returns the bound address. */
+    public InetSocketAddress bind(InetSocketAddress address) throws IOException {
         ChannelFuture binding = new ServerBootstrap()
                 .group(loop)
                 .channel(EventLoops.SERVER_CHANNEL)
                 .childHandler(Sockets.createInitializer(this::acceptConnection))
                 .bind(address);
-        Sockets.awaitBind(binding, "HTTP (client port + 2000)", address);
+        return (InetSocketAddress)
+                Sockets.awaitBind(binding, "HTTP (client port + 2000)", address).localAddress();
     }
 
     private void acceptConnection(Channel channel) {
@@ -84,7 +91,10 @@ public final class HttpServer implements Closeable {
                 CONNECTION_TIMEOUT_SECONDS,
                 TimeUnit.SECONDS);
         var _ = channel.closeFuture().addListener(_ -> deadline.cancel(false));
-        channel.pipeline().addLast(new HttpServerCodec(), new RequestHandler());
+        channel.pipeline()
+                .addLast(
+                        new HttpServerCodec(new HttpDecoderConfig().setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)),
+                        new RequestHandler());
     }
 
     @Override
@@ -108,27 +118,35 @@ public final class HttpServer implements Closeable {
                     createResponse(HttpContent.ofText(
                             HttpResponseStatus.BAD_REQUEST, "pass the nodes as /check-stop/NAME,NAME")));
         } else {
+            String path = new QueryStringDecoder(request.uri()).rawPath();
+            boolean computing = waitersByPath.containsKey(path);
             waitersByPath
-                    .computeIfAbsent(new QueryStringDecoder(request.uri()).rawPath(), this::requestContent)
+                    .computeIfAbsent(path, _ -> new DefaultChannelGroup(loop.next()))
                     .add(channel);
+            if (!computing) {
+                serveWaiters(path);
+            }
         }
     }
 
-    /** Returns the group of channels that get the content of {@code path} in a later task. */
-    private ChannelGroup requestContent(String path) {
-        ChannelGroup waiters = new DefaultChannelGroup(loop.next());
+    /** Computes the content of {@code path} for its present waiters, and then for those that arrive meanwhile. */
+    private void serveWaiters(String path) {
+        ChannelGroup waiters = waitersByPath.remove(path);
+        if (waiters == null || waiters.isEmpty()) {
+            return;
+        }
+        waitersByPath.put(path, new DefaultChannelGroup(loop.next()));
         var _ = routes.getContent(path, loop)
                 .exceptionally(
                         failure -> HttpContent.ofText(HttpResponseStatus.INTERNAL_SERVER_ERROR, failure.toString()))
                 .thenAcceptAsync(
                         content -> {
-                            waitersByPath.remove(path);
                             FullHttpResponse response = createResponse(content);
                             waiters.forEach(channel -> sendResponse(channel, response.retainedDuplicate()));
                             response.release();
+                            serveWaiters(path);
                         },
                         loop);
-        return waiters;
     }
 
     private static void sendResponse(Channel channel, FullHttpResponse response) {

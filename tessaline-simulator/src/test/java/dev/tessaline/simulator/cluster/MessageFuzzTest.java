@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.Message;
 import dev.tessaline.core.messaging.MessageDispatcher;
+import dev.tessaline.core.messaging.Padded;
 import dev.tessaline.core.messaging.ProcessStamp;
 import dev.tessaline.core.messaging.Sender;
 import dev.tessaline.core.node.context.AdminException;
@@ -21,6 +22,7 @@ import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.wire.Empty;
 import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.wire.WireFormatException;
 import dev.tessaline.core.wire.WireReader;
@@ -59,6 +61,9 @@ class MessageFuzzTest {
 
     /** The ping of release 0.4.0, and the load poll, which only the server starts. */
     private static final List<Integer> RARE_EMPTY_REQUEST_TYPES = List.of(161, 41);
+
+    /** The padded load poll, and the padded ping of a probe. */
+    private static final List<Integer> PADDED_REQUEST_TYPES = List.of(44, 165);
 
     private static final int MUTATIONS_PER_MESSAGE = 4;
     private static final int ALWAYS_MUTATED_MESSAGE_COUNT = 40;
@@ -149,7 +154,8 @@ class MessageFuzzTest {
             IntStream.range(0, TYPE_COUNT)
                     .forEach(type -> mutatedTypes.set(type, random.nextDouble() < mutatedTypeShare));
             cluster.getNode("b1").getNode().getHealthMonitor().start(() -> 0);
-            runStep(() -> RARE_EMPTY_REQUEST_TYPES.forEach(this::sendEmptyRequest));
+            runStep(() -> RARE_EMPTY_REQUEST_TYPES.forEach(type -> sendRequest(type, Empty.INSTANCE)));
+            PADDED_REQUEST_TYPES.forEach(type -> sendRequest(type, new Padded<>(Empty.INSTANCE)));
             runStep(() -> cluster.join("b2"));
             runStep(() -> cluster.getNodes().getRunningMembers().forEach(this::requestRebalance));
             runStep(() -> cluster.getNode("c1").crash());
@@ -167,7 +173,7 @@ class MessageFuzzTest {
             cluster.runFor(STEP_DURATION);
         }
 
-        private void sendEmptyRequest(int type) {
+        private void sendRequest(int type, Encodable body) {
             SimulatedLoop loop = cluster.getNode("a1").getHost().getProcess().getControlLoop();
             loop.transport().send(Lane.CONTROL, cluster.getNode("b1").getHost().getAddress(), new Message() {
                 @Override
@@ -178,6 +184,7 @@ class MessageFuzzTest {
                 @Override
                 public void encode(WireWriter writer) {
                     writer.writeLong(0);
+                    body.encode(writer);
                 }
             });
         }

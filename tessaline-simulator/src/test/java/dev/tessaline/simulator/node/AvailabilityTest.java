@@ -3,18 +3,23 @@ package dev.tessaline.simulator.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.health.Problem;
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.node.status.ProblemFinder;
 import dev.tessaline.core.node.status.StopCheck;
+import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.simulator.client.Call;
+import dev.tessaline.simulator.cluster.MixedReleases;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Compares what status and {@code check-stop} say with the requests that then succeed. */
 class AvailabilityTest {
@@ -27,6 +32,10 @@ class AvailabilityTest {
         HEALTHY,
         B1_DEAD,
         B1_DISK_FULL,
+        B1_DISK_HUNG,
+        B1_TCP_BLOCKED,
+        B1_LARGE_PACKETS_LOST,
+        A1_B1_LINK_CUT,
         B1_NOT_VOTING,
         A3_RECEIVING,
         A3_RECEIVING_FROM_DEAD_A1,
@@ -44,6 +53,13 @@ class AvailabilityTest {
         "B1_DEAD, a1, false",
         "B1_DISK_FULL, a2, true",
         "B1_DISK_FULL, a1, false",
+        "B1_DISK_HUNG, a2, true",
+        "B1_DISK_HUNG, b1, true",
+        "B1_DISK_HUNG, a1, false",
+        "B1_TCP_BLOCKED, a2, true",
+        "B1_TCP_BLOCKED, b1, true",
+        "B1_TCP_BLOCKED, a1, false",
+        "A1_B1_LINK_CUT, a1, true",
         "B1_NOT_VOTING, a2, true",
         "B1_NOT_VOTING, a1, false",
         "A3_RECEIVING, a3, true",
@@ -65,6 +81,51 @@ class AvailabilityTest {
 
         assertThat(check.safe()).as(check.reason()).isEqualTo(expectedSafe);
         assertThat(tryWrites()).isEqualTo(expectedSafe);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "B1_DISK_HUNG, the disk of b1 completed no write",
+        "B1_TCP_BLOCKED, a1 does not reach b1",
+        "B1_LARGE_PACKETS_LOST, a1 does not reach b1",
+        "A1_B1_LINK_CUT, a1 does not reach b1"
+    })
+    void replicaThatOnlyAnswersDatagramsCountsInNoQuorum(Condition condition, String expectedCause) {
+        applyCondition(condition);
+
+        StopCheck check = cluster.runCommand(
+                "check-stop",
+                callback -> cluster.getNode("c1").getAdmin().checkStop(List.of("c1"), callback::onSuccess));
+
+        assertThat(check.safe()).isFalse();
+        assertThat(check.reason()).contains(expectedCause);
+        assertThat(cluster.getStatus("c2").unavailableRanges().isEmpty()).isTrue();
+
+        cluster.getNode("c1").crash();
+
+        assertThat(ProblemFinder.findProblems(cluster.getStatus("c2"))
+                        .getFirst()
+                        .cause())
+                .contains("fewer than two working replicas", expectedCause);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"LEVEL_2", "LEVEL_3"})
+    void everyStepOfAnUpgradeIsSafe(FeatureLevel oldLevel) {
+        SimulatedCluster mixed = new SimulatedCluster(1, ClusterSettings.DEFAULT);
+        MixedReleases releases = MixedReleases.initializeCluster(mixed, 3, TokenScheme.GROUPED, oldLevel);
+
+        for (String name : List.of("a1", "b1", "c1")) {
+            releases.upgradeNode(mixed.getNode(name));
+            mixed.awaitSettled();
+            for (String stoppedName : List.of("a1", "b1", "c1")) {
+                StopCheck check = mixed.runCommand(
+                        "check-stop",
+                        callback ->
+                                mixed.getNode(name).getAdmin().checkStop(List.of(stoppedName), callback::onSuccess));
+                assertThat(check.safe()).as(check.reason()).isTrue();
+            }
+        }
     }
 
     @Test
@@ -120,6 +181,16 @@ class AvailabilityTest {
                 node.getDisk().setFull(true);
                 assertThat(tryWrites()).isTrue();
             }
+            case B1_DISK_HUNG -> node.getDisk().setLatency(Duration.ofDays(1));
+            case B1_TCP_BLOCKED ->
+                cluster.getNetwork().partition(List.of(node.getHost()), Set.of(Lane.CONTROL, Lane.BULK, Lane.DATA));
+            case B1_LARGE_PACKETS_LOST ->
+                cluster.getNetwork()
+                        .drop(packet -> packet.involvesHost(node.getHost()) && packet.payload().length > 1500);
+            case A1_B1_LINK_CUT ->
+                cluster.getNetwork()
+                        .drop(packet -> packet.involvesHost(node.getHost())
+                                && packet.involvesHost(cluster.getNode("a1").getHost()));
             case B1_NOT_VOTING -> {
                 cluster.getNetwork().drop(packet -> packet.lane() == Lane.BULK);
                 node.restart();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.replication.context.RequestHealth;
+import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.SlotReport;
 import dev.tessaline.core.ring.SlotReports;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
@@ -82,6 +83,47 @@ class SlotReporterTest {
 
         assertThat(NAMES).map(this::findReport).containsExactly(UNFIT, SERVING, SERVING, SERVING, SERVING, SERVING);
         assertThat(node.getNode().getReadiness().findProblem()).contains("its peers answer too slowly or not at all");
+    }
+
+    @Test
+    void rackThatIsCutOffGivesUpItsShareToTheOthers() {
+        cluster.partition("a1", "a2");
+
+        runRounds(Duration.ofMillis(1), Duration.ofMillis(1));
+        cluster.runFor(OBSERVATION_TIME);
+
+        ClusterView view = cluster.getNode("a1").getNode().getClusterView();
+        assertThat(List.of("a1", "a2"))
+                .map(name -> view.findSlotReport(cluster.getNode(name).getId()))
+                .containsOnly(UNFIT);
+        assertThat(NAMES)
+                .noneMatch(name -> reportsByObserver
+                        .get("a1")
+                        .isReportedDown(cluster.getNode(name).getId()));
+        cluster.getNetwork().heal();
+        cluster.runFor(OBSERVATION_TIME);
+        waitUntilAllServe();
+    }
+
+    @Test
+    void nodeWhoseLinkLosesLargePacketsIsNotReadyUntilTheHeal() {
+        SimulatedNode node = cluster.getNode("a1");
+        NetworkRule rule = cluster.getNetwork()
+                .drop(packet -> packet.payload().length > 1500 && packet.involvesHost(node.getHost()));
+
+        for (int second = 0; second < 30; second++) {
+            // Once its clients have left, the node has no further failure.
+            if (second < 5) {
+                node.getNode().getRequestHealth().addEvents(RequestHealth.Stage.FAILED_ROUND, 100, 0);
+            } else {
+                assertThat(findReport("a1")).isEqualTo(UNFIT);
+                assertThat(node.getNode().getReadiness().findProblem()).isPresent();
+            }
+            cluster.runFor(Duration.ofSeconds(1));
+        }
+
+        rule.remove();
+        waitUntilAllServe();
     }
 
     @Test

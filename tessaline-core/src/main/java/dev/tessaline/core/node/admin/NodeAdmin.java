@@ -111,6 +111,7 @@ public final class NodeAdmin {
         for (String name : names) {
             memberNames.add(findMembers(name).getFirst().name());
         }
+        statusCollector.prepareStopCheck(memberNames);
         getStatus(status -> callback.accept(StopCheck.of(status, memberNames)));
     }
 

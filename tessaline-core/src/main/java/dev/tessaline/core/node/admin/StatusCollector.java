@@ -1,5 +1,7 @@
 package dev.tessaline.core.node.admin;
 
+import dev.tessaline.core.health.HealthReport;
+import dev.tessaline.core.health.ReplicaProbe;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.messaging.MemberPoll;
@@ -15,6 +17,7 @@ import dev.tessaline.core.node.status.ClusterStatus;
 import dev.tessaline.core.node.status.ClusterStatus.MemberReport;
 import dev.tessaline.core.node.status.ClusterStatus.MemberStatus;
 import dev.tessaline.core.node.status.Load;
+import dev.tessaline.core.node.status.ReplicaFault;
 import dev.tessaline.core.ownership.status.MoveKind;
 import dev.tessaline.core.ownership.status.MoveStatus;
 import dev.tessaline.core.ownership.status.OwnershipStatus;
@@ -22,6 +25,7 @@ import dev.tessaline.core.ring.ClusterIdentity;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenMap;
 import dev.tessaline.core.store.MetadataStore;
 import dev.tessaline.core.wire.Empty;
@@ -29,6 +33,8 @@ import dev.tessaline.core.wire.Encodable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -38,12 +44,14 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Computes a {@link ClusterStatus} by asking the members. Each answers with one small datagram, and only those that
- * are not settled are asked for their ranges, so the cost follows the size of the disturbance. Callers share polls, and polls are spaced by their cost. Confined to the control
- * loop.
+ * are not settled are asked for their ranges, so the cost follows the size of the disturbance. Likewise the {@link ReplicaVerifier} probes only
+ * the participants of the ranges that lack a replica, show a symptom, or are about to lose one. Callers share polls, and polls are spaced by
+ * their cost. Confined to the control loop.
  */
 final class StatusCollector {
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(750);
@@ -61,6 +69,8 @@ final class StatusCollector {
     private final MemberPoll<HealthRequest, HealthReply> healthPoll;
     private final MemberPoll<Empty, OwnershipStatus> ownershipPoll;
     private final List<Consumer<ClusterStatus>> waitingCallers = new ArrayList<>();
+    private final Set<String> stoppingNames = new HashSet<>();
+    private final ReplicaVerifier verifier;
     private boolean polling;
     private long lastPollNanos;
     private long polledKeyCount = HealthRequest.UNKNOWN_COUNT;
@@ -73,6 +83,7 @@ final class StatusCollector {
         this.metadata = context.metadata();
         this.view = services.getMembership();
         this.localProcess = context.localProcess();
+        this.verifier = new ReplicaVerifier(context, services.getReplicaProbe());
         this.healthPoll = context.createPoll(NodeMessages.GET_HEALTH, POLL_TIMEOUT);
         this.ownershipPoll = context.createPoll(NodeMessages.GET_OWNERSHIP, POLL_TIMEOUT);
         context.rpc().register(NodeMessages.GET_HEALTH, (_, request, reply) -> {
@@ -95,6 +106,11 @@ final class StatusCollector {
         }
     }
 
+    /** Makes the next poll that begins verify the replicas that would remain without the members with {@code names}. */
+    void prepareStopCheck(List<String> names) {
+        stoppingNames.addAll(names);
+    }
+
     /** Returns the estimate of any member's latest poll. Any thread may call this method. */
     OptionalLong getClusterKeyCount() {
         long count = clusterKeyCount;
@@ -108,17 +124,50 @@ final class StatusCollector {
         if (!polling) {
             return;
         }
-        pollMembers(replies -> {
+        Set<String> names = Set.copyOf(stoppingNames);
+        stoppingNames.clear();
+        pollMembers(replies -> verifyReplicas(replies, names, faults -> {
             Duration spacing = SPACING_PER_MEMBER
                     .multipliedBy(replies.members.size())
                     .plus(SPACING_PER_UNSETTLED_MEMBER.multipliedBy(replies.details.size()));
             context.getLoop().schedule(spacing, () -> serveWaitingCallers(cluster));
-            ClusterStatus status = createStatus(cluster, replies);
+            ClusterStatus status = createStatus(cluster, replies, faults);
             Load load = Load.ofCluster(status);
             polledKeyCount = load == null ? HealthRequest.UNKNOWN_COUNT : load.estimatedKeys();
             lastPollNanos = context.getTimeNanos();
             callers.forEach(caller -> caller.accept(status));
-        });
+        }));
+    }
+
+    private void verifyReplicas(Replies replies, Set<String> stoppedNames, Consumer<List<ReplicaFault>> onComplete) {
+        Function<NodeId, HealthReport> reports = id -> {
+            HealthReply reply = replies.summaries.get(id);
+            return reply == null ? HealthReport.EMPTY : reply.health();
+        };
+        Availability availability = createAvailability(replies, List.of());
+        RangeSet ranges = availability.findRangesAtRisk(replies.members.stream()
+                .filter(member ->
+                        stoppedNames.contains(member.name()) || verifier.hasSymptom(reports.apply(member.id())))
+                .map(Member::id)
+                .toList());
+        Map<NodeId, Member> membersById =
+                replies.members.stream().collect(Collectors.toMap(Member::id, member -> member));
+        Set<NodeId> participants = availability.findParticipants(ranges, Integer.MAX_VALUE);
+        Map<Member, List<Member>> peersByMember = new LinkedHashMap<>();
+        for (Member member : replies.members) {
+            if (participants.contains(member.id())) {
+                RangeSet sharedRanges = ranges.intersect(availability.getHeldRanges(member.id()));
+                peersByMember.put(
+                        member,
+                        availability.findParticipants(sharedRanges, ReplicaProbe.MAX_PEER_COUNT).stream()
+                                .flatMap(id -> Stream.ofNullable(membersById.get(id)))
+                                .filter(peer -> peer.rack() != member.rack())
+                                .limit(ReplicaProbe.MAX_PEER_COUNT)
+                                .toList());
+            }
+        }
+        Lane lane = services.getPeerStatus().hasRefutedVerdict() ? Lane.CONTROL : Lane.DATAGRAM;
+        verifier.findFaults(peersByMember, reports, lane, onComplete);
     }
 
     private void pollMembers(Consumer<Replies> onComplete) {
@@ -218,8 +267,8 @@ final class StatusCollector {
                 && reply.summary().tokenMapDigest() == tokenMap.getDigest();
     }
 
-    private ClusterStatus createStatus(ClusterIdentity cluster, Replies replies) {
-        Availability availability = createAvailability(replies);
+    private ClusterStatus createStatus(ClusterIdentity cluster, Replies replies, List<ReplicaFault> faults) {
+        Availability availability = createAvailability(replies, faults);
         List<MemberStatus> nodes = replies.members.stream()
                 .map(member -> createMemberStatus(cluster, replies, member))
                 .toList();
@@ -238,7 +287,7 @@ final class StatusCollector {
                 nodes);
     }
 
-    private static Availability createAvailability(Replies replies) {
+    private static Availability createAvailability(Replies replies, List<ReplicaFault> faults) {
         Set<NodeId> blockingIds = replies.details.values().stream()
                 .flatMap(detail -> detail.moves().stream())
                 .filter(move -> move.blocked() && move.kind() == MoveKind.HANDOFF_OUT)
@@ -255,7 +304,7 @@ final class StatusCollector {
                     blockingIds.contains(member.id()),
                     detail == null ? null : detail.votingRanges()));
         }
-        return new Availability(replies.tokenMap, members);
+        return new Availability(replies.tokenMap, members, faults);
     }
 
     private MemberStatus createMemberStatus(ClusterIdentity cluster, Replies replies, Member member) {

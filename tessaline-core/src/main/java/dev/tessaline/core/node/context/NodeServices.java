@@ -5,6 +5,7 @@ import dev.tessaline.core.backup.KeyReplacer;
 import dev.tessaline.core.health.LocalHealth;
 import dev.tessaline.core.health.Measure;
 import dev.tessaline.core.health.PeerStatusExchange;
+import dev.tessaline.core.health.ReplicaProbe;
 import dev.tessaline.core.liveness.MembershipService;
 import dev.tessaline.core.ownership.OwnershipService;
 import dev.tessaline.core.ownership.descriptor.PublishedRanges;
@@ -41,6 +42,7 @@ public final class NodeServices {
     private final RepairService repair;
     private final OwnershipService ownership;
     private final PeerStatusExchange peerStatus;
+    private final ReplicaProbe replicaProbe;
     private final Readiness readiness;
     private final SlotReporter slotReporter;
     private final List<Coordinator> coordinators;
@@ -87,6 +89,20 @@ public final class NodeServices {
                 context.localProcess(),
                 membership,
                 () -> !publishedRanges.getVotingRanges().isEmpty());
+        LoopContext probedLoop = dataLoops.getFirst();
+        replicaProbe = new ReplicaProbe(
+                environment.loop(),
+                context.rpc(),
+                context.localProcess(),
+                membership,
+                settings.replication().requestTimeout(),
+                completion -> barrier.runAfterPendingWrites(() -> probedLoop
+                        .environment()
+                        .loop()
+                        .execute(() -> probedLoop
+                                .store()
+                                .advanceChangeCursor(
+                                        failure -> environment.loop().execute(() -> completion.onComplete(failure))))));
         readiness = new Readiness(
                 environment, context.rpc(), context.localProcess(), membership, publishedRanges, peerStatus);
         readiness.addStartCondition(context.metadata()::isDiskWritable, "the disk refuses writes; free disk space");
@@ -171,6 +187,10 @@ public final class NodeServices {
 
     public PeerStatusExchange getPeerStatus() {
         return peerStatus;
+    }
+
+    public ReplicaProbe getReplicaProbe() {
+        return replicaProbe;
     }
 
     public Readiness getReadiness() {

@@ -9,11 +9,14 @@ import dev.tessaline.core.ring.TokenRange;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,17 +26,20 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The participants of a range are its three owners, and each node that is to receive it by handoff. By the quorum rule,
  * writes succeed while at most one participant is out. A receiver counts before its handoff begins, because that may be at
- * any moment. The cost follows the number of unsettled and stopped nodes, not the size of the cluster.
+ * any moment. Two owners that do not reach each other form no quorum. The cost follows the number of unsettled and stopped nodes, not the size of the cluster.
  */
 public final class Availability {
     /** The view of a node without a cluster, in which no key is available. */
-    public static final Availability NONE = new Availability(TokenMap.EMPTY, List.of());
+    public static final Availability NONE = new Availability(TokenMap.EMPTY, List.of(), List.of());
+
+    private static final int MAX_DESCRIBED_FAULT_COUNT = 4;
 
     private final TokenMap tokenMap;
     private final Map<NodeId, UnsettledMember> unsettledById = new HashMap<>();
     private final Map<NodeId, RangeSet> incomingRangesById = new HashMap<>();
     private final List<PendingRange> pendingRanges;
     private final List<RangeSet> rangesWithoutOwnerByRack;
+    private final List<ReplicaFault> faults;
 
     /**
      * A member that may not vote on exactly its target ranges.
@@ -57,24 +63,27 @@ public final class Availability {
         }
     }
 
-    public Availability(TokenMap tokenMap, List<UnsettledMember> unsettledMembers) {
+    public Availability(TokenMap tokenMap, List<UnsettledMember> unsettledMembers, List<ReplicaFault> faults) {
+        this.faults = faults;
         this.tokenMap = tokenMap;
         this.pendingRanges = tokenMap.getPendingRanges();
         unsettledMembers.forEach(node -> unsettledById.put(node.member.id(), node));
+        faults.stream().filter(fault -> fault.peer() == null).forEach(fault -> markNotWorking(fault.member()));
         this.rangesWithoutOwnerByRack = IntStream.range(0, Member.RACK_COUNT)
                 .mapToObj(this::findRangesWithoutOwner)
                 .toList();
         IntStream.range(0, Member.RACK_COUNT).forEach(this::addReceivers);
     }
 
-    /** Returns the ranges with fewer than three working owners. */
+    /** Returns the ranges with fewer than three working owners that all reach each other. */
     public RangeSet findUnderReplicatedRanges() {
-        return unite(rangesWithoutOwnerByRack.stream());
+        return unite(Stream.concat(
+                rangesWithoutOwnerByRack.stream(), streamLinkFaults(List.of()).map(this::findAffectedRanges)));
     }
 
-    /** Returns the ranges with fewer than two working owners. */
+    /** Returns the ranges without two working owners that reach each other. */
     public RangeSet findUnavailableRanges() {
-        return findOverlap(rangesWithoutOwnerByRack);
+        return findRangesWithoutQuorum(rangesWithoutOwnerByRack, List.of());
     }
 
     /** Returns the ranges whose requests could fail while {@code stoppedMembers} are stopped. */
@@ -83,28 +92,102 @@ public final class Availability {
         for (Member member : stoppedMembers) {
             outages.set(member.rack(), outages.get(member.rack()).union(getVotingRanges(member.id())));
         }
-        outages.addAll(
-                listReceiverOutages(stoppedMembers.stream().map(Member::id).toList()));
-        return findOverlap(outages);
+        List<NodeId> stoppedIds = stoppedMembers.stream().map(Member::id).toList();
+        RangeSet rangesWithoutQuorum = findRangesWithoutQuorum(outages, stoppedIds);
+        outages.addAll(listReceiverOutages(stoppedIds));
+        // With a receiver, a quorum needs three participants, so a broken link tolerates no outage at all.
+        RangeSet brokenMovingRanges = unite(streamLinkFaults(stoppedIds).map(this::findAffectedRanges))
+                .intersect(unite(incomingRangesById.values().stream()));
+        return findOverlap(outages)
+                .union(rangesWithoutQuorum)
+                .union(brokenMovingRanges.intersect(unite(outages.stream())));
+    }
+
+    /** Returns the ranges that have a participant out, or would have without {@code doubtfulIds}. */
+    public RangeSet findRangesAtRisk(Collection<NodeId> doubtfulIds) {
+        return findUnderReplicatedRanges()
+                .union(unite(listReceiverOutages(List.of()).stream()))
+                .union(unite(doubtfulIds.stream().map(this::getHeldRanges)));
+    }
+
+    /** Returns the working participants of {@code ranges}. The search ends once it has found {@code maxCount}. */
+    public SortedSet<NodeId> findParticipants(RangeSet ranges, int maxCount) {
+        SortedSet<NodeId> ids = new TreeSet<>();
+        unsettledById.forEach((id, node) -> {
+            if (node.isWorking() && !getHeldRanges(id).intersect(ranges).isEmpty()) {
+                ids.add(id);
+            }
+        });
+        for (TokenRange range : ranges.getRanges()) {
+            for (int rack = 0; rack < Member.RACK_COUNT && ids.size() < maxCount; rack++) {
+                tokenMap.forEachTarget(range, rack, (_, id) -> {
+                    if (!unsettledById.containsKey(id)) {
+                        ids.add(id);
+                    }
+                });
+            }
+        }
+        return ids;
+    }
+
+    /** Returns the ranges on which the member votes, and those that it is to receive. */
+    public RangeSet getHeldRanges(NodeId id) {
+        return getVotingRanges(id).union(incomingRangesById.getOrDefault(id, RangeSet.EMPTY));
+    }
+
+    /** Returns the causes of the faults that concern some of {@code ranges}, as further clauses of a sentence. */
+    public String describeFaults(RangeSet ranges) {
+        return faults.stream()
+                .filter(fault -> !findAffectedRanges(fault).intersect(ranges).isEmpty())
+                .limit(MAX_DESCRIBED_FAULT_COUNT)
+                .map(fault -> "; " + fault.cause())
+                .collect(Collectors.joining());
+    }
+
+    private void markNotWorking(Member member) {
+        UnsettledMember node = unsettledById.get(member.id());
+        unsettledById.put(
+                member.id(),
+                node == null
+                        ? new UnsettledMember(member, false, false, false, tokenMap.getTargetRanges(member.id()))
+                        : new UnsettledMember(
+                                member, false, node.awaitsHandoffs, node.blocksHandoffs, node.votingRanges));
+    }
+
+    private RangeSet findAffectedRanges(ReplicaFault fault) {
+        RangeSet ranges = getHeldRanges(fault.member().id());
+        return fault.peer() == null
+                ? ranges
+                : ranges.intersect(getHeldRanges(fault.peer().id()));
+    }
+
+    private Stream<ReplicaFault> streamLinkFaults(List<NodeId> stoppedIds) {
+        return faults.stream()
+                .filter(fault -> fault.peer() != null
+                        && !stoppedIds.contains(fault.member().id())
+                        && !stoppedIds.contains(fault.peer().id()));
+    }
+
+    /** Returns the ranges of which each pair of racks has an outage or a broken link. */
+    private RangeSet findRangesWithoutQuorum(List<RangeSet> outagesByRack, List<NodeId> stoppedIds) {
+        RangeSet ranges = RangeSet.ALL;
+        for (int rack = 0; rack < Member.RACK_COUNT; rack++) {
+            int nextRack = (rack + 1) % Member.RACK_COUNT;
+            Set<Integer> racks = Set.of(rack, nextRack);
+            RangeSet brokenRanges = unite(streamLinkFaults(stoppedIds)
+                    .filter(fault -> racks.contains(fault.member().rack())
+                            && racks.contains(
+                                    Objects.requireNonNull(fault.peer()).rack()))
+                    .map(this::findAffectedRanges));
+            ranges =
+                    ranges.intersect(brokenRanges.union(outagesByRack.get(rack)).union(outagesByRack.get(nextRack)));
+        }
+        return ranges;
     }
 
     /** Returns the working participants of the ranges that already have one participant out. */
     public Set<NodeId> findRequiredNodes() {
-        RangeSet degradedRanges = findUnderReplicatedRanges().union(unite(listReceiverOutages(List.of()).stream()));
-        Set<NodeId> ids = new HashSet<>();
-        for (TokenRange range : degradedRanges.getRanges()) {
-            for (int rack = 0; rack < Member.RACK_COUNT; rack++) {
-                tokenMap.forEachTarget(range, rack, (_, id) -> ids.add(id));
-            }
-        }
-        ids.removeAll(unsettledById.keySet());
-        unsettledById.forEach((id, node) -> {
-            RangeSet ranges = node.getVotingRanges().union(incomingRangesById.getOrDefault(id, RangeSet.EMPTY));
-            if (node.isWorking() && !ranges.intersect(degradedRanges).isEmpty()) {
-                ids.add(id);
-            }
-        });
-        return ids;
+        return findParticipants(findRangesAtRisk(List.of()), Integer.MAX_VALUE);
     }
 
     /** Returns the ranges that lack an owner in the rack of {@code member}, and would have one if it worked. */

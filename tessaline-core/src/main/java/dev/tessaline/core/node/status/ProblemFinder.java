@@ -75,10 +75,11 @@ public final class ProblemFinder {
         return Stream.of(new Problem(
                 ProblemKind.KEYS_UNAVAILABLE,
                 null,
-                "%s of keys have fewer than two working replicas%s"
+                "%s of keys have fewer than two working replicas%s%s"
                         .formatted(
                                 formatShare(status.unavailableRanges().getRingFraction()),
-                                names.isEmpty() ? "" : ", for lack of " + formatNames(names)),
+                                names.isEmpty() ? "" : ", for lack of " + formatNames(names),
+                                status.availability().describeFaults(status.unavailableRanges())),
                 null));
     }
 

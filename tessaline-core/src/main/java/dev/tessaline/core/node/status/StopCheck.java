@@ -33,8 +33,12 @@ public record StopCheck(boolean safe, double unavailableFraction, String reason)
 
     private static String describeCause(ClusterStatus status, RangeSet ranges, List<Member> stoppedMembers) {
         List<String> awaitedNames = status.findAwaitedNames(ranges);
+        String faults = status.availability().describeFaults(ranges);
         if (!awaitedNames.isEmpty()) {
-            return "they already lack " + OperatorText.formatNames(awaitedNames);
+            return "they already lack " + OperatorText.formatNames(awaitedNames) + faults;
+        }
+        if (!faults.isEmpty()) {
+            return "their replicas do not all reach each other" + faults;
         }
         if (!status.unavailableRanges().isEmpty()) {
             return "some already are, as status shows";

@@ -1,0 +1,24 @@
+# T1: `check-stop` said "Safe" beside a replica that only answered datagrams
+
+**Found by** model testers of the operator's tools and of storage. With a hung disk, blocked TCP or a cut link at another replica, `check-stop` exited 0, and the
+stop then failed every write. `status` went on to say "available".
+
+**Cause.** A member counted as a working replica if it answered the status poll over UDP and no write of its disk had failed yet.
+
+**Fix.** `ReplicaVerifier` decides, and `Availability` is the one place that turns its faults into ranges for `status`, `check-stop`, the problems and the metrics.
+After the poll it probes the participants of every range that lacks a replica, is about to lose one, or has a member with a symptom (a stalled sync, a silent peer,
+failing requests). Each must, within the request timeout, drain its data loops, sync an empty log frame, and get an answer over TCP from its partners in the other
+racks. One ping per rack carries 16 KiB. Whatever is not proved is a fault, which the refusal names. A range needs two working owners that reach each other.
+
+The probe is a new message, so it goes only to members whose health report shows support for feature level 4; it need not wait for the cluster's level.
+For an older member, the link is probed from the other end, and its own report of stalled syncs and silent peers stands in for the rest.
+
+**Rejected.** Continuous probes would make an idle node sync for ever, and would still be seconds old. Probing every member in every poll costs 16,000 pings at 1,000 nodes.
+Counting a member as out because one peer misses it would report an outage for one cut link, which every request survives.
+
+**Limits.** A member probes at most 32 partners, which is all of them with replica groups, and a sample with independent tokens in a large cluster. Links
+to nodes that only coordinate a range are not probed. `status` probes nothing in a cluster without any symptom.
+
+**Cost.** While a replica is missing, each poll costs its partners one sync and a few pings. A poll that meets a fault takes 1.8 s longer.
+
+**Tests.** `AvailabilityTest`: the new conditions of `stopIsSafeExactlyIfEveryWriteThenSucceeds`, `replicaThatOnlyAnswersDatagramsCountsInNoQuorum`, `everyStepOfAnUpgradeIsSafe`.

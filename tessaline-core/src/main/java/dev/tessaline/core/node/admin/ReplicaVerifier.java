@@ -1,0 +1,138 @@
+package dev.tessaline.core.node.admin;
+
+import dev.tessaline.core.health.HealthReport;
+import dev.tessaline.core.health.Measure;
+import dev.tessaline.core.health.ProblemKind;
+import dev.tessaline.core.health.ReplicaProbe;
+import dev.tessaline.core.messaging.FeatureLevel;
+import dev.tessaline.core.messaging.Lane;
+import dev.tessaline.core.node.context.ControlContext;
+import dev.tessaline.core.node.status.ReplicaFault;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Decides which of the members that answer a status poll work as replicas. It asks the participants of some ranges for a {@link
+ * ReplicaProbe}, and whatever they do not prove is a {@link ReplicaFault}. Confined to the control loop.
+ *
+ * <p>A member of an earlier release cannot be asked. Its links are probed from the other end if possible, and otherwise its own health
+ * report decides.
+ */
+final class ReplicaVerifier {
+    private static final Duration REPLY_ALLOWANCE = Duration.ofMillis(500);
+
+    private final ControlContext context;
+    private final ReplicaProbe localProbe;
+    private final Duration probeTimeout;
+
+    ReplicaVerifier(ControlContext context, ReplicaProbe localProbe) {
+        this.context = context;
+        this.localProbe = localProbe;
+        this.probeTimeout = context.settings().protocol().replication().requestTimeout();
+    }
+
+    /** Returns whether {@code report} shows a symptom of a fault, which makes its member's ranges worth a probe. */
+    boolean hasSymptom(HealthReport report) {
+        return isSyncStalled(report)
+                || hasUnreachablePeer(report)
+                || report.getMeasureOrZero(Measure.QUORUM_FAILURE_COUNT) > 0;
+    }
+
+    /**
+     * Passes the faults among the keys of {@code peersByMember} to {@code onComplete}.
+     *
+     * @param peersByMember for each member, those with which it must form quorums
+     */
+    void findFaults(
+            Map<Member, List<Member>> peersByMember,
+            Function<NodeId, HealthReport> reports,
+            Lane lane,
+            Consumer<List<ReplicaFault>> onComplete) {
+        List<Member> probedMembers = peersByMember.keySet().stream()
+                .filter(member -> supportsProbe(reports.apply(member.id())))
+                .toList();
+        Map<NodeId, ReplicaProbe.Result> results = new HashMap<>();
+        Runnable finish = () -> onComplete.accept(evaluateResults(peersByMember, reports, results));
+        if (probedMembers.isEmpty()) {
+            finish.run();
+            return;
+        }
+        Set<NodeId> pendingIds = probedMembers.stream().map(Member::id).collect(Collectors.toCollection(HashSet::new));
+        var poll = context.createPoll(ReplicaProbe.PROBE.withLane(lane), probeTimeout.plus(REPLY_ALLOWANCE));
+        for (int index = 0; index < probedMembers.size(); index++) {
+            Member member = probedMembers.get(index);
+            var request = new ReplicaProbe.Request(
+                    context.environment().random().nextLong(),
+                    Objects.requireNonNull(peersByMember.get(member)).stream()
+                            .map(Member::id)
+                            .toList());
+            Consumer<Map<NodeId, ReplicaProbe.Result>> onReply = reply -> {
+                results.putAll(reply);
+                pendingIds.remove(member.id());
+                if (pendingIds.isEmpty()) {
+                    finish.run();
+                }
+            };
+            // Ten requests per millisecond keep the replies within a default UDP receive buffer.
+            context.getLoop().schedule(Duration.ofMillis(index / 10), () -> {
+                if (member.id().equals(context.localProcess().getNodeId())) {
+                    localProbe.runProbe(request, result -> onReply.accept(Map.of(member.id(), result)));
+                } else {
+                    poll.collectReplies(List.of(member), request, onReply);
+                }
+            });
+        }
+    }
+
+    private List<ReplicaFault> evaluateResults(
+            Map<Member, List<Member>> peersByMember,
+            Function<NodeId, HealthReport> reports,
+            Map<NodeId, ReplicaProbe.Result> results) {
+        List<ReplicaFault> faults = new ArrayList<>();
+        peersByMember.forEach((member, peers) -> {
+            HealthReport report = reports.apply(member.id());
+            ReplicaProbe.Result result = results.get(member.id());
+            if (result == null && supportsProbe(report)) {
+                faults.add(new ReplicaFault(member, null, member.name() + " did not answer the probe"));
+            } else if (result == null ? isSyncStalled(report) : !result.writeDurable()) {
+                faults.add(new ReplicaFault(
+                        member,
+                        null,
+                        "the disk of %s completed no write within %d ms"
+                                .formatted(member.name(), probeTimeout.toMillis())));
+            } else {
+                peers.stream()
+                        .filter(peer -> result == null
+                                ? hasUnreachablePeer(report) && !supportsProbe(reports.apply(peer.id()))
+                                : !result.reachedPeers().contains(peer.id()))
+                        .forEach(peer -> faults.add(new ReplicaFault(
+                                member, peer, "%s does not reach %s over TCP".formatted(member.name(), peer.name()))));
+            }
+        });
+        return faults;
+    }
+
+    private static boolean supportsProbe(HealthReport report) {
+        return report.getMeasureOrZero(Measure.SUPPORTED_FEATURE_LEVEL) >= FeatureLevel.LEVEL_4.getNumber();
+    }
+
+    private boolean isSyncStalled(HealthReport report) {
+        return report.getMeasureOrZero(Measure.SYNC_MICROS) >= TimeUnit.MICROSECONDS.convert(probeTimeout);
+    }
+
+    private static boolean hasUnreachablePeer(HealthReport report) {
+        return report.problems().stream().anyMatch(problem -> problem.kind() == ProblemKind.NODE_UNREACHABLE);
+    }
+}
