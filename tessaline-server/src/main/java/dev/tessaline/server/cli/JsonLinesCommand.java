@@ -2,6 +2,7 @@ package dev.tessaline.server.cli;
 
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.server.client.ClientException;
+import dev.tessaline.server.client.ClusterIdentity;
 import dev.tessaline.server.client.NodeClient;
 import dev.tessaline.server.config.AddressConverter;
 import dev.tessaline.server.config.NodeOptions;
@@ -24,6 +25,7 @@ abstract class JsonLinesCommand implements Callable<Integer> {
     static final Path STANDARD_STREAM = Path.of("-");
 
     private static final int MAX_CONNECTION_COUNT = 256;
+    private static final int FURTHER_HOST_TIMEOUT_MILLIS = 2000;
     private static final long REPORT_INTERVAL_SECONDS = 2;
 
     @Option(
@@ -56,8 +58,8 @@ abstract class JsonLinesCommand implements Callable<Integer> {
     @Override
     public final Integer call() throws InterruptedException {
         NodeOptions.checkRange("--connections", connectionCount, 1, MAX_CONNECTION_COUNT);
-        TransferSettings settings =
-                new TransferSettings(addresses, connectionOptions.createSettings(), connectionCount);
+        TransferSettings settings = new TransferSettings(
+                addresses, connectionOptions.createSettings(), connectionCount, new ClusterIdentity());
         checkAnyHostServes(settings);
         TransferProgress progress = new TransferProgress();
         Runnable report = () -> System.err.println(progressPrefix + " " + progress.formatSummary());
@@ -72,14 +74,20 @@ abstract class JsonLinesCommand implements Callable<Integer> {
         return CommandLine.ExitCode.OK;
     }
 
-    /** The transfer retries for a minute, which is too long to wait for the report of a mistyped address. */
+    /**
+     * The transfer retries for a minute, which is too long to wait for the report of a mistyped address. All hosts are compared, so
+     * that nothing is written to another cluster; one that does not answer now is compared when the transfer connects to it.
+     */
     private void checkAnyHostServes(TransferSettings settings) {
+        boolean served = false;
         for (int index = 0; index < addresses.size(); index++) {
-            try (NodeClient client = new NodeClient(addresses.get(index), settings.clientSettings())) {
-                client.executeCommand("CLUSTER", "MYID");
-                return;
+            try (NodeClient client = served
+                    ? new NodeClient(addresses.get(index), settings.clientSettings(), FURTHER_HOST_TIMEOUT_MILLIS)
+                    : new NodeClient(addresses.get(index), settings.clientSettings())) {
+                settings.cluster().checkNode(client);
+                served = true;
             } catch (ClientException failure) {
-                if (failure.getKind() == ClientException.Kind.PERMANENT || index == addresses.size() - 1) {
+                if (failure.getKind() == ClientException.Kind.PERMANENT || (!served && index == addresses.size() - 1)) {
                     throw failure;
                 }
             }

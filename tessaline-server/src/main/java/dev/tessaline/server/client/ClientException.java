@@ -1,5 +1,7 @@
 package dev.tessaline.server.client;
 
+import org.jspecify.annotations.Nullable;
+
 /** A node could not be reached or answered with an error. The message is meant for the operator. */
 public final class ClientException extends RuntimeException {
     /** What the caller can do about the failure. */
@@ -14,7 +16,7 @@ public final class ClientException extends RuntimeException {
 
     private final Kind kind;
 
-    ClientException(Kind kind, String message, Throwable cause) {
+    ClientException(Kind kind, String message, @Nullable Throwable cause) {
         super(message, cause);
         this.kind = kind;
     }

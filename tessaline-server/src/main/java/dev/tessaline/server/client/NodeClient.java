@@ -5,10 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.server.client.ClientException.Kind;
 import dev.tessaline.server.resp.session.Passwords;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -34,11 +36,22 @@ public final class NodeClient implements AutoCloseable {
 
     private final NodeAddress address;
     private final ClientSettings settings;
+    private final int timeoutMillis;
     private @Nullable Connection connection;
 
     public NodeClient(NodeAddress address, ClientSettings settings) {
+        this(address, settings, REPLY_TIMEOUT_MILLIS);
+    }
+
+    /** A read or write fails after {@code timeoutMillis} without progress. */
+    public NodeClient(NodeAddress address, ClientSettings settings, int timeoutMillis) {
+        this.timeoutMillis = timeoutMillis;
         this.address = address;
         this.settings = settings;
+    }
+
+    NodeAddress getAddress() {
+        return address;
     }
 
     /** Encodes a command. A {@code byte[]} is sent as it is, and any other argument as its text in UTF-8. */
@@ -101,15 +114,18 @@ public final class NodeClient implements AutoCloseable {
 
     private Socket openSocket() {
         try {
-            Socket socket = new Socket();
+            Socket socket = new WriteTimeoutSocket();
             socket.connect(new InetSocketAddress(address.host(), address.port()), CONNECT_TIMEOUT_MILLIS);
             socket.setTcpNoDelay(true);
-            socket.setSoTimeout(REPLY_TIMEOUT_MILLIS);
+            socket.setSoTimeout(timeoutMillis);
             SSLSocketFactory tlsSocketFactory = settings.tlsSocketFactory();
             return tlsSocketFactory == null ? socket : startTls(socket, tlsSocketFactory);
         } catch (SSLException failure) {
+            // A node that dies during the handshake gives one of these causes, and an alert or a bad certificate none.
+            boolean disconnected =
+                    failure.getCause() instanceof EOFException || failure.getCause() instanceof SocketException;
             throw new ClientException(
-                    Kind.PERMANENT,
+                    disconnected ? Kind.CONNECTION : Kind.PERMANENT,
                     "TLS handshake with %s failed: %s".formatted(address, failure.getMessage()),
                     failure);
         } catch (IOException failure) {

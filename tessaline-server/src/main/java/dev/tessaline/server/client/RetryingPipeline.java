@@ -32,10 +32,14 @@ public final class RetryingPipeline implements AutoCloseable {
 
     private final List<NodeAddress> addresses;
     private final ClientSettings settings;
+    private final ClusterIdentity cluster;
     private int addressIndex;
     private NodeClient client;
+    private boolean connectionPrepared;
 
-    public RetryingPipeline(List<NodeAddress> addresses, int firstAddressIndex, ClientSettings settings) {
+    public RetryingPipeline(
+            List<NodeAddress> addresses, int firstAddressIndex, ClientSettings settings, ClusterIdentity cluster) {
+        this.cluster = cluster;
         this.addresses = addresses;
         this.settings = settings;
         this.addressIndex = firstAddressIndex % addresses.size();
@@ -49,6 +53,7 @@ public final class RetryingPipeline implements AutoCloseable {
         long progressTimeNanos = System.nanoTime();
         while (nextIndex < commands.size()) {
             try {
+                prepareConnection();
                 for (int endIndex = sendWindow(commands, nextIndex); nextIndex < endIndex; nextIndex++) {
                     handler.handleReply(commands.get(nextIndex), client.readReply());
                     progressTimeNanos = System.nanoTime();
@@ -73,6 +78,15 @@ public final class RetryingPipeline implements AutoCloseable {
         return elements;
     }
 
+    /** Without the request, a node takes a file whose keys are all in some nodes' slots for the work of a cluster client. */
+    private void prepareConnection() {
+        if (!connectionPrepared) {
+            cluster.checkNode(client);
+            var _ = client.executeCommand("CLIENT", "NO-REDIRECT", "ON");
+            connectionPrepared = true;
+        }
+    }
+
     /** Sends commands from {@code startIndex} on, and returns the index of the first one that it did not send. */
     private int sendWindow(List<List<byte[]>> commands, int startIndex) {
         int index = startIndex;
@@ -94,6 +108,7 @@ public final class RetryingPipeline implements AutoCloseable {
 
     private void switchAddress() {
         client.close();
+        connectionPrepared = false;
         addressIndex = (addressIndex + 1) % addresses.size();
         client = new NodeClient(addresses.get(addressIndex), settings);
     }

@@ -194,7 +194,11 @@ final class NodeRuntime {
 
     private NodeStatistics createStatistics() {
         HealthMonitor monitor = node.getHealthMonitor();
-        return new NodeStatistics(monitor::getKeyCount, monitor::getClusterKeyCount, activity::getRequestCount);
+        return new NodeStatistics(
+                monitor::getKeyCount,
+                monitor::getClusterKeyCount,
+                activity::getRequestCount,
+                localProcess::getClusterId);
     }
 
     private void startMonitoring() {

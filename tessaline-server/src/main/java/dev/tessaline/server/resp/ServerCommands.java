@@ -110,8 +110,17 @@ final class ServerCommands {
                                 "total_commands_processed:"
                                         + statistics.commandCount().getAsLong())),
                 new Section("Replication", List.of("role:master", "connected_slaves:0", "master_repl_offset:0")),
-                new Section("Cluster", List.of("cluster_enabled:1")),
+                new Section("Cluster", getClusterFields()),
                 new Section("Keyspace", List.of("db0:keys=" + computeKeyShare() + ",expires=0,avg_ttl=0")));
+    }
+
+    private List<String> getClusterFields() {
+        return server.isServing()
+                ? List.of(
+                        "cluster_enabled:1",
+                        "tessaline_cluster_id:%016x"
+                                .formatted(statistics.clusterId().getAsLong()))
+                : List.of("cluster_enabled:1");
     }
 
     /** Like SCAN, it covers the whole cluster, unless the client adds up the nodes' replies. */

@@ -60,7 +60,7 @@ public final class TestServer implements AutoCloseable, Clock, PeerReachability 
                 () -> TimeBounds.ofExact(NOW_MILLIS * 1000),
                 Metrics.NONE,
                 echoSubcommand,
-                new NodeStatistics(() -> 300, () -> 1000, () -> 7),
+                new NodeStatistics(() -> 300, () -> 1000, () -> 7, () -> 1),
                 () -> sslContext);
         address = server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     }
