@@ -5,6 +5,7 @@ import dev.tessaline.core.replication.JobRead;
 import dev.tessaline.core.replication.JobWriter;
 import dev.tessaline.core.replication.ReservationKeys;
 import dev.tessaline.core.replication.StoredRecord;
+import dev.tessaline.core.replication.Versions;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.Completions;
@@ -42,31 +43,52 @@ public final class KeyReplacer {
      * The totals of some replacements.
      *
      * @param latestReplacedMicros the highest timestamp of a replaced value; its key ignores reports up to that time
+     * @param undatedCount the replaced keys that had no value and no report history, so that the selection's times did not apply
      */
-    public record Result(long matchedCount, long replacedCount, long latestReplacedMicros) {
-        public static final Result EMPTY = new Result(0, 0, 0);
-        static final Result UNCHANGED_KEY = new Result(1, 0, 0);
+    public record Result(long matchedCount, long replacedCount, long latestReplacedMicros, long undatedCount) {
+        public static final Result EMPTY = new Result(0, 0, 0, 0);
+        static final Result UNCHANGED_KEY = new Result(1, 0, 0, 0);
 
         public Result add(Result other) {
             return new Result(
                     matchedCount + other.matchedCount,
                     replacedCount + other.replacedCount,
-                    Math.max(latestReplacedMicros, other.latestReplacedMicros));
+                    Math.max(latestReplacedMicros, other.latestReplacedMicros),
+                    undatedCount + other.undatedCount);
         }
     }
 
     /**
-     * Which keys that differ from the backup count as changed: those that are absent, or have a timestamp within the bounds.
+     * Which keys that differ from the backup count as changed: those whose last write or event time is within the bounds, and
+     * those that have no value and no report history. A purge removes the time of the latter, and must not change the result.
      *
      * @param dryRun whether they are only counted
+     * @param startMicros the cluster time at which the job began, or 0 if unknown. The bounds apply to every later DEL.
      */
-    public record Selection(long minTimestampMicros, long maxTimestampMicros, boolean dryRun) {
-        public static final Selection ALL = new Selection(Long.MIN_VALUE, Long.MAX_VALUE, false);
+    public record Selection(long minTimestampMicros, long maxTimestampMicros, boolean dryRun, long startMicros) {
+        public static final Selection ALL = new Selection(Long.MIN_VALUE, Long.MAX_VALUE, false, 0);
 
-        boolean includes(StoredRecord stored) {
-            return stored.value() == null
-                    || (minTimestampMicros <= stored.getTimestampMicros()
-                            && stored.getTimestampMicros() <= maxTimestampMicros);
+        public Selection withStartTime(long timeMicros) {
+            return new Selection(minTimestampMicros, maxTimestampMicros, dryRun, timeMicros);
+        }
+
+        boolean isUndated(JobRead read) {
+            StoredRecord stored = read.getStoredRecord();
+            return stored.value() == null || (read.isForgettable() && stored.getTimestampMicros() < startMicros);
+        }
+
+        boolean includes(JobRead read) {
+            StoredRecord stored = read.getStoredRecord();
+            VersionedValue value = stored.value();
+            if (value == null || isUndated(read)) {
+                return true;
+            }
+            long changeMicros = Math.max(
+                    stored.getTimestampMicros(),
+                    Versions.getEventTimeMillis(value.version().withoutPendingErasure())
+                                    .orElse(0)
+                            * 1000);
+            return minTimestampMicros <= changeMicros && changeMicros <= maxTimestampMicros;
         }
     }
 
@@ -114,16 +136,31 @@ public final class KeyReplacer {
         VersionedValue expected = state.expected.value();
         StoredRecord stored = read.getStoredRecord();
         boolean same = read.hasSameState(expected);
-        // The store of an ended job may change the timestamp of a key that is being replaced.
-        boolean excluded = !same && state.reservation == null && !selection.includes(stored);
+        JobWriter.Reservation previous = state.reservation;
+        // The store of this job or an ended one may have changed the timestamp, but only up to the reserved one.
+        boolean reserved = previous != null
+                && stored.getTimestampMicros() <= previous.version().timestampMicros();
+        boolean excluded = !same && !reserved && !selection.includes(read);
         if (state.result == null) {
             state.result = same || excluded
                     ? Result.UNCHANGED_KEY
-                    : new Result(1, 1, stored.value() == null ? 0 : stored.getTimestampMicros());
+                    : new Result(
+                            1,
+                            1,
+                            stored.value() == null ? 0 : stored.getTimestampMicros(),
+                            selection.isUndated(read) ? 1 : 0);
         }
-        state.done = excluded || selection.dryRun() || !read.needsWrite(expected);
+        boolean passed = previous != null && read.hasPassed(previous);
+        state.done = excluded
+                || selection.dryRun()
+                || !read.needsWrite(expected)
+                || (passed && read.reachesDueTime(expected));
         if (state.done) {
-            completion.onComplete(null);
+            if (previous != null && passed) {
+                writer.closeReservation(state.expected.key(), previous, calls.createDeadlineNanos(), completion);
+            } else {
+                completion.onComplete(null);
+            }
             return;
         }
         Consumer<JobWriter.Reservation> onReserved = reservation -> {
@@ -155,6 +192,7 @@ public final class KeyReplacer {
         private final Callback<Result> callback;
         private Result total = Result.EMPTY;
         private int failedAttemptCount;
+        private boolean stepFailed;
         private @Nullable Exception lastFailure;
 
         Batch(List<KeyedValue> records, Selection selection, WritePermits permits, Callback<Result> callback) {
@@ -167,6 +205,7 @@ public final class KeyReplacer {
         }
 
         void startAttempt() {
+            stepFailed = false;
             runStep(remainingKeys, (key, completion) -> readKey(key, selection, completion), this::storeKeys);
         }
 
@@ -188,6 +227,7 @@ public final class KeyReplacer {
             Iterator<KeyState> waitingKeys = keys.iterator();
             Completion onSequenceEnded = Completions.joinAll(MAX_RUNNING_KEY_COUNT, failure -> {
                 lastFailure = failure == null ? lastFailure : failure;
+                stepFailed |= failure != null;
                 nextStep.accept(continuingKeys);
             });
             for (int index = 0; index < MAX_RUNNING_KEY_COUNT; index++) {
@@ -223,7 +263,8 @@ public final class KeyReplacer {
             if (remainingKeys.isEmpty()) {
                 callback.onSuccess(total);
             } else if (failedAttemptCount < MAX_ATTEMPT_COUNT) {
-                loop.schedule(RETRY_DELAY, this::startAttempt);
+                // Most keys need a second write, for which there is nothing to wait for.
+                loop.schedule(stepFailed || failedAttemptCount > 1 ? RETRY_DELAY : Duration.ZERO, this::startAttempt);
             } else {
                 callback.onFailure(Objects.requireNonNullElseGet(
                         lastFailure, () -> new RepairException("another job keeps writing the same keys")));

@@ -47,9 +47,10 @@ public final class Coordinator implements KeyValueService {
         minWriteBackNanos = timeoutNanos / MIN_WRITE_BACK_TIME_DIVISOR;
         clusterClock = context.clusterClock();
         var rounds = new RoundTable(context, environment, transport, dispatcher, localReplica);
+        var timeAdmission = new TimeAdmission(clusterClock, environment, context.settings());
         operations = new Operation.Context(
                 rounds,
-                new TimeAdmission(clusterClock, environment, context.settings()),
+                timeAdmission,
                 new Versions(environment),
                 environment
                         .metrics()
@@ -57,7 +58,7 @@ public final class Coordinator implements KeyValueService {
                                 "reports_ignored",
                                 "Acknowledged reports that were older than the record of their key."),
                 new QueryResult(),
-                new JobWriter(this, rounds));
+                new JobWriter(this, rounds, timeAdmission, context.localProcess()));
         queue = new KeyQueue(operations, environment.random().nextLong());
     }
 

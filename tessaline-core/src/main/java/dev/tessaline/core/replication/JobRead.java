@@ -13,10 +13,13 @@ public final class JobRead {
 
     private final StoredRecord stored;
     private final Reservations reservations;
+    private final long maxReportMicros;
 
-    JobRead(StoredRecord stored, Reservations reservations) {
+    /** A report with an event time after {@code maxReportMicros} is ordered at the present instead. */
+    JobRead(StoredRecord stored, Reservations reservations, long maxReportMicros) {
         this.stored = stored;
         this.reservations = reservations;
+        this.maxReportMicros = maxReportMicros;
     }
 
     public StoredRecord getStoredRecord() {
@@ -54,13 +57,42 @@ public final class JobRead {
         return isAbsent(current) && (!current.isTombstone() || (needsHistory && !rejectsLateReports));
     }
 
+    /** Returns whether the key's record follows the write of {@code reservation}, and no job may still store the key above it. */
+    public boolean hasPassed(JobWriter.Reservation reservation) {
+        return stored.value() != null
+                && stored.getTimestampMicros() > reservation.version().timestampMicros()
+                && stored.getTimestampMicros() > reservations.getOpenMicros();
+    }
+
+    /** Returns whether the key's record would have replaced {@code expected}, had that been stored at its due time. */
+    public boolean reachesDueTime(VersionedValue expected) {
+        return stored.getTimestampMicros() >= getDueMicros(expected);
+    }
+
+    /** Returns whether the key has no value, and a purge will remove its record or has done so. */
+    public boolean isForgettable() {
+        VersionedValue current = stored.value();
+        return current == null || (isAbsent(current) && !current.version().hasReportHistory());
+    }
+
+    /** Returns the time at which {@code expected} must count as written: its event time, or else the present. */
+    long getDueMicros(VersionedValue expected) {
+        OptionalLong eventTimeMillis = getEventTimeMillis(expected);
+        if (eventTimeMillis.isEmpty()) {
+            return getPastMicros();
+        }
+        long eventMicros = eventTimeMillis.getAsLong() * 1000;
+        return !expected.isTombstone() && eventMicros <= maxReportMicros ? eventMicros : getReportBoundMicros(expected);
+    }
+
     boolean isAbsent(VersionedValue record) {
         return record.isTombstone() || Expiry.isExpired(record.expiresAtMillis(), stored.time());
     }
 
     /**
      * Returns the lowest version for {@code expected} that exceeds the key's record, reaches its open reservations, and rejects
-     * the reports that {@code expected} rejected. Every node that repeats a write derives the same one.
+     * the reports that {@code expected} rejected. It also reaches {@link #getDueMicros} if the key's record announces
+     * reservations, since a later SET or DEL then exceeds the reservation whatever its clock says.
      */
     Version chooseVersion(VersionedValue expected) {
         VersionedValue current = stored.value();
@@ -70,6 +102,9 @@ public final class JobRead {
         long aboveRecordMicros = current == null && hasHistory ? 0 : stored.getTimestampMicros() + 1;
         long timestampMicros =
                 Math.max(Math.max(aboveRecordMicros, reservations.getOpenMicros()), getReportBoundMicros(expected));
+        if (current != null && isAnnouncedByQuorum(current.version())) {
+            timestampMicros = Math.max(timestampMicros, getDueMicros(expected));
+        }
         byte[] value = expected.value();
         long hash = value == null ? 0 : Versions.hashContents(value, expected.expiresAtMillis());
         OptionalLong eventTimeMillis = getEventTimeMillis(expected);
@@ -84,7 +119,19 @@ public final class JobRead {
                 timestampMicros + (timestampMicros % 1000 == 0 ? 1 : 0),
                 hasHistory
                         ? WriteKind.AFTER_REPORT.createWriteId(hash | JOB_WRITE_BIT)
-                        : WriteKind.PLAIN.createWriteId(hash));
+                        : Versions.createJobWriteId(hash));
+    }
+
+    /** A read does not store an inherited report history again, so only one replica may have it. */
+    private static boolean isAnnouncedByQuorum(Version version) {
+        return Versions.announcesReservations(version)
+                && !version.isPendingErasure()
+                && version.getKind() != WriteKind.MERGED_WITH_REPORT;
+    }
+
+    /** Returns a time that every coordinator's cluster time has passed. */
+    private long getPastMicros() {
+        return stored.time().earliestMicros() - ClusterClock.MAX_WRITER_SKEW_MICROS;
     }
 
     /** Returns the time up to which {@code expected} rejects reports, but one that every later SET or DEL exceeds. */
@@ -97,7 +144,7 @@ public final class JobRead {
                 eventTimeMillis.isPresent()
                         ? eventTimeMillis.getAsLong() * 1000
                         : expected.version().timestampMicros(),
-                stored.time().earliestMicros() - ClusterClock.MAX_WRITER_SKEW_MICROS);
+                getPastMicros());
     }
 
     /**

@@ -1,5 +1,7 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.messaging.FeatureLevel;
+import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.replication.round.RoundTable;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
@@ -8,7 +10,10 @@ import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.store.WriteKind;
+import dev.tessaline.core.time.ClusterClock;
+import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.core.wire.Empty;
+import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,27 +32,43 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  *
  * <p>A SET or DEL after the job's end finds that record or a later one, and goes {@link Versions#WRITE_STEP_MICROS} higher. It
- * also exceeds the purged round and the cluster time, which are the only other bounds that a version is raised to. A later job reads
- * the reservation before the key. If it is open, the job writes above it. If it is closed, the key has reached its timestamp.
+ * also exceeds the purged round and the cluster time. A later job reads the reservation before the key. If it is open, the job
+ * writes above it. If it is closed, the key has reached its timestamp.
+ *
+ * <p>A write must count as made at its event time, or else when the job ran, which may be far above the key's record. Step 2 chooses
+ * that time only if the record {@linkplain Versions#announcesReservations announces reservations}, so that a SET or DEL reads them
+ * too. Every record of a job does, so any other key is written twice: just above its record, and then at the due time.
  */
 public final class JobWriter {
+    /** A value without an event time counts as written at most this long before its read, so a job first waits for as long. */
+    public static final Duration MAX_BACKDATING = Duration.ofMillis(ClusterClock.MAX_WRITER_SKEW_MICROS / 1000 + 100);
+
     private static final byte[] EMPTY_VALUE = {};
 
     private final Coordinator coordinator;
     private final RoundTable rounds;
+    private final TimeAdmission timeAdmission;
+    private final LocalProcess localProcess;
 
     /**
      * The version that a job may store, once it has proved that it ran after this reservation was made.
      *
      * @param sourceReplicatedRound of the read from which the version follows
-     * @param conclusive false if the version only reaches an open reservation, since a higher one could beat a later SET. The job
-     *     must then write the key again.
+     * @param conclusive false if the version only reaches an open reservation or precedes the write's due time, since a higher one
+     *     could beat a later SET. The job must then write the key again.
      */
     public record Reservation(Version version, long sourceReplicatedRound, boolean conclusive) {}
 
-    JobWriter(Coordinator coordinator, RoundTable rounds) {
+    JobWriter(Coordinator coordinator, RoundTable rounds, TimeAdmission timeAdmission, LocalProcess localProcess) {
         this.coordinator = coordinator;
         this.rounds = rounds;
+        this.timeAdmission = timeAdmission;
+        this.localProcess = localProcess;
+    }
+
+    /** Returns whether every member hides reservations from its clients, and orders their writes after a job's. */
+    boolean isSupportedByAllMembers() {
+        return localProcess.isActive(FeatureLevel.LEVEL_3);
     }
 
     public void readKey(Key key, ClientCall<JobRead> call) {
@@ -59,7 +80,7 @@ public final class JobWriter {
         Consumer<Reservations> readRecord = reservations -> {
             Consumer<StoredRecord> onRead = stored -> {
                 if (stored.time().isKnown()) {
-                    callback.onSuccess(new JobRead(stored, reservations));
+                    callback.onSuccess(new JobRead(stored, reservations, getMaxReportMicros(stored.time())));
                 } else {
                     callback.onFailure(RequestException.createClusterTimeError());
                 }
@@ -78,7 +99,8 @@ public final class JobWriter {
         var reservation = new Reservation(
                 version,
                 read.getStoredRecord().sourceReplicatedRound(),
-                version.timestampMicros() > read.getReservations().getOpenMicros());
+                version.timestampMicros() > read.getReservations().getOpenMicros()
+                        && version.timestampMicros() >= read.getDueMicros(expected));
         storeReservation(
                 key,
                 version,
@@ -97,7 +119,13 @@ public final class JobWriter {
                 reservation.sourceReplicatedRound(),
                 createCall(
                         deadlineNanos,
-                        _ -> closeReservation(key, reservation, deadlineNanos, outcome),
+                        _ -> {
+                            if (reservation.conclusive()) {
+                                closeReservation(key, reservation, deadlineNanos, outcome);
+                            } else {
+                                outcome.onComplete(null);
+                            }
+                        },
                         outcome::onComplete));
     }
 
@@ -122,18 +150,22 @@ public final class JobWriter {
         }
     }
 
-    /** The tombstone stays true, so no purge outdates it. If it is lost, the open reservation only costs a later job a write. */
-    private void closeReservation(Key key, Reservation reservation, long deadlineNanos, Completion outcome) {
-        if (reservation.conclusive()) {
-            storeReservation(
-                    key,
-                    reservation.version(),
-                    null,
-                    Long.MAX_VALUE,
-                    createCall(deadlineNanos, _ -> outcome.onComplete(null), _ -> outcome.onComplete(null)));
-        } else {
-            outcome.onComplete(null);
-        }
+    /**
+     * The key must have reached the version of {@code reservation} on a quorum. The tombstone stays true, so no purge outdates it.
+     * If it is lost, the open reservation only costs a later job a write, so {@code outcome} always succeeds.
+     */
+    public void closeReservation(Key key, Reservation reservation, long deadlineNanos, Completion outcome) {
+        storeReservation(
+                key,
+                reservation.version(),
+                null,
+                Long.MAX_VALUE,
+                createCall(deadlineNanos, _ -> outcome.onComplete(null), _ -> outcome.onComplete(null)));
+    }
+
+    /** The SET or DEL of an earlier release reads no reservation, so only its cluster time puts it above a job's write. */
+    private long getMaxReportMicros(TimeBounds now) {
+        return localProcess.isActive(FeatureLevel.LEVEL_4) ? timeAdmission.getMaxEventTimeMillis(now) * 1000 : 0;
     }
 
     private void storeReservation(

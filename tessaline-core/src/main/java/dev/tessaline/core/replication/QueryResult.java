@@ -13,6 +13,7 @@ final class QueryResult {
     private long purgedRound;
     private long highestTimestampMicros;
     private boolean storedByQuorum;
+    private boolean reservationsAnnounced;
     private RangeDescriptor descriptor = RangeDescriptor.UNKNOWN;
 
     /** Sets the result from the records that the two votes of {@code quorum} had. */
@@ -23,6 +24,7 @@ final class QueryResult {
         boolean equal = !secondLater && !isLater(firstRecord, secondRecord);
         long highestReplicatedRound = Math.max(first.replicatedRound(), second.replicatedRound());
         latest = secondLater ? secondRecord : firstRecord;
+        reservationsAnnounced = announcesReservations(firstRecord) || announcesReservations(secondRecord);
         descriptor = quorum.descriptor();
         purgedRound = Math.max(first.purgedRound(), second.purgedRound());
         if (latest.isAbsent()) {
@@ -34,6 +36,19 @@ final class QueryResult {
             highestTimestampMicros = Math.max(highestReplicatedRound, latest.getTimestampMicros());
             storedByQuorum = equal && !quorum.hasPendingNode();
         }
+    }
+
+    /** Returns a result that stays valid until the next query of its operation. */
+    QueryResult createCopy() {
+        var copy = new QueryResult();
+        copy.latest = latest;
+        copy.sourceReplicatedRound = sourceReplicatedRound;
+        copy.purgedRound = purgedRound;
+        copy.highestTimestampMicros = highestTimestampMicros;
+        copy.storedByQuorum = storedByQuorum;
+        copy.reservationsAnnounced = reservationsAnnounced;
+        copy.descriptor = descriptor;
+        return copy;
     }
 
     void replaceLatest(RecordBuffer copy) {
@@ -60,6 +75,11 @@ final class QueryResult {
         return storedByQuorum;
     }
 
+    /** Returns whether either vote {@linkplain Versions#announcesReservations announces reservations}. */
+    boolean announcesReservations() {
+        return reservationsAnnounced;
+    }
+
     /** Returns the merged descriptor of the quorum, which routes the store phase. */
     RangeDescriptor getDescriptor() {
         return descriptor;
@@ -68,6 +88,10 @@ final class QueryResult {
     /** The result is durable only once a quorum stores the latest record. */
     StoredRecord toStoredRecord(TimeBounds time) {
         return new StoredRecord(latest.toRecord(), sourceReplicatedRound, purgedRound, time);
+    }
+
+    private static boolean announcesReservations(RecordBuffer record) {
+        return !record.isAbsent() && Versions.announcesReservations(record.getVersion());
     }
 
     private static boolean isLater(RecordBuffer candidate, RecordBuffer other) {

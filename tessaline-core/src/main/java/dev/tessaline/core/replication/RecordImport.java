@@ -3,6 +3,7 @@ package dev.tessaline.core.replication;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tessaline.core.replication.JobWriter.Reservation;
 import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
@@ -10,6 +11,7 @@ import dev.tessaline.core.store.WriteKind;
 import dev.tessaline.core.time.TimeBounds;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +30,9 @@ final class RecordImport {
     private final Key key;
     private final ImportedRecord record;
     private final ClientCall<ImportedRecord.Outcome> call;
-    private boolean possiblyApplied;
+
+    /** The reservation of the command, under which the record may have been stored. */
+    private @Nullable Reservation usedReservation;
 
     RecordImport(
             JobWriter writer,
@@ -44,6 +48,10 @@ final class RecordImport {
     }
 
     void start() {
+        if (!writer.isSupportedByAllMembers()) {
+            reportError("import needs release 0.5.0 or later on every node; finish the upgrade first");
+            return;
+        }
         if (record.reservation().length == 0) {
             readKey();
             return;
@@ -53,7 +61,7 @@ final class RecordImport {
             reportError("reservation must be empty, or the last reply for the same key and record");
             return;
         }
-        possiblyApplied = true;
+        usedReservation = reservation;
         var value = new VersionedValue(reservation.version(), record.value(), record.expiresAtMillis());
         writer.storeRecord(key, value, reservation, call.getDeadlineNanos(), failure -> {
             if (failure == null && reservation.conclusive()) {
@@ -73,12 +81,8 @@ final class RecordImport {
         TimeBounds now = read.getStoredRecord().time();
         if (record.eventTimeMillis().isEmpty()) {
             var plainVersion = new Version(0, WriteKind.PLAIN.createWriteId(0));
-            var value = new VersionedValue(plainVersion, record.value(), record.expiresAtMillis());
-            if (read.needsWrite(value)) {
-                reserveVersion(read, value);
-            } else {
-                call.onSuccess(new ImportedRecord.Finished(true));
-            }
+            // An equal value is written too, since it must reject the reports from before the import.
+            reserveVersion(read, new VersionedValue(plainVersion, record.value(), record.expiresAtMillis()));
             return;
         }
         long eventTimeMillis = record.eventTimeMillis().getAsLong();
@@ -94,21 +98,36 @@ final class RecordImport {
             reserveVersion(read, report);
         } else if (Expiry.mayBeExpired(found.expiresAtMillis(), now)) {
             reportFailure(RequestException.createClusterTimeError());
-        } else if (read.hasSameState(report) ? read.needsWrite(report) : isLater(report.version(), found.version())) {
+        } else if (read.hasSameState(report) ? read.needsWrite(report) : !isLater(found.version(), eventTimeMillis)) {
             reserveVersion(read, report);
         } else {
-            call.onSuccess(new ImportedRecord.Finished(read.hasSameState(report)));
+            finishImport(read, read.hasSameState(report));
         }
     }
 
-    /** A restored report is compared by its event time. */
-    private static boolean isLater(Version report, Version found) {
-        Version version =
-                Versions.isRestored(found) ? Versions.createRestoredVersion(report, found.timestampMicros()) : report;
-        return version.compareTo(found) > 0;
+    /** A restored report is compared by its event time, and the import wins a tie. */
+    private static boolean isLater(Version found, long eventTimeMillis) {
+        OptionalLong foundMillis = Versions.getEventTimeMillis(found);
+        return foundMillis.isPresent()
+                ? foundMillis.getAsLong() > eventTimeMillis
+                : found.timestampMicros() > eventTimeMillis * 1000;
+    }
+
+    private void finishImport(JobRead read, boolean stored) {
+        Completion reply = _ -> call.onSuccess(new ImportedRecord.Finished(stored));
+        if (usedReservation != null && read.hasPassed(usedReservation)) {
+            writer.closeReservation(key, usedReservation, call.getDeadlineNanos(), reply);
+        } else {
+            reply.onComplete(null);
+        }
     }
 
     private void reserveVersion(JobRead read, VersionedValue expected) {
+        if (usedReservation != null && read.hasPassed(usedReservation) && read.reachesDueTime(expected)) {
+            // A client has written the key since, and may have read the imported value first.
+            finishImport(read, true);
+            return;
+        }
         writer.reserveVersion(
                 key,
                 read,
@@ -124,7 +143,7 @@ final class RecordImport {
     }
 
     private void reportFailure(Exception cause) {
-        call.onFailure(possiblyApplied ? new RequestException(RequestException.Kind.UNCERTAIN) : cause);
+        call.onFailure(usedReservation != null ? new RequestException(RequestException.Kind.UNCERTAIN) : cause);
     }
 
     private byte[] encodeReservation(Reservation reservation) {

@@ -1,5 +1,6 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.VersionedValue;
 import org.jspecify.annotations.Nullable;
@@ -14,10 +15,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A batch with writes queries, and then stores only its last write, under a higher version. The earlier writes are
  * linearized immediately before that one, so only the reads of this batch can observe them. Reads that precede the first
- * write return the queried value without a write-back, because the store hides every older value.
+ * write return the queried value without a write-back, because the store hides every older value. If the record
+ * {@linkplain Versions#announcesReservations announces reservations}, the version also exceeds those, which takes another round trip.
  */
 final class RegisterOperation extends Operation {
     private final Versions versions;
+    private final JobWriter jobWriter;
 
     /** The value that the first request of the batch observes, or null if the key has none. */
     private @Nullable RecordBuffer queriedValue;
@@ -25,6 +28,7 @@ final class RegisterOperation extends Operation {
     RegisterOperation(Context context, KeyQueue.Batch batch) {
         super(context, batch);
         this.versions = context.versions();
+        this.jobWriter = context.jobWriter();
     }
 
     @Override
@@ -47,9 +51,10 @@ final class RegisterOperation extends Operation {
         }
         boolean expired = Expiry.isExpired(latest.getExpiresAtMillis(), now);
         queriedValue = latest.hasValue() && !expired ? latest : null;
-        if (lastWrite != null) {
-            versions.setVersionAfter(lastWrite, result, now);
-            getStoreRound().startAfterQuery(StoreRound.Kind.WRITE, lastWrite.getRecord(), result);
+        if (lastWrite != null && result.announcesReservations()) {
+            storeAboveReservations(lastWrite, result.createCopy());
+        } else if (lastWrite != null) {
+            storeWrite(lastWrite, result, Reservations.NONE);
         } else if (expired || !result.isStoredByQuorum()) {
             if (expired) {
                 replaceByTombstone(latest);
@@ -64,6 +69,21 @@ final class RegisterOperation extends Operation {
     void releaseRequests() {
         super.releaseRequests();
         queriedValue = null;
+    }
+
+    /** A closed reservation counts too, since the job's store may have arrived after {@code query}. */
+    private void storeAboveReservations(KeyRequest write, QueryResult query) {
+        jobWriter.readReservations(
+                batch.getKey().toKey(),
+                batch.getFirst().queryDeadlineNanos,
+                Callback.of(
+                        reservations -> storeWrite(write, query, reservations.getLatestMicros()),
+                        _ -> handleQueryTimeout()));
+    }
+
+    private void storeWrite(KeyRequest write, QueryResult query, long reservedMicros) {
+        versions.setVersionAfter(write, query, reservedMicros, now);
+        getStoreRound().startAfterQuery(StoreRound.Kind.WRITE, write.getRecord(), query);
     }
 
     private @Nullable KeyRequest findLastWrite() {

@@ -38,8 +38,11 @@ public final class ReservationKeys {
     }
 
     public static boolean isReservationKey(Key key) {
-        byte[] bytes = key.getBytes();
-        return bytes.length == KEY_BYTES && Arrays.equals(bytes, 0, PREFIX.length, PREFIX, 0, PREFIX.length);
+        return isReservationKey(key.getBytes(), 0, key.getBytes().length);
+    }
+
+    public static boolean isReservationKey(byte[] bytes, int offset, int length) {
+        return length == KEY_BYTES && Arrays.equals(bytes, offset, offset + PREFIX.length, PREFIX, 0, PREFIX.length);
     }
 
     /**

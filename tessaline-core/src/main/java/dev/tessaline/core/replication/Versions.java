@@ -16,7 +16,8 @@ import java.util.OptionalLong;
  *
  * <pre>
  * Write            Timestamp                                     Write id, besides its {@link WriteKind}
- * SET or DEL       cluster time, or above the queried record     a counter that starts at a random value, then a 0
+ * SET or DEL       cluster time, or above the queried record     a 0, a counter that starts at a random value, a 0
+ * Job's value      see {@link JobWriter}                         eight 1s unless it has a report history, then a hash
  * Report           the event time, a whole millisecond           a hash of the arguments
  * Restored report  just above a tombstone, no whole millisecond  the event time, then 20 bits of that hash
  * </pre>
@@ -28,6 +29,7 @@ public final class Versions {
     static final int EVENT_TIME_BITS = 43;
 
     private static final int RESTORED_HASH_BITS = Long.SIZE - 1 - EVENT_TIME_BITS;
+    private static final long JOB_WRITE_BITS = 0xFFL << 40;
     private static final long MICROS_PER_MILLI = 1000;
     private static final Hasher64 HASHER = Hashing.xxh3_64();
 
@@ -89,6 +91,20 @@ public final class Versions {
                 && Arrays.equals(first.value(), second.value());
     }
 
+    /** Returns the write id of a job's value without a report history. */
+    static long createJobWriteId(long hash) {
+        return WriteKind.PLAIN.createWriteId(hash | JOB_WRITE_BITS);
+    }
+
+    /**
+     * Returns whether a job may have reserved a timestamp far above a record of {@code version}. A report takes no query and could
+     * replace a job's value, so every report history counts.
+     */
+    static boolean announcesReservations(Version version) {
+        return version.hasReportHistory()
+                || (version.getKind() == WriteKind.PLAIN && (version.writeId() & JOB_WRITE_BITS) == JOB_WRITE_BITS);
+    }
+
     static boolean isRestored(Version version) {
         return version.isReport() && version.timestampMicros() % MICROS_PER_MILLI != 0;
     }
@@ -103,13 +119,17 @@ public final class Versions {
                 : OptionalLong.empty();
     }
 
-    /** Gives the record of a SET or DEL a unique version that replaces everything that {@code query} found, and its expiry. */
-    void setVersionAfter(KeyRequest write, QueryResult query, TimeBounds now) {
+    /** Gives the record of a SET or DEL a unique version that replaces everything that {@code query} found and a job's store at {@code reservedMicros}, and its expiry. */
+    void setVersionAfter(KeyRequest write, QueryResult query, long reservedMicros, TimeBounds now) {
         RecordBuffer latest = query.getLatest();
         WriteKind kind =
                 !latest.isAbsent() && latest.getVersion().hasReportHistory() ? WriteKind.AFTER_REPORT : WriteKind.PLAIN;
         long timestampMicros = Math.max(now.earliestMicros(), query.getHighestTimestampMicros() + WRITE_STEP_MICROS);
+        long uniqueBits = (nextWriteId++ << 1) & ~Long.highestOneBit(JOB_WRITE_BITS);
         write.getRecord()
-                .setVersion(timestampMicros, kind.createWriteId(nextWriteId++ << 1), write.computeExpiresAtMillis(now));
+                .setVersion(
+                        Math.max(timestampMicros, reservedMicros + WRITE_STEP_MICROS),
+                        kind.createWriteId(uniqueBits),
+                        write.computeExpiresAtMillis(now));
     }
 }

@@ -1,15 +1,20 @@
 package dev.tessaline.server.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tessaline.core.backup.KeyReplacer;
 import dev.tessaline.server.backup.format.Manifest;
 import dev.tessaline.server.backup.job.BackupCluster;
 import dev.tessaline.server.backup.repository.Repository;
+import dev.tessaline.server.client.ClientException;
 import dev.tessaline.server.client.NodeClient;
 import dev.tessaline.server.config.ConfigurationException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -66,7 +71,14 @@ final class BackupRestoreCommand extends ClientCommand {
                 job.restoreCluster(cluster, backup);
                 return "Restored backup %s: %s.".formatted(backup.id(), BackupJobRunner.describeContents(backup));
             }
-            KeyReplacer.Result result = job.restoreKeys(cluster, backup, pattern, selection);
+            KeyReplacer.Result result =
+                    job.restoreKeys(cluster, backup, pattern, selection.withStartTime(fetchTimeMicros(client)));
+            if ((changedAfter != null || changedBefore != null) && result.undatedCount() > 0) {
+                System.err.printf(
+                        Locale.ROOT,
+                        "warning: %,d of the keys are deleted or expired and have held no report; such keys are restored whatever the times%n",
+                        result.undatedCount());
+            }
             if (dryRun) {
                 return String.format(
                         Locale.ROOT,
@@ -89,13 +101,16 @@ final class BackupRestoreCommand extends ClientCommand {
                     result.replacedCount(),
                     result.replacedCount() == 0
                             ? ""
-                            : "\nThose keys ignore a SETNEWER up to the time of the replaced value; replay earlier reports with RESTOREREPORT.");
+                            : "\nThose keys ignore a SETNEWER up to the time of the replaced value, or until now if the backup has no event time for them; replay earlier reports with RESTOREREPORT.");
         });
     }
 
     private KeyReplacer.Selection parseSelection() {
         var selection = new KeyReplacer.Selection(
-                convertToMicros(changedAfter, Long.MIN_VALUE), convertToMicros(changedBefore, Long.MAX_VALUE), dryRun);
+                convertToMicros(changedAfter, Long.MIN_VALUE),
+                convertToMicros(changedBefore, Long.MAX_VALUE),
+                dryRun,
+                0);
         if (pattern == null && !selection.equals(KeyReplacer.Selection.ALL)) {
             throw new ConfigurationException("--dry-run, --changed-after and --changed-before need --match");
         }
@@ -104,6 +119,17 @@ final class BackupRestoreCommand extends ClientCommand {
                     .formatted(changedAfter, changedBefore));
         }
         return selection;
+    }
+
+    /** Returns the cluster time, or this machine's while that is only bounded. */
+    private static long fetchTimeMicros(NodeClient client) {
+        try {
+            List<?> time = (List<?>) Objects.requireNonNull(client.executeCommand("TIME"));
+            return Long.parseLong(new String((byte[]) time.get(0), UTF_8)) * 1_000_000
+                    + Long.parseLong(new String((byte[]) time.get(1), UTF_8));
+        } catch (ClientException _) {
+            return convertToMicros(Instant.now(), 0);
+        }
     }
 
     private static long convertToMicros(@Nullable Instant time, long defaultMicros) {

@@ -2,6 +2,7 @@ package dev.tessaline.server.jsonlines;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tessaline.core.replication.JobWriter;
 import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.server.client.RetryingPipeline;
 import java.io.IOException;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Compares the times of imported records with the cluster's time, so that this machine's clock does not matter. */
 final class ImportTimeFilter {
     /** Leaves a margin for the difference between this estimate of the time and a node's. */
-    private static final long MIN_REPORT_AGE_MILLIS = ClusterClock.MAX_WRITER_SKEW_MICROS / 1000 + 100;
+    private static final long MIN_REPORT_AGE_MILLIS = JobWriter.MAX_BACKDATING.toMillis();
 
     private final long startMillis;
     private final long startNanos = System.nanoTime();
@@ -39,10 +40,11 @@ final class ImportTimeFilter {
 
     /**
      * Waits until a report of the last seconds can be stored at its event time, since a job writes only at timestamps that every
-     * later SET exceeds. An event time in the future is not awaited.
+     * later SET exceeds. An event time in the future is not awaited. A value without one counts as written no earlier than the start.
      */
     void awaitEventTime(ExportedRecord record) throws InterruptedException {
-        long ageMillis = getTimeMillis() - record.eventTimeMillis();
+        long ageMillis = getTimeMillis()
+                - (record.eventTimeMillis() == ExportedRecord.ABSENT ? startMillis : record.eventTimeMillis());
         if (-ClusterClock.TOLERANCE.toMillis() <= ageMillis && ageMillis < MIN_REPORT_AGE_MILLIS) {
             Thread.sleep(MIN_REPORT_AGE_MILLIS - ageMillis);
         }

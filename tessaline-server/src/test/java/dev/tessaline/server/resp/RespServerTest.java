@@ -172,6 +172,20 @@ class RespServerTest {
     }
 
     @Test
+    void refusesAKeyInTheFormOfAReservation() throws IOException {
+        Client client = startAndConnect(RespSettings.DEFAULT);
+        String key = "\0tessaline-reservation{" + "x".repeat(20);
+        for (String command : List.of(
+                encodeCommand("SET", key, "v"),
+                encodeCommand("MSET", "a", "v", key, "v"),
+                encodeCommand("IMPORTRECORD", key, "", "v", "-1", "-1"))) {
+            assertThat(client.runInline(command.stripTrailing())).endsWith("which is reserved");
+        }
+        assertThat(client.runInline(encodeCommand("SET", key + "x", "v").stripTrailing()))
+                .isEqualTo("+OK");
+    }
+
+    @Test
     void refusesAnOversizedValueBeforeItArrivesAndKeepsTheConnection() throws IOException {
         Client client = startAndConnect(RespSettings.DEFAULT);
         String largest = "x".repeat(VersionedValue.MAX_VALUE_BYTES);

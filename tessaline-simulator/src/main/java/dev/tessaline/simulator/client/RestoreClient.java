@@ -5,6 +5,8 @@ import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.WriteResult;
+import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.runtime.Completions;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Version;
@@ -30,7 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes keys as {@code backup restore --match} and {@code import} do, while the nodes that do the work pause or get their permits
- * late. Once a job has succeeded or given up, it writes the key again, and checks that this write stays.
+ * late. Once a job has succeeded or given up, it writes the key again, and checks that this write stays. Clients also write
+ * during some jobs, and a restore whose times end before such a write must leave it.
  */
 public final class RestoreClient implements NodeObserver {
     /** After {@link #stop}, every delayed permit arrives and takes effect within this time. */
@@ -121,13 +124,47 @@ public final class RestoreClient implements NodeObserver {
         void start() {
             Runnable startJob = () -> startJob(_ -> writeAfterJob());
             long futureMillis = nodes.getSimulation().getTrueTimeMillis() + random.nextInt(MAX_EVENT_TIME_LEAD_MILLIS);
-            switch (random.nextInt(5)) {
+            switch (random.nextInt(7)) {
                 case 0 -> startJob.run();
                 case 1 -> writeValue(null, startJob);
                 case 2 -> writeValue(createValue(), startJob);
                 case 3 -> startJob(_ -> startJob.run());
+                case 4 -> writeDuringJob();
+                case 5 -> writeValueForVersion(createValue(), this::writeDuringLimitedRestore);
                 default -> sendReport(futureMillis, startJob);
             }
+        }
+
+        private void writeDuringJob() {
+            Completion onEnded = Completions.joinAll(2, _ -> writeAfterJob());
+            startJob(_ -> onEnded.onComplete(null));
+            scheduler.schedule(drawWriteDelay(), () -> {
+                if (random.nextBoolean()) {
+                    sendReport(drawPastTimeMillis(), () -> onEnded.onComplete(null));
+                } else {
+                    writeValue(random.nextBoolean() ? createValue() : null, () -> onEnded.onComplete(null));
+                }
+            });
+        }
+
+        /** The times of the restore end at the key's {@code version}, which every later SET exceeds. */
+        private void writeDuringLimitedRestore(Version version) {
+            byte[] value = createValue();
+            Completion onEnded = Completions.joinAll(2, _ -> checkValue(value, READ_COUNT_AFTER_PAUSES));
+            var job = new SimulatedJob(
+                    SimulatedJob.Kind.RESTORE,
+                    new KeyedValue(key, createRecord()),
+                    client,
+                    this::deliverPermit,
+                    _ -> onEnded.onComplete(null));
+            job.setChangedBefore(version.timestampMicros());
+            startTasks(job, 1 + random.nextInt(MAX_TASK_COUNT));
+            scheduler.schedule(drawWriteDelay(), () -> writeValue(value, () -> onEnded.onComplete(null)));
+        }
+
+        /** Most jobs take a few milliseconds, and some take seconds. */
+        private Duration drawWriteDelay() {
+            return drawInterval().dividedBy(1L << random.nextInt(12));
         }
 
         private void writeAfterJob() {
@@ -136,7 +173,8 @@ public final class RestoreClient implements NodeObserver {
                     byte[] value = random.nextBoolean() ? createValue() : null;
                     writeValue(value, () -> checkValue(value, READ_COUNT_AFTER_PAUSES));
                 }
-                case 2 -> sendReport(drawPastTimeMillis(), this::startLastJob);
+                case 2 ->
+                    sendReport(drawPastTimeMillis(), random.nextBoolean() ? this::startLastJob : this::writeAfterJob);
                 default -> startLastJob();
             }
         }
@@ -207,6 +245,10 @@ public final class RestoreClient implements NodeObserver {
         }
 
         private void writeValue(byte @Nullable [] value, Runnable onSuccess) {
+            writeValueForVersion(value, _ -> onSuccess.run());
+        }
+
+        private void writeValueForVersion(byte @Nullable [] value, Consumer<Version> onSuccess) {
             RestoreClient.this.<WriteResult>sendRequest(
                     (service, call) -> {
                         if (value == null) {
@@ -215,7 +257,7 @@ public final class RestoreClient implements NodeObserver {
                             service.set(key, value, Expiry.NONE, call);
                         }
                     },
-                    _ -> onSuccess.run());
+                    result -> onSuccess.accept(result.version()));
         }
 
         private void checkValue(byte @Nullable [] expected, int remainingCount) {

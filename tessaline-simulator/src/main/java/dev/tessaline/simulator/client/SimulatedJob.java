@@ -27,6 +27,7 @@ public final class SimulatedJob {
     private final Connections connections;
     private final BiConsumer<SimulatedNode, Runnable> permitSender;
     private final Consumer<Boolean> onEnded;
+    private KeyReplacer.Selection selection = KeyReplacer.Selection.ALL;
     private boolean ended;
 
     /**
@@ -46,6 +47,11 @@ public final class SimulatedJob {
         this.connections = client.getConnections();
         this.permitSender = permitSender;
         this.onEnded = onEnded;
+    }
+
+    /** Gives a restore the {@code --changed-before} of {@code timestampMicros}. */
+    public void setChangedBefore(long timestampMicros) {
+        selection = new KeyReplacer.Selection(Long.MIN_VALUE, timestampMicros, false, 0);
     }
 
     public boolean hasEnded() {
@@ -76,7 +82,7 @@ public final class SimulatedJob {
                 .getControlLoop()
                 .eventLoop()
                 .execute(() -> service.replaceKeys(
-                        List.of(record), KeyReplacer.Selection.ALL, permits, Callback.of(_ -> endJob(true), _ -> {})));
+                        List.of(record), selection, permits, Callback.of(_ -> endJob(true), _ -> {})));
     }
 
     private void importRecord(SimulatedNode node, byte[] reservation) {

@@ -7,6 +7,7 @@ import dev.tessaline.core.backup.KeyReplacer;
 import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
+import dev.tessaline.core.replication.JobWriter;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.ScanPage;
 import dev.tessaline.core.replication.WriteResult;
@@ -41,6 +42,10 @@ class EndedJobTest {
     static Stream<Arguments> getKindPairs() {
         return Stream.of(Kind.values())
                 .flatMap(first -> Stream.of(Kind.values()).map(second -> Arguments.of(first, second)));
+    }
+
+    static Stream<Arguments> getKindsAndHistories() {
+        return Stream.of(Kind.values()).flatMap(kind -> Stream.of(Arguments.of(kind, false), Arguments.of(kind, true)));
     }
 
     @ParameterizedTest
@@ -154,6 +159,133 @@ class EndedJobTest {
         assertThat(readAfterDelayedStores()).isEqualTo("good");
     }
 
+    @ParameterizedTest
+    @EnumSource(Kind.class)
+    void itsSecondStoreLosesToASetAfterClusterTimeHasSteppedBack(Kind kind) {
+        interruptSecondStore(kind, createValue("wrong"));
+        skewAllClocks(Duration.ofHours(-1));
+        setValue("good");
+
+        assertThat(readAfterDelayedStores()).isEqualTo("good");
+    }
+
+    @ParameterizedTest
+    @EnumSource(Kind.class)
+    void itsFutureReportLosesToASetAlthoughAReportHasReplacedItsFirstStore(Kind kind) {
+        interruptSecondStore(kind, createReport(getTimeMillis() + 120_000, "wrong"));
+        sendReport(getTimeMillis(), "between");
+        setValue("good");
+
+        assertThat(readAfterDelayedStores()).isEqualTo("good");
+    }
+
+    @ParameterizedTest
+    @MethodSource("getKindsAndHistories")
+    void aValueRejectsTheReportsFromBeforeItsJob(Kind kind, boolean hasOldReport) {
+        if (hasOldReport) {
+            sendReport(1000, "old");
+        }
+        runJob(kind, createValue("job"));
+
+        sendReport(getTimeMillis() - 4000, "late");
+        assertThat(readAfterDelayedStores()).isEqualTo("job");
+        sendReport(getTimeMillis() - 4000, "later");
+        assertThat(readAfterDelayedStores()).isEqualTo("later");
+    }
+
+    @Test
+    void anImportOfThePresentValueRejectsEarlierReportsToo() {
+        setValue("same");
+        cluster.runFor(Duration.ofSeconds(30));
+        runJob(Kind.IMPORT, createValue("same"));
+        sendReport(getTimeMillis() - 10_000, "late");
+
+        assertThat(readAfterDelayedStores()).isEqualTo("same");
+    }
+
+    @ParameterizedTest
+    @EnumSource(Kind.class)
+    void aReportKeepsItsEventTime(Kind kind) {
+        for (long eventTimeMillis : List.of(5000L, getTimeMillis() + 120_000)) {
+            runJob(kind, createReport(eventTimeMillis, "job"));
+
+            sendReport(eventTimeMillis - 1, "earlier");
+            assertThat(readAfterDelayedStores()).isEqualTo("job");
+            sendReport(eventTimeMillis + 1, "later");
+            assertThat(readAfterDelayedStores()).isEqualTo("later");
+        }
+    }
+
+    @Test
+    void anImportedReportReplacesOneOfTheSameEventTime() {
+        sendReport(1000, "exported");
+        for (String value : List.of("one", "two", "three", "one", "exported")) {
+            runJob(Kind.IMPORT, createReport(1000, value));
+
+            assertThat(readAfterDelayedStores()).isEqualTo(value);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(Kind.class)
+    void aSetBetweenTheTwoStoresOfAJobStays(Kind kind) {
+        SimulatedJob job = startJob(kind, createValue("job"));
+        setValue("client");
+        finishJob(job);
+        cluster.runFor(Duration.ofMinutes(3));
+
+        assertThat(readAfterDelayedStores()).isEqualTo("client");
+        assertThat(cluster.getNode("a1").getDisk().getImage().getRecords()).containsOnlyKeys(KEY);
+    }
+
+    @Test
+    void aRestoreThatReadsAKeyAgainLeavesAReportFromAfterItsTimes() {
+        setValue("bad");
+        cluster.runFor(Duration.ofSeconds(30));
+        // The open reservation makes the next job write twice.
+        interruptJob(Kind.RESTORE, createValue("ended"));
+        delayedPermits.clear();
+        SimulatedJob job = createDelayedJob(Kind.RESTORE, createValue("backup"));
+        job.setChangedBefore((getTimeMillis() - 20_000) * 1000);
+        runUntilPermit(() -> job.startTask(cluster.getNode("b1")));
+        sendReport(getTimeMillis() - 10_000, "good");
+        finishJob(job);
+
+        assertThat(readAfterDelayedStores()).isEqualTo("good");
+    }
+
+    @Test
+    void theTimesOfARestoreFindTheValueOfAnImport() {
+        setValue("good");
+        cluster.runFor(Duration.ofSeconds(30));
+        long startMicros = getTimeMillis() * 1000;
+        cluster.runFor(JobWriter.MAX_BACKDATING);
+        runJob(Kind.IMPORT, createValue("wrong"));
+
+        assertThat(replaceKey(new KeyReplacer.Selection(startMicros, getTimeMillis() * 1000, false, 0))
+                        .replacedCount())
+                .isOne();
+        assertThat(readAfterDelayedStores()).isEqualTo("good");
+    }
+
+    @Test
+    void aDryRunCountsADeletedKeyAsARunAfterItsPurgeDoes() {
+        long startMicros = getTimeMillis() * 1000;
+        this.<WriteResult>runRequest((service, call) -> service.delete(KEY, call));
+        cluster.runFor(Duration.ofSeconds(1));
+        var dryRun = new KeyReplacer.Selection(0, 1, true, getTimeMillis() * 1000);
+
+        assertThat(replaceKey(dryRun.withStartTime(startMicros - 500_000)).replacedCount())
+                .as("deleted during the job")
+                .isZero();
+        assertThat(replaceKey(dryRun).replacedCount()).isOne();
+        cluster.runFor(Duration.ofMinutes(3));
+        assertThat(cluster.getNode("a1").getStoredValue(KEY)).isNull();
+        assertThat(replaceKey(new KeyReplacer.Selection(0, 1, false, getTimeMillis() * 1000))
+                        .replacedCount())
+                .isOne();
+    }
+
     @Test
     void aScanOmitsReservations() {
         setValue("current");
@@ -200,16 +332,59 @@ class EndedJobTest {
         return new EventTimeWrite(eventTimeMillis, value.getBytes(UTF_8)).toRecord(0);
     }
 
-    private void interruptJob(Kind kind, VersionedValue value) {
-        int permitCount = delayedPermits.size();
-        var job = new SimulatedJob(
+    private long getTimeMillis() {
+        return cluster.getSimulation().getTrueTimeMillis();
+    }
+
+    private KeyReplacer.Result replaceKey(KeyReplacer.Selection selection) {
+        return cluster.runCommand(
+                "replace",
+                callback -> cluster.getNode("a1")
+                        .getNode()
+                        .getBackupService()
+                        .replaceKeys(
+                                List.of(new KeyedValue(KEY, createValue("good"))),
+                                selection,
+                                permit -> permit.onComplete(null),
+                                callback));
+    }
+
+    private SimulatedJob createDelayedJob(Kind kind, VersionedValue value) {
+        return new SimulatedJob(
                 kind,
                 new KeyedValue(KEY, value),
                 cluster.getClient(),
                 (_, permit) -> delayedPermits.add(permit),
                 _ -> {});
-        job.startTask(cluster.getNode("b1"));
+    }
+
+    private void runUntilPermit(Runnable step) {
+        int permitCount = delayedPermits.size();
+        step.run();
         cluster.runUntil("the job has sent a permit", () -> delayedPermits.size() > permitCount);
+    }
+
+    /** Returns a job whose first permit is delayed. */
+    private SimulatedJob startJob(Kind kind, VersionedValue value) {
+        SimulatedJob job = createDelayedJob(kind, value);
+        runUntilPermit(() -> job.startTask(cluster.getNode("b1")));
+        return job;
+    }
+
+    private void finishJob(SimulatedJob job) {
+        while (!job.hasEnded()) {
+            delayedPermits.removeLast().run();
+            cluster.runUntil("the job has ended or sent a permit", () -> job.hasEnded() || !delayedPermits.isEmpty());
+        }
+    }
+
+    private void interruptJob(Kind kind, VersionedValue value) {
+        startJob(kind, value).endJob(false);
+    }
+
+    private void interruptSecondStore(Kind kind, VersionedValue value) {
+        SimulatedJob job = startJob(kind, value);
+        runUntilPermit(delayedPermits.removeLast());
         job.endJob(false);
     }
 

@@ -1,5 +1,6 @@
 package dev.tessaline.server.resp.connection;
 
+import dev.tessaline.core.replication.ReservationKeys;
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.server.resp.protocol.Arguments;
@@ -129,7 +130,13 @@ public final class Request implements UnansweredCommand {
         return value.getAsLong();
     }
 
+    /** Refuses a key that is too long, or that has the form of the records which scans omit. */
     public void checkKeyLength(int index) {
+        if (ReservationKeys.isReservationKey(
+                arguments.getArray(index), arguments.getOffset(index), arguments.getLength(index))) {
+            throw new CommandException(
+                    "ERR a key of 43 bytes must not start with \\0tessaline-reservation{, which is reserved");
+        }
         if (arguments.getLength(index) <= Key.MAX_BYTES) {
             return;
         }
