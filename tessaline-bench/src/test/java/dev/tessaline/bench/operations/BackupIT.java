@@ -187,6 +187,26 @@ class BackupIT {
     }
 
     @Test
+    void aRestoreThatIsAbandonedWhileItRunsLoadsNothingMore() throws Exception {
+        startCluster(4);
+        BackupData.writeKeys(cluster.getNode(0));
+        runBackup("create").assertSuccess();
+        cluster.close();
+        startCluster(3, "--stream-rate=1m");
+        AdminCommand restore = cluster.startCommand(cluster.getNode(0), "backup", "restore", "--from=" + location);
+        Polling.waitUntil(
+                "the command is verifying", TIMEOUT, () -> restore.readOutput().contains("verifying"));
+
+        runTessaline("backup", "abandon-restore", formatHostFlag(cluster.getNode(0)))
+                .assertSuccess();
+        var expectedLines = exportKeys(cluster.getNode(0));
+
+        assertThat(restore.awaitExit(TIMEOUT)).isOne();
+        assertThat(restore.readOutput()).contains("abandon-restore has ended this");
+        assertThat(exportKeys(cluster.getNode(0))).isEqualTo(expectedLines);
+    }
+
+    @Test
     void aNodeThatWasPausedInARestoreReplacesNoLaterWrite() throws Exception {
         startCluster(3);
         String[] keys =

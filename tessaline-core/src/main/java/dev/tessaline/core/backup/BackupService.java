@@ -25,6 +25,7 @@ public final class BackupService {
     private final Throttle sendThrottle;
     private final LocalRestore restore;
     private final RestoreAbandonment abandonment;
+    private final RestoreRun restoreRun;
     private final LastBackupTime lastBackupTime;
     private final List<KeyReplacer> replacers;
     private int nextReplacerIndex;
@@ -42,6 +43,7 @@ public final class BackupService {
         this.sendThrottle = repair.getSendThrottle();
         this.restore = new LocalRestore(context, context.copy().getRestoreMarker(), barrier);
         this.abandonment = new RestoreAbandonment(context, localProcess, sharedRanges, restore);
+        this.restoreRun = new RestoreRun(metadata);
         this.lastBackupTime = new LastBackupTime(metadata, context.environment().metrics());
         this.replacers = replacers;
     }
@@ -62,6 +64,10 @@ public final class BackupService {
 
     public LocalRestore getRestore() {
         return restore;
+    }
+
+    public RestoreRun getRestoreRun() {
+        return restoreRun;
     }
 
     public RestoreAbandonment getAbandonment() {

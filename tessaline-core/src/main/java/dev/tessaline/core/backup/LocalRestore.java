@@ -36,6 +36,7 @@ public final class LocalRestore {
     private final List<RangeRestore> rangeRestores = new ArrayList<>();
     private final List<Completion> stopWaiters = new ArrayList<>();
     private int runningOperationCount;
+    private boolean loadsStopped;
 
     LocalRestore(PullContext context, RestoreMarker marker, DataPlaneBarrier barrier) {
         this.context = context;
@@ -104,6 +105,7 @@ public final class LocalRestore {
         if (getPurgedRound() > initialPurgedRound) {
             onDurable.onComplete(new RepairException("this node has purged tombstones since the restore began"));
         } else if (otherId == null || otherId.equals(backupId)) {
+            loadsStopped = false;
             marker.set(new UnfinishedRestore(backupId, initialPurgedRound), onDurable);
         } else {
             onDurable.onComplete(new RepairException("the restore of backup %s is unfinished".formatted(otherId)));
@@ -117,7 +119,9 @@ public final class LocalRestore {
         RangeSet ranges = restore.getRanges();
         rangeRestores.removeIf(RangeRestore::isAborted);
         rangeRestores.add(restore);
-        if (!marker.isDurable(backupId)) {
+        if (loadsStopped) {
+            restore.abort(new RepairException("the restore was abandoned"));
+        } else if (!marker.isDurable(backupId)) {
             restore.abort(new RepairException("the restore of backup %s has not begun here".formatted(backupId)));
         } else if (!context.copy().findRanges(ranges, ReplicaState::voting).equals(ranges)
                 || !context.copy().addWriter(restore)) {
@@ -142,8 +146,9 @@ public final class LocalRestore {
         return context.copy().findRanges(getLoadedRanges(), PurgeProtocol::isStable);
     }
 
-    /** Aborts the unfinished loads, and completes once none of their writes is in progress. */
+    /** Aborts the unfinished loads, refuses new ones until the next {@link #begin}, and completes once none of their writes is in progress. */
     void stopLoads(Completion onStopped) {
+        loadsStopped = true;
         rangeRestores.forEach(RangeRestore::close);
         if (runningOperationCount == 0) {
             onStopped.onComplete(null);

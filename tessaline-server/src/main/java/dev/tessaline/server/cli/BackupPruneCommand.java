@@ -37,6 +37,10 @@ final class BackupPruneCommand implements Callable<Integer> {
         try (ObjectStore store = StoreLocation.openStore(source.parseLocation())) {
             var pruner = new Pruner(store);
             List<String> oldIds = pruner.findOldBackups(keepCount);
+            pruner.findUncountedBackups()
+                    .forEach(id -> System.err.printf(
+                            "warning: backup %s is archived and its cluster is unknown, so it stays; delete its manifest when you no longer need it%n",
+                            id));
             oldIds.forEach(id -> System.out.println((dryRun ? "Would delete backup " : "Deleting backup ") + id));
             if (dryRun) {
                 System.out.printf("Dry run: %d backups would be deleted. Nothing was changed.%n", oldIds.size());

@@ -10,7 +10,6 @@ import dev.tessaline.server.config.AddressConverter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -72,12 +71,11 @@ final class BackupVerifyCommand implements Callable<Integer> {
     }
 
     private static List<String> selectIds(Repository repository, @Nullable BackupCluster cluster) throws IOException {
-        Map<String, String> latestIds = repository.findLatestIds();
+        List<String> latestIds = repository.findLatestIds(cluster == null ? null : cluster.getClusterId());
         if (latestIds.isEmpty()) {
             throw new IOException("this location has no complete backup");
         }
-        String ownId = cluster == null ? null : latestIds.get(cluster.getClusterId());
-        return ownId == null ? List.copyOf(latestIds.values()) : List.of(ownId);
+        return latestIds;
     }
 
     private NodeClient createClient(NodeAddress nodeAddress) {

@@ -12,6 +12,8 @@ import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.backup.format.DamagedFileException;
 import dev.tessaline.server.backup.format.Manifest;
+import dev.tessaline.server.backup.format.Part;
+import dev.tessaline.server.backup.format.PartSummary;
 import dev.tessaline.server.backup.repository.Pruner;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -116,6 +118,32 @@ class BackupFormatTest {
         store.files.replaceAll((name, contents) -> name.endsWith(suffix) ? Arrays.copyOf(contents, 5) : contents);
 
         assertThat(readBackup(store, createBackup(store, records).id())).isEqualTo(records);
+    }
+
+    @Test
+    void aPartWithTheContentsOfAnEarlierOneOfItsRangeAndSizeIsDamaged() throws IOException {
+        records.put(Key.of("key"), createValue(1, 10));
+        PartSummary earlier = createBackup(store, records).parts().getFirst();
+        records.put(Key.of("key"), createValue(2, 10));
+        PartSummary later = createBackup(store, records).parts().getFirst();
+        store.files.put(later.name(), store.files.get(earlier.name()));
+
+        assertThatThrownBy(() -> readBackup(store, null)).hasMessageContaining(later.name());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPartWithoutAChecksumInItsSummaryMustMatchItsRangeAndSize(boolean otherPartEmpty) throws IOException {
+        List<Key> keys = Stream.of(Key.of("one"), Key.of("two")).sorted().toList();
+        keys.stream().limit(otherPartEmpty ? 1 : 2).forEach(key -> records.put(key, createValue(1, 10)));
+        List<PartSummary> parts =
+                createBackup(store, records, keys.getFirst().getToken()).parts();
+        PartSummary first = parts.getFirst();
+        var oldSummary = new PartSummary(first.name(), first.tokens(), first.keyCount(), first.recordBytes(), null);
+        assertThat(Part.read(store, oldSummary).files()).hasSize(1);
+        store.files.put(first.name(), store.files.get(parts.getLast().name()));
+
+        assertThatThrownBy(() -> Part.read(store, oldSummary)).isInstanceOf(DamagedFileException.class);
     }
 
     @Test

@@ -1,15 +1,19 @@
 package dev.tessaline.server.backup;
 
+import dev.tessaline.server.backup.store.ArchivedFileException;
 import dev.tessaline.server.backup.store.ObjectStore;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /** A store whose operations can be observed, and so interleaved with others. */
 final class MemoryStore implements ObjectStore {
     final NavigableMap<String, byte[]> files;
+    final Set<String> archivedNames = new HashSet<>();
     private final Runnable beforeOperation;
 
     MemoryStore() {
@@ -28,8 +32,11 @@ final class MemoryStore implements ObjectStore {
     }
 
     @Override
-    public byte[] readFile(String name, int offset, int maxLength) {
+    public byte[] readFile(String name, int offset, int maxLength) throws ArchivedFileException {
         beforeOperation.run();
+        if (archivedNames.contains(name) && files.containsKey(name)) {
+            throw new ArchivedFileException(name);
+        }
         byte[] contents = files.get(name);
         return contents == null
                 ? null

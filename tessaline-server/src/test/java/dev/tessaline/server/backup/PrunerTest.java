@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.server.backup.format.Manifest;
 import dev.tessaline.server.backup.repository.Pruner;
 import dev.tessaline.server.backup.repository.Repository;
 import dev.tessaline.server.backup.store.ConcurrentIo;
@@ -25,6 +26,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -164,6 +166,86 @@ class PrunerTest {
         assertThat(new Repository(store).listBackups().completeIds()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", ".part"})
+    void anArchivedBackupKeepsItsFilesAndThoseThatItReuses(String archivedSuffix) throws IOException {
+        createBackup(store, createRecords(0));
+        String archivedId = createBackup(store, createRecords(0)).id();
+        archiveFiles(name -> name.contains(archivedId) && name.endsWith(archivedSuffix));
+        createBackup(store, createRecords(1));
+
+        var pruner = new Pruner(store);
+        pruner.deleteBackups(new Repository(store).listBackups().completeIds().subList(0, 1));
+        store.archivedNames.clear();
+
+        assertThat(readBackup(store, archivedId)).isEqualTo(createRecords(0));
+    }
+
+    @Test
+    void theArchivedLastBackupOfALostClusterIsNeverOld() throws IOException {
+        String lostId = createBackup(store, createRecords(0)).id();
+        archiveFiles(_ -> true);
+        createBackup(store, "new", createRecords(1));
+
+        keepLatest(store);
+        store.archivedNames.clear();
+
+        assertThat(readBackup(store, lostId)).isEqualTo(createRecords(0));
+    }
+
+    @Test
+    void archivedFullBackupsAreCountedAndPruned() throws IOException {
+        List<String> ids = new ArrayList<>();
+        for (int version = 0; version < 3; version++) {
+            archiveFiles(_ -> true);
+            Manifest backup = createBackup(store, createRecords(version));
+            new Repository(store).markFullBackup(backup);
+            ids.add(backup.id());
+        }
+
+        var pruner = new Pruner(store);
+        pruner.deleteBackups(pruner.findOldBackups(2));
+        store.archivedNames.clear();
+
+        assertThat(store.files.keySet()).noneMatch(name -> name.contains(ids.getFirst()));
+        assertThat(readBackup(store, ids.get(1))).isEqualTo(createRecords(1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void theDamagedLatestManifestOfALostClusterFailsAVerification(int backupCount) throws IOException {
+        String lostId = "";
+        for (int version = 0; version < backupCount; version++) {
+            lostId = createBackup(store, createRecords(version)).id();
+        }
+        String newId = createBackup(store, "new", createRecords(2)).id();
+        store.files.put("backups/" + lostId + ".manifest", new byte[1]);
+
+        assertThatThrownBy(() -> new Repository(store).findLatestIds(null)).hasMessageContaining(lostId);
+        assertThat(new Repository(store).findLatestIds("new")).containsExactly(newId);
+    }
+
+    @Test
+    void aBackupThatFailedInItsCommitIsDiscardedAfterTheNextOne() throws Exception {
+        createBackup(store, createRecords(0));
+        var failingStore = new MemoryStore(store.files, () -> {
+            if (store.files.keySet().stream().anyMatch(name -> name.endsWith(".committing"))) {
+                throw new CancellationException();
+            }
+        });
+        assertThat(tryCreateBackup(failingStore)).isFalse();
+        String failedId = new Repository(store).listBackups().incompleteIds().getFirst();
+        new Pruner(store).discardStartedBackup(failedId);
+
+        assertThat(new Repository(store).findStartedIds("cluster")).containsExactly(failedId);
+        createBackup(store, createRecords(2));
+        new Pruner(store).discardCommittingBackup(failedId);
+
+        assertThat(store.files.keySet())
+                .filteredOn(name -> name.contains(failedId))
+                .containsExactly("backups/" + failedId + ".cancelled");
+    }
+
     @Test
     void filesOfOtherProgramsStay() throws IOException {
         createBackup(store, createRecords(0));
@@ -173,6 +255,10 @@ class PrunerTest {
 
         keepLatest(store);
         assertThat(store.files.keySet()).containsAll(names);
+    }
+
+    private void archiveFiles(Predicate<String> filter) {
+        store.files.keySet().stream().filter(filter).forEach(store.archivedNames::add);
     }
 
     private static boolean tryCreateBackup(ObjectStore view) throws IOException {

@@ -2,10 +2,12 @@ package dev.tessaline.simulator.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessaline.core.backup.BackupService;
 import dev.tessaline.core.backup.KeyReplacer;
 import dev.tessaline.core.backup.LocalRestore;
 import dev.tessaline.core.backup.RangeReader;
 import dev.tessaline.core.backup.RangeRestore;
+import dev.tessaline.core.backup.RestoreRun;
 import dev.tessaline.core.health.Problem;
 import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.node.status.ProblemFinder;
@@ -13,20 +15,24 @@ import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.Coordinator;
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
+import dev.tessaline.core.replication.ImportedRecord;
 import dev.tessaline.core.replication.Versions;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.replication.context.ReplicationSettings;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.simulator.client.WorkloadSettings;
+import dev.tessaline.simulator.cluster.MixedReleases;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.disk.SimulatedDisk;
 import dev.tessaline.simulator.environment.NetworkRule;
+import dev.tessaline.simulator.node.ClusterSettings;
 import dev.tessaline.simulator.node.SimulatedNode;
 import dev.tessaline.simulator.time.Scheduler;
 import java.time.Duration;
@@ -34,6 +40,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -255,6 +262,57 @@ class RestoreTest {
         assertThat(cluster.getNodes().getAllNodes())
                 .extracting(node -> node.getStoredValue(key))
                 .containsOnlyNulls();
+    }
+
+    @Test
+    void noLoadStartsWhileARestoreIsBeingAbandoned() {
+        beginRestore(1, 3);
+        BackupService service = cluster.getNode("a1").getNode().getBackupService();
+        service.getAbandonment().stopLoads(_ -> {});
+        service.getRestore().openRange(RestoreDriver.BACKUP_ID, TokenRange.ALL).append(records.subList(0, 1), _ -> {});
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(cluster.getNode("a1").getStoredValue(key)).isNull();
+    }
+
+    @Test
+    void aRunThatHasFinishedOrWasSupersededDoesNothingEvenAfterARestart() {
+        cluster = SimulatedCluster.create(1, 3);
+        SimulatedNode node = cluster.getNode("a1");
+        List<String> steps = new ArrayList<>();
+        node.getNode()
+                .getBackupService()
+                .getRestoreRun()
+                .runStep(RestoreRun.NONE, 1, _ -> {}, () -> steps.add("begin"));
+        cluster.runFor(Duration.ofSeconds(1));
+        node.getNode().getBackupService().getRestoreRun().runLastStep(1, 2, _ -> {}, () -> steps.add("abandon"));
+        cluster.runFor(Duration.ofSeconds(1));
+        node.restart();
+        cluster.awaitSettled();
+
+        RestoreRun run = node.getNode().getBackupService().getRestoreRun();
+        run.runStep(RestoreRun.NONE, 1, _ -> steps.add("refused"), () -> steps.add("begin again"));
+        run.runStep(1, 2, _ -> steps.add("refused"), () -> steps.add("abandon again"));
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(steps).containsExactly("begin", "abandon", "refused", "refused");
+    }
+
+    @Test
+    void anImportIsRefusedWhileAMemberCouldListItsReservations() {
+        cluster = new SimulatedCluster(1, ClusterSettings.DEFAULT);
+        MixedReleases.initializeCluster(cluster, 3, TokenScheme.GROUPED).upgradeNode(cluster.getNode("a1"));
+        cluster.awaitSettled();
+        List<Exception> failures = new ArrayList<>();
+        var record = new ImportedRecord(new byte[1], VersionedValue.NO_EXPIRY, OptionalLong.empty(), new byte[0]);
+
+        cluster.getNode("a1")
+                .getNode()
+                .getCoordinator(0)
+                .importRecord(key, record, createCall("a1", Callback.of(_ -> {}, failures::add)));
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThat(failures).singleElement().asString().contains("finish the upgrade first");
     }
 
     @Test

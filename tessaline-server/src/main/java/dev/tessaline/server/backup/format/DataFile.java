@@ -49,10 +49,7 @@ public record DataFile(
     }
 
     private byte[] readSuffix(ObjectStore store, int offset, long expectedChecksum) throws IOException {
-        byte[] contents = store.readFile(name, offset, sizeBytes - offset + 1);
-        if (contents == null) {
-            throw new DamagedFileException(name, "is missing");
-        }
+        byte[] contents = Documents.readFile(store, name, offset, sizeBytes - offset + 1);
         if (contents.length != sizeBytes - offset) {
             throw new DamagedFileException(name, "does not have its size of %d bytes".formatted(sizeBytes));
         }

@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tessaline.server.admin.Json;
+import dev.tessaline.server.backup.store.ArchivedFileException;
 import dev.tessaline.server.backup.store.ObjectStore;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Stores manifests and parts: the line {@code tessaline-backup FORMAT CHECKSUM}, then the JSON that has that XXH3. */
 final class Documents {
@@ -22,22 +24,36 @@ final class Documents {
         return Hashing.xxh3_64().hashBytesToLong(bytes, offset, length);
     }
 
-    /** Returns the size of the file. */
-    static int writeDocument(ObjectStore store, String name, Object document) throws IOException {
+    /** A file that {@link #writeDocument} has written. */
+    record WrittenFile(int sizeBytes, String checksum) {}
+
+    /** Like {@link ObjectStore#readFile}, but a missing or archived file gives a {@link DamagedFileException}. */
+    static byte[] readFile(ObjectStore store, String name, int offset, int maxLength) throws IOException {
+        try {
+            byte[] contents = store.readFile(name, offset, maxLength);
+            if (contents == null) {
+                throw new DamagedFileException(name, "is missing");
+            }
+            return contents;
+        } catch (ArchivedFileException failure) {
+            throw new DamagedFileException(failure);
+        }
+    }
+
+    static WrittenFile writeDocument(ObjectStore store, String name, Object document) throws IOException {
         String json = Json.encodeDocument(document) + "\n";
         byte[] contents = "tessaline-backup %d %s\n%s"
                 .formatted(FORMAT_VERSION, formatChecksum(json), json)
                 .getBytes(UTF_8);
         store.writeFile(name, contents, contents.length);
-        return contents.length;
+        return new WrittenFile(contents.length, formatChecksum(json));
     }
 
-    static <T> T readDocument(ObjectStore store, String name, int maxBytes, Class<T> type) throws IOException {
-        byte[] contents = store.readFile(name, 0, maxBytes);
-        if (contents == null) {
-            throw new DamagedFileException(name, "is missing");
-        }
-        String text = new String(contents, UTF_8);
+    /** Takes an {@code expectedChecksum} if another file has recorded it. */
+    static <T> T readDocument(
+            ObjectStore store, String name, int maxBytes, @Nullable String expectedChecksum, Class<T> type)
+            throws IOException {
+        String text = new String(readFile(store, name, 0, maxBytes), UTF_8);
         Matcher header = HEADER.matcher(text);
         if (!header.lookingAt()) {
             throw new DamagedFileException(name, "has no valid header");
@@ -49,7 +65,8 @@ final class Documents {
                             .formatted(header.group(1), FORMAT_VERSION));
         }
         String json = text.substring(header.end());
-        if (!formatChecksum(json).equals(header.group(2))) {
+        if (!formatChecksum(json).equals(header.group(2))
+                || (expectedChecksum != null && !expectedChecksum.equals(header.group(2)))) {
             throw new DamagedFileException(name, "does not match its checksum");
         }
         try {

@@ -8,8 +8,10 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * The layout of a store.
@@ -19,6 +21,7 @@ import java.util.regex.Pattern;
  * backups/ID.committing   the manifest that is about to be written
  * backups/ID.manifest     the backup is complete
  * backups/ID.cancelled    the three files above are void, even if they are written later
+ * backups/ID.full-CLUSTER the backup uses only its own files; the name stays readable if the store archives the manifest
  * data/ID/NODE/HEX.part   written by that node for that backup
  * data/ID/NODE/HEX.data
  * </pre>
@@ -33,6 +36,7 @@ public final class FileNames {
 
     private static final String CANCELLATION_SUFFIX = ".cancelled";
     private static final Pattern ID = Pattern.compile("[0-9]{6,18}-[0-9]{8}T[0-9]{6}Z-[0-9a-f]{8}");
+    private static final Pattern FULL_MARKER = Pattern.compile("backups/(" + ID + ")\\.full-([0-9a-z]+)");
     private static final Pattern NODE_FILE =
             Pattern.compile("data/(" + ID + ")/[A-Za-z0-9][A-Za-z0-9._-]*/[0-9a-f]{16}\\.(part|data)(\\.tmp)?");
     private static final DateTimeFormatter TIME_FORMAT =
@@ -83,6 +87,18 @@ public final class FileNames {
 
     public static String getCancellationFileName(String backupId) {
         return BACKUPS_DIRECTORY + backupId + CANCELLATION_SUFFIX;
+    }
+
+    public static String getFullMarkerName(String backupId, String clusterId) {
+        return BACKUPS_DIRECTORY + backupId + ".full-" + clusterId;
+    }
+
+    /** Returns the cluster id of each backup that {@code fileNames} mark as a full one, by backup id. */
+    public static Map<String, String> findFullBackups(Collection<String> fileNames) {
+        return fileNames.stream()
+                .map(FULL_MARKER::matcher)
+                .filter(Matcher::matches)
+                .collect(Collectors.toMap(marker -> marker.group(1), marker -> marker.group(2), (first, _) -> first));
     }
 
     /** Returns those of {@code fileNames}, a listing of {@link #BACKUPS_DIRECTORY}, that a cancellation has made void. */

@@ -29,7 +29,7 @@ public record Manifest(String id, String clusterId, String startTime, long writt
     }
 
     public static Manifest read(ObjectStore store, FileNames.Stage stage, String id) throws IOException {
-        Manifest manifest = Documents.readDocument(store, stage.getFileName(id), MAX_BYTES, Manifest.class);
+        Manifest manifest = Documents.readDocument(store, stage.getFileName(id), MAX_BYTES, null, Manifest.class);
         if (!id.equals(manifest.id)) {
             throw new DamagedFileException(stage.getFileName(id), "belongs to another backup");
         }

@@ -34,7 +34,13 @@ public record Part(List<FileUse> files) {
     }
 
     public static Part read(ObjectStore store, PartSummary summary) throws IOException {
-        return Documents.readDocument(store, summary.name(), MAX_BYTES, Part.class);
+        Part part = Documents.readDocument(store, summary.name(), MAX_BYTES, summary.checksum(), Part.class);
+        // A summary without a checksum has only these to tell its part from another valid one.
+        if (part.files.stream().mapToLong(FileUse::usedBytes).sum() != summary.recordBytes()
+                || part.findFiles(summary.tokens()).size() != part.files.size()) {
+            throw new DamagedFileException(summary.name(), "has the contents of another part");
+        }
+        return part;
     }
 
     /** Returns the files that may have a record in {@code range}. */

@@ -70,8 +70,9 @@ public final class PartWriter {
             files.add(use);
             writtenBytes += use.file().sizeBytes();
         }
-        writtenBytes += Documents.writeDocument(store, name, new Part(files));
-        return new Result(new PartSummary(name, tokens, keyCount, recordBytes), writtenBytes);
+        Documents.WrittenFile file = Documents.writeDocument(store, name, new Part(files));
+        return new Result(
+                new PartSummary(name, tokens, keyCount, recordBytes, file.checksum()), writtenBytes + file.sizeBytes());
     }
 
     /** A tombstone that is about to be purged means the same as no record. */

@@ -71,14 +71,29 @@ public final class BackupCluster {
                 .toList();
     }
 
-    /** Returns the members as the first one that answers knows them, or else as they were. */
+    /**
+     * Returns the members as the first one knows them that answers and hears a second rack, since one that is cut off shows all
+     * others as DOWN. Without such a member they are those of the first one that answers, or else as they were.
+     */
     List<MemberList.Row> refreshMembers() {
-        memberList = memberList.members().stream()
-                .sorted(Comparator.comparing(member -> !member.up()))
-                .map(this::tryFetchMembers)
-                .flatMap(Optional::stream)
-                .findFirst()
-                .orElse(memberList);
+        MemberList selected = null;
+        for (MemberList.Row member : memberList.members().stream()
+                .sorted(Comparator.comparing(row -> !row.up()))
+                .toList()) {
+            MemberList list = tryFetchMembers(member).orElse(null);
+            if (list != null
+                    && list.members().stream()
+                                    .filter(MemberList.Row::up)
+                                    .map(MemberList.Row::rack)
+                                    .distinct()
+                                    .count()
+                            > 1) {
+                selected = list;
+                break;
+            }
+            selected = selected == null ? list : selected;
+        }
+        memberList = selected == null ? memberList : selected;
         return memberList.members();
     }
 

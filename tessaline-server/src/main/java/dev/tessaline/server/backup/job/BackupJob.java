@@ -1,6 +1,7 @@
 package dev.tessaline.server.backup.job;
 
 import dev.tessaline.core.backup.KeyReplacer;
+import dev.tessaline.core.replication.JobWriter;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.server.backup.format.Manifest;
@@ -29,7 +30,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.DoubleAdder;
-import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -45,7 +45,7 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
     public Manifest createBackup(BackupCluster cluster, boolean full) throws IOException, InterruptedException {
         var repository = new Repository(store);
         var unfinishedBackups = new UnfinishedBackups(store, cluster, progress);
-        unfinishedBackups.discardInterruptedBackups();
+        List<String> interruptedIds = unfinishedBackups.discardInterruptedBackups();
         Optional<String> ageLimit = full ? Optional.empty() : store.findAgeLimit();
         ageLimit.ifPresent(rule -> progress.reportWarning(rule
                 + " in this location, so this backup is a full one; replace the rule by `tessaline backup prune`"));
@@ -57,7 +57,11 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
         var phase = new SingleCopyPhase(
                 cluster, new TaskTemplate(Task.Kind.CREATE, location, started), token -> token | tokenMask);
         try {
+            if (ageLimit.isPresent()) {
+                repository.markFullBackup(started);
+            }
             Manifest backup = writeAndCommit(cluster, phase, started);
+            interruptedIds.forEach(unfinishedBackups::discardOvertakenBackup);
             var _ = cluster.fetchAvailableSummaries(new BackupRequest(Instant.parse(backup.startTime())));
             return backup;
         } catch (JobException | IOException failure) {
@@ -110,42 +114,51 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
 
     /** Loads {@code backup} into a cluster that is empty, or that has an unfinished restore of it. */
     public void restoreCluster(BackupCluster cluster, Manifest backup) throws IOException, InterruptedException {
-        Collection<ReplicaSummary> summaries = inspectMembers(cluster);
+        var control = new RestoreControl(cluster);
+        Collection<ReplicaSummary> summaries = fetchAllSummaries(cluster, control::inspectMember);
         long initialPurgedRound = checkRestorable(summaries, backup);
         var beginRequest = new BackupRequest(BackupRequest.Kind.BEGIN_RESTORE, backup.id(), initialPurgedRound);
-        sendToAllMembers(cluster, beginRequest);
+        sendToAllMembers(cluster, control, beginRequest);
         try {
             verifyOnNodes(cluster, backup);
         } catch (JobException failure) {
             if (findRestoringIds(summaries).isEmpty()
                     && inspectMembers(cluster).stream().allMatch(ReplicaSummary::empty)) {
                 // The cluster is as it was, so it may take another backup.
-                finishRestore(cluster, backup.id());
+                finishRestore(cluster, control, backup.id());
             }
             throw failure;
         }
-        var phase = new LoadPhase(cluster, new TaskTemplate(Task.Kind.LOAD, location, backup), beginRequest);
+        var phase = new LoadPhase(control, new TaskTemplate(Task.Kind.LOAD, location, backup), beginRequest);
         new PhaseRunner(cluster, phase, progress).runUntilDone("restoring");
-        finishRestore(cluster, backup.id());
+        finishRestore(cluster, control, backup.id());
     }
 
     /** Ends every unfinished restore, so that the keys that it has not loaded read as absent. Returns the backup ids. */
     public static List<String> abandonRestores(BackupCluster cluster) throws IOException, InterruptedException {
-        Collection<ReplicaSummary> summaries = inspectMembers(cluster);
-        List<String> backupIds = findRestoringIds(summaries);
-        if (backupIds.isEmpty()) {
-            return backupIds;
-        }
+        var control = new RestoreControl(cluster);
+        Collection<ReplicaSummary> summaries = fetchAllSummaries(cluster, control::inspectMember);
         if (summaries.stream().anyMatch(summary -> summary.mergedRanges() == null)) {
+            if (findRestoringIds(summaries).isEmpty()) {
+                return List.of();
+            }
             throw new JobException(
                     "abandon-restore needs release 0.5.0 or later on every node; finish the upgrade first");
         }
-        sendToAllMembers(cluster, new BackupRequest(BackupRequest.Kind.STOP_LOADS));
-        while (!mergeLoads(cluster)) {
+        // This also ends a restore that has inspected the members, and has yet to begin.
+        List<String> backupIds =
+                findRestoringIds(sendToAllMembers(cluster, control, new BackupRequest(BackupRequest.Kind.STOP_LOADS)));
+        while (!backupIds.isEmpty() && !mergeLoads(cluster, control)) {
             Thread.sleep(MERGE_POLL_INTERVAL);
         }
-        for (String backupId : backupIds) {
-            finishRestore(cluster, backupId);
+        if (!backupIds.isEmpty()) {
+            // A member finishes once per run, and two restores that began together may have left different backups.
+            fetchAllSummaries(cluster, member -> {
+                String backupId = cluster.fetchSummary(member, new BackupRequest(BackupRequest.Kind.INSPECT))
+                        .restoringId();
+                return control.sendRequest(
+                        member, createFinishRequest(Objects.requireNonNullElse(backupId, backupIds.getFirst())));
+            });
         }
         return backupIds;
     }
@@ -154,7 +167,12 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
     public KeyReplacer.Result restoreKeys(
             BackupCluster cluster, Manifest backup, String pattern, KeyReplacer.Selection selection)
             throws InterruptedException {
+        long startNanos = System.nanoTime();
         verifyOnNodes(cluster, backup);
+        if (!selection.dryRun()) {
+            // A value counts as written this much earlier, which must not be before the command began.
+            Thread.sleep(JobWriter.MAX_BACKDATING.minusNanos(System.nanoTime() - startNanos));
+        }
         var phase = new SingleCopyPhase(
                 cluster, new TaskTemplate(Task.Kind.REPLACE, location, backup, pattern, selection), backup::getPartEnd);
         new PhaseRunner(cluster, phase, progress).runUntilDone(selection.dryRun() ? "comparing" : "restoring");
@@ -164,13 +182,14 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
     }
 
     /** Continues the merges of an abandonment, and returns whether they cover the ring in each rack. */
-    private static boolean mergeLoads(BackupCluster cluster) throws IOException {
+    private static boolean mergeLoads(BackupCluster cluster, RestoreControl control) throws IOException {
         Map<Integer, RangeSet> mergedByRack = new ConcurrentHashMap<>();
-        sendToAllMembers(
-                cluster,
-                new BackupRequest(BackupRequest.Kind.MERGE_LOADS),
-                (member, summary) -> mergedByRack.merge(
-                        member.rack(), RangeSet.of(Objects.requireNonNull(summary.mergedRanges())), RangeSet::union));
+        fetchAllSummaries(cluster, member -> {
+            ReplicaSummary summary = control.sendRequest(member, new BackupRequest(BackupRequest.Kind.MERGE_LOADS));
+            mergedByRack.merge(
+                    member.rack(), RangeSet.of(Objects.requireNonNull(summary.mergedRanges())), RangeSet::union);
+            return summary;
+        });
         return Collections.frequency(mergedByRack.values(), RangeSet.ALL) == Member.RACK_COUNT;
     }
 
@@ -183,12 +202,18 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
         }
     }
 
-    private static void finishRestore(BackupCluster cluster, String backupId) throws IOException {
-        sendToAllMembers(cluster, new BackupRequest(BackupRequest.Kind.FINISH_RESTORE, backupId, 0));
+    private static void finishRestore(BackupCluster cluster, RestoreControl control, String backupId)
+            throws IOException {
+        sendToAllMembers(cluster, control, createFinishRequest(backupId));
+    }
+
+    private static BackupRequest createFinishRequest(String backupId) {
+        return new BackupRequest(BackupRequest.Kind.FINISH_RESTORE, backupId, 0);
     }
 
     private static Collection<ReplicaSummary> inspectMembers(BackupCluster cluster) throws IOException {
-        return sendToAllMembers(cluster, new BackupRequest(BackupRequest.Kind.INSPECT));
+        return fetchAllSummaries(
+                cluster, member -> cluster.fetchSummary(member, new BackupRequest(BackupRequest.Kind.INSPECT)));
     }
 
     private static List<String> findRestoringIds(Collection<ReplicaSummary> summaries) {
@@ -231,20 +256,23 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
         return initialPurgedRound;
     }
 
-    private static Collection<ReplicaSummary> sendToAllMembers(BackupCluster cluster, BackupRequest request)
-            throws IOException {
-        Queue<ReplicaSummary> summaries = new ConcurrentLinkedQueue<>();
-        sendToAllMembers(cluster, request, (_, summary) -> summaries.add(summary));
-        return summaries;
+    private static Collection<ReplicaSummary> sendToAllMembers(
+            BackupCluster cluster, RestoreControl control, BackupRequest request) throws IOException {
+        return fetchAllSummaries(cluster, member -> control.sendRequest(member, request));
     }
 
-    private static void sendToAllMembers(
-            BackupCluster cluster, BackupRequest request, BiConsumer<MemberList.Row, ReplicaSummary> replyHandler)
+    /** A request to one member. */
+    @FunctionalInterface
+    private interface SummaryFetcher {
+        ReplicaSummary fetchSummary(MemberList.Row member) throws IOException;
+    }
+
+    private static Collection<ReplicaSummary> fetchAllSummaries(BackupCluster cluster, SummaryFetcher fetcher)
             throws IOException {
+        Queue<ReplicaSummary> summaries = new ConcurrentLinkedQueue<>();
         try {
-            ConcurrentIo.forEach(
-                    cluster.refreshMembers(),
-                    member -> replyHandler.accept(member, cluster.fetchSummary(member, request)));
+            ConcurrentIo.forEach(cluster.refreshMembers(), member -> summaries.add(fetcher.fetchSummary(member)));
+            return summaries;
         } catch (IOException failure) {
             throw new IOException(
                     "%s%nRunning or abandoning a restore without --match needs every node; repeat the command when all are up."

@@ -10,10 +10,12 @@ import java.util.function.DoubleSupplier;
 
 /** What a job is doing, for another thread to show. Thread-safe. */
 public final class JobProgress {
+    private static final Activity STARTING = new Activity("checking the cluster and the location", () -> 0, 0);
+
     private final Consumer<String> warningListener;
     private final AtomicLong processedBytes = new AtomicLong();
     private final Set<String> warnedNodeNames = ConcurrentHashMap.newKeySet();
-    private volatile Activity activity = new Activity("starting", () -> 0, System.nanoTime());
+    private volatile Activity activity = STARTING;
     private volatile long lastProgressNanos;
 
     private record Activity(String name, DoubleSupplier doneFraction, long startNanos) {}
@@ -24,6 +26,9 @@ public final class JobProgress {
 
     public String describeProgress() {
         Activity current = activity;
+        if (current.equals(STARTING)) {
+            return current.name;
+        }
         double megabytes = (double) processedBytes.get() / 1e6;
         return String.format(
                 Locale.ROOT,

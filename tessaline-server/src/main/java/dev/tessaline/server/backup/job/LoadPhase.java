@@ -17,14 +17,14 @@ import java.util.stream.Stream;
  * the whole ring as restored, so a node that restarts or takes ranges over meanwhile loads them too.
  */
 final class LoadPhase implements Phase {
-    private final BackupCluster cluster;
+    private final RestoreControl control;
     private final TaskTemplate template;
     private final BackupRequest beginRequest;
     private final RangeSet[] restoredByRack = new RangeSet[Member.RACK_COUNT];
     private double loadedFraction;
 
-    LoadPhase(BackupCluster cluster, TaskTemplate template, BackupRequest beginRequest) {
-        this.cluster = cluster;
+    LoadPhase(RestoreControl control, TaskTemplate template, BackupRequest beginRequest) {
+        this.control = control;
         this.template = template;
         this.beginRequest = beginRequest;
     }
@@ -37,7 +37,7 @@ final class LoadPhase implements Phase {
 
     @Override
     public Phase.Assignment assignWork(MemberList.Row member) throws IOException {
-        ReplicaSummary summary = cluster.fetchSummary(member, beginRequest);
+        ReplicaSummary summary = control.resumeRestore(member, beginRequest);
         RangeSet votingRanges = RangeSet.of(summary.votingRanges());
         RangeSet missingRanges = votingRanges.subtract(RangeSet.of(summary.loadedRanges()));
         synchronized (this) {

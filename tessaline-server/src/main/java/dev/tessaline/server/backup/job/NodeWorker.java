@@ -9,6 +9,7 @@ import dev.tessaline.server.backup.task.TaskStatus;
 import dev.tessaline.server.client.ClientException;
 import dev.tessaline.server.client.NodeClient;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Keeps the task slots of one node busy for one round, with a thread and a connection for each. */
 final class NodeWorker {
     private static final int MAX_CONSECUTIVE_FAILURE_COUNT = 3;
+    private static final Duration IDLE_POLL_INTERVAL = Duration.ofMillis(100);
 
     private final BackupCluster cluster;
     private final MemberList.Row member;
@@ -51,12 +53,17 @@ final class NodeWorker {
         }
     }
 
-    private void runTasks(Phase.Assignment assignment) {
+    private void runTasks(Phase.Assignment assignment) throws InterruptedException {
         try (NodeClient client = cluster.connect(member)) {
             for (int failureCount = 0; failureCount < MAX_CONSECUTIVE_FAILURE_COUNT; ) {
                 TokenRange range = takeRange(assignment);
                 if (range == null) {
-                    return;
+                    if (!hasUnfinishedRange(assignment)) {
+                        return;
+                    }
+                    // The node that has taken the range may fail, and could take it first in every later round too.
+                    Thread.sleep(IDLE_POLL_INTERVAL);
+                    continue;
                 }
                 TokenRange doneRange = null;
                 try {
@@ -103,6 +110,10 @@ final class NodeWorker {
 
     private synchronized @Nullable TokenRange takeRange(Phase.Assignment assignment) {
         return assignment.queue().takeRange(assignment.ranges().subtract(failedRanges));
+    }
+
+    private synchronized boolean hasUnfinishedRange(Phase.Assignment assignment) {
+        return assignment.queue().hasUnfinishedRange(assignment.ranges().subtract(failedRanges));
     }
 
     private synchronized void finishRange(

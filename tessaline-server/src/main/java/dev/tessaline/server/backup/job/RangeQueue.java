@@ -39,6 +39,13 @@ final class RangeQueue {
         return null;
     }
 
+    /** Returns whether a token of {@code candidates} is waiting or running. */
+    synchronized boolean hasUnfinishedRange(RangeSet candidates) {
+        return candidates.getRanges().stream()
+                .flatMap(candidate -> states.getIntervals(candidate).stream())
+                .anyMatch(interval -> interval.value() != State.DONE);
+    }
+
     /** Ends the task of {@code range}. Its tokens outside {@code doneRange} wait again. */
     synchronized void finishRange(TokenRange range, @Nullable TokenRange doneRange) {
         states.put(range, State.WAITING);
@@ -48,6 +55,6 @@ final class RangeQueue {
     }
 
     synchronized boolean isDone() {
-        return states.getIntervals(TokenRange.ALL).stream().allMatch(interval -> interval.value() == State.DONE);
+        return !hasUnfinishedRange(RangeSet.ALL);
     }
 }

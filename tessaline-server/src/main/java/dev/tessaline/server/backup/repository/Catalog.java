@@ -14,25 +14,44 @@ import java.util.Optional;
 /**
  * The complete backups of a store, by the cluster that made them. Each list of ids is oldest first.
  *
- * @param unreadableIds those whose manifest is damaged, so that their cluster is unknown
+ * @param damagedIds those whose manifest is damaged, so that their cluster is unknown
+ * @param archivedIds those whose manifest is archived, and whose cluster no marker names
  */
-record Catalog(Map<String, List<String>> idsByCluster, List<String> unreadableIds) {
+record Catalog(Map<String, List<String>> idsByCluster, List<String> damagedIds, List<String> archivedIds) {
     static Catalog read(ObjectStore store, List<String> completeIds) throws IOException {
-        var catalog = new Catalog(new LinkedHashMap<>(), new ArrayList<>());
+        var catalog = new Catalog(new LinkedHashMap<>(), new ArrayList<>(), new ArrayList<>());
         for (String id : completeIds) {
-            readClusterId(store, FileNames.Stage.MANIFEST, id)
-                    .map(clusterId -> catalog.idsByCluster.computeIfAbsent(clusterId, _ -> new ArrayList<>()))
-                    .orElse(catalog.unreadableIds)
-                    .add(id);
+            try {
+                catalog.idsByCluster
+                        .computeIfAbsent(fetchClusterId(store, FileNames.Stage.MANIFEST, id), _ -> new ArrayList<>())
+                        .add(id);
+            } catch (DamagedFileException damage) {
+                (damage.isArchived() ? catalog.archivedIds : catalog.damagedIds).add(id);
+            }
         }
         return catalog;
     }
 
     static Optional<String> readClusterId(ObjectStore store, FileNames.Stage stage, String id) throws IOException {
         try {
-            return Optional.of(Manifest.read(store, stage, id).clusterId());
+            return Optional.of(fetchClusterId(store, stage, id));
         } catch (DamagedFileException _) {
             return Optional.empty();
+        }
+    }
+
+    private static String fetchClusterId(ObjectStore store, FileNames.Stage stage, String id) throws IOException {
+        try {
+            return Manifest.read(store, stage, id).clusterId();
+        } catch (DamagedFileException damage) {
+            String clusterId = damage.isArchived()
+                    ? FileNames.findFullBackups(store.listDirectory(FileNames.BACKUPS_DIRECTORY))
+                            .get(id)
+                    : null;
+            if (clusterId == null) {
+                throw damage;
+            }
+            return clusterId;
         }
     }
 

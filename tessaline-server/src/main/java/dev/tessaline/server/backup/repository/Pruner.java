@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -33,6 +34,9 @@ import java.util.stream.Stream;
  *
  * <p>A backup that stopped after its last check may still write its manifest at any time. So its files are deleted only after a
  * cancellation file, which stays, has made that manifest void.
+ *
+ * <p>An archived manifest or part cannot be read, so its backup keeps its own data directory and, unless it is marked as a full one,
+ * every earlier directory.
  */
 public final class Pruner {
     private final ObjectStore store;
@@ -41,6 +45,7 @@ public final class Pruner {
     private final Set<Long> usedNameHashes = ConcurrentHashMap.newKeySet();
 
     private final Set<String> unfinishedDirectories = new HashSet<>();
+    private final Set<String> archivedIds = new HashSet<>();
     private final AtomicLong deletedFileCount = new AtomicLong();
 
     public Pruner(ObjectStore store) {
@@ -53,8 +58,9 @@ public final class Pruner {
         Collection<List<String>> histories = catalog.idsByCluster().values();
         Stream<String> oldIds =
                 histories.stream().flatMap(ids -> ids.stream().limit(Math.max(0, ids.size() - keepCount)));
-        // An unreadable backup is old if it would be so in every cluster.
-        Stream<String> oldUnreadableIds = catalog.unreadableIds().stream()
+        // A damaged backup is old if it would be so in every cluster. An archived one may be the last of another
+        // cluster.
+        Stream<String> oldUnreadableIds = catalog.damagedIds().stream()
                 .filter(id -> !histories.isEmpty()
                         && histories.stream()
                                 .allMatch(ids ->
@@ -62,6 +68,11 @@ public final class Pruner {
         return Stream.concat(oldIds, oldUnreadableIds)
                 .sorted(FileNames.ID_ORDER)
                 .toList();
+    }
+
+    /** Returns the ids of the archived backups that are never old, because their cluster is unknown. */
+    public List<String> findUncountedBackups() throws IOException {
+        return Catalog.read(store, Stage.MANIFEST.findIds(listStageFiles())).archivedIds();
     }
 
     /** Deletes the backups {@code oldIds}, and returns the number of part and data files that it deleted. */
@@ -87,32 +98,64 @@ public final class Pruner {
             } else if (findIdsOfSameCluster(kept, Stage.COMMITTING, id).stream()
                     .limit(1)
                     .anyMatch(oldestId -> precedes(id, oldestId))) {
-                store.writeFile(FileNames.getCancellationFileName(id), new byte[] {'\n'}, 1);
+                writeCancellation(id);
             }
         }
-        for (String name : FileNames.findVoidFiles(listStageFiles())) {
-            store.deleteFile(name);
-        }
+        deleteVoidFiles();
         for (String id : oldIds) {
             store.deleteFile(Stage.MANIFEST.getFileName(id));
         }
         List<String> directories = store.listDirectory(FileNames.DATA_DIRECTORY);
-        markFilesOfAllStages();
-        for (String directory : directories) {
-            if (directory.endsWith("/") && !unfinishedDirectories.contains(directory)) {
-                deleteUnusedFiles(directory);
-            }
-        }
+        deleteUnusedFiles(directories);
         return deletedFileCount.get();
     }
 
     /** Cancels the backup {@code id} and deletes its files, unless it has begun to commit. */
     public void discardStartedBackup(String id) throws IOException {
         store.deleteFile(Stage.STARTED.getFileName(id));
-        markFilesOfAllStages();
-        String directory = FileNames.getDataDirectory(id);
-        if (!unfinishedDirectories.contains(directory)) {
-            deleteUnusedFiles(directory);
+        deleteUnusedFiles(List.of(FileNames.getDataDirectory(id)));
+    }
+
+    /**
+     * Cancels the backup {@code id} and deletes its files if it stopped while it committed. A later backup of its cluster must be
+     * complete, since this one could still write its manifest, and let a pruning delete its predecessors.
+     */
+    public void discardCommittingBackup(String id) throws IOException {
+        if (store.hasFile(Stage.COMMITTING.getFileName(id)) && !store.hasFile(Stage.MANIFEST.getFileName(id))) {
+            writeCancellation(id);
+            deleteVoidFiles();
+            deleteUnusedFiles(List.of(FileNames.getDataDirectory(id)));
+        }
+    }
+
+    private void writeCancellation(String id) throws IOException {
+        store.writeFile(FileNames.getCancellationFileName(id), new byte[] {'\n'}, 1);
+    }
+
+    private void deleteVoidFiles() throws IOException {
+        for (String name : FileNames.findVoidFiles(listStageFiles())) {
+            store.deleteFile(name);
+        }
+    }
+
+    /** {@code directories} must have been listed before this call. */
+    private void deleteUnusedFiles(List<String> directories) throws IOException {
+        Set<String> stageFiles = markFilesOfAllStages();
+        Map<String, String> fullBackups = FileNames.findFullBackups(stageFiles);
+        for (String directory : directories) {
+            String id = directory.substring(FileNames.DATA_DIRECTORY.length()).replace("/", "");
+            boolean mayBeUsed = FileNames.isBackupId(id)
+                    && archivedIds.stream()
+                            .anyMatch(archivedId -> archivedId.equals(id)
+                                    || (!fullBackups.containsKey(archivedId) && precedes(id, archivedId)));
+            if (directory.endsWith("/") && !unfinishedDirectories.contains(directory) && !mayBeUsed) {
+                deleteUnusedFiles(directory);
+            }
+        }
+        for (Map.Entry<String, String> marker : fullBackups.entrySet()) {
+            if (Stream.of(Stage.values()).noneMatch(stage -> stageFiles.contains(stage.getFileName(marker.getKey())))) {
+                store.deleteFile(FileNames.getFullMarkerName(marker.getKey(), marker.getValue()));
+            }
         }
     }
 
@@ -124,8 +167,8 @@ public final class Pruner {
         return FileNames.ID_ORDER.compare(id, otherId) < 0;
     }
 
-    /** A file that vanishes during a pass has a successor that the listing lacks, so the last pass must see no change. */
-    private void markFilesOfAllStages() throws IOException {
+    /** A file that vanishes during a pass has a successor that the listing lacks, so the last pass must see no change. Returns its listing. */
+    private Set<String> markFilesOfAllStages() throws IOException {
         Set<String> previousFiles;
         Set<String> stageFiles = listStageFiles();
         do {
@@ -137,6 +180,7 @@ public final class Pruner {
             previousFiles = stageFiles;
             stageFiles = listStageFiles();
         } while (!stageFiles.equals(previousFiles));
+        return stageFiles;
     }
 
     private void markUsedFiles(Stage stage, String id) throws IOException {
@@ -146,7 +190,9 @@ public final class Pruner {
         try {
             ConcurrentIo.forEach(Manifest.read(store, stage, id).parts(), part -> markPart(stage, part));
         } catch (DamagedFileException damage) {
-            if (store.hasFile(stage.getFileName(id))) {
+            if (damage.isArchived()) {
+                archivedIds.add(id);
+            } else if (store.hasFile(stage.getFileName(id))) {
                 throw new IOException(
                         "cannot tell which files backup %s uses: %s; delete %s to give that backup up"
                                 .formatted(id, damage.getMessage(), stage.getFileName(id)),

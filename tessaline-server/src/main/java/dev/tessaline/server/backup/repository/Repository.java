@@ -12,7 +12,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -63,33 +62,55 @@ public final class Repository {
         return Manifest.read(store, Stage.MANIFEST, id == null ? listing.completeIds.getLast() : id);
     }
 
-    /** Returns the id of the latest backup of each cluster, by cluster id. It fails if the last manifest is damaged. */
-    public Map<String, String> findLatestIds() throws IOException {
-        List<String> ids = listBackups().completeIds;
-        Catalog catalog = Catalog.read(store, ids);
-        if (!ids.isEmpty()) {
-            var _ = findManifest(ids.getLast());
+    /**
+     * Returns the id of the latest backup of {@code clusterId}, or if that is null or has none, of each cluster. It fails if a
+     * manifest that may be one of those is unreadable.
+     */
+    public List<String> findLatestIds(@Nullable String clusterId) throws IOException {
+        List<String> completeIds = listBackups().completeIds;
+        Catalog catalog = Catalog.read(store, completeIds);
+        boolean hasOwnBackup = catalog.idsByCluster().containsKey(clusterId);
+        List<String> latestIds = catalog.idsByCluster().entrySet().stream()
+                .filter(entry -> !hasOwnBackup || entry.getKey().equals(clusterId))
+                .map(entry -> entry.getValue().getLast())
+                .toList();
+        for (String id : Stream.concat(catalog.damagedIds().stream(), catalog.archivedIds().stream())
+                .toList()) {
+            // No readable backup shows that the first one is not the only one of a lost cluster.
+            boolean mayBeOnlyOne =
+                    !hasOwnBackup && catalog.damagedIds().contains(id) && id.equals(completeIds.getFirst());
+            if (mayBeOnlyOne
+                    || latestIds.isEmpty()
+                    || latestIds.stream().anyMatch(latestId -> FileNames.ID_ORDER.compare(latestId, id) < 0)) {
+                var _ = Manifest.read(store, Stage.MANIFEST, id);
+            }
         }
-        Map<String, String> latestIds = new LinkedHashMap<>();
-        catalog.idsByCluster().forEach((clusterId, clusterIds) -> latestIds.put(clusterId, clusterIds.getLast()));
         return latestIds;
     }
 
     private void checkSingleCluster(Catalog catalog) throws IOException {
         List<String> choices = new ArrayList<>();
-        for (List<String> ids : catalog.idsByCluster().values()) {
-            Manifest latest = Manifest.read(store, Stage.MANIFEST, ids.getLast());
-            choices.add(String.format(
-                    Locale.ROOT,
-                    "%s: the latest of cluster %s, with %,d keys",
-                    latest.id(),
-                    latest.clusterId(),
-                    latest.getKeyCount()));
+        for (Map.Entry<String, List<String>> history : catalog.idsByCluster().entrySet()) {
+            String latestId = history.getValue().getLast();
+            choices.add("%s: the latest of cluster %s, %s"
+                    .formatted(latestId, history.getKey(), describeKeyCount(latestId)));
         }
-        catalog.unreadableIds().forEach(id -> choices.add(id + ": damaged, so its cluster is unknown"));
+        catalog.damagedIds().forEach(id -> choices.add(id + ": damaged, so its cluster is unknown"));
+        catalog.archivedIds().forEach(id -> choices.add(id + ": archived, so its cluster is unknown"));
         if (choices.size() > 1) {
             throw new IOException("this location may have backups of several clusters; select one with --id:\n  "
                     + String.join("\n  ", choices));
+        }
+    }
+
+    private String describeKeyCount(String id) throws IOException {
+        try {
+            return String.format(
+                    Locale.ROOT,
+                    "with %,d keys",
+                    Manifest.read(store, Stage.MANIFEST, id).getKeyCount());
+        } catch (DamagedFileException damage) {
+            return "but " + damage.getMessage();
         }
     }
 
@@ -97,7 +118,8 @@ public final class Repository {
     public List<String> findStartedIds(String clusterId) throws IOException {
         List<String> ids = new ArrayList<>();
         for (String id : listBackups().incompleteIds) {
-            if (Catalog.readClusterId(store, Stage.STARTED, id).equals(Optional.of(clusterId))) {
+            if (Catalog.readClusterId(store, Stage.STARTED, id).equals(Optional.of(clusterId))
+                    || Catalog.readClusterId(store, Stage.COMMITTING, id).equals(Optional.of(clusterId))) {
                 ids.add(id);
             }
         }
@@ -121,6 +143,11 @@ public final class Repository {
             }
             abandonBackup(id);
         }
+    }
+
+    /** Records that {@code started} reuses no file, so that a pruning can count it and its files once the store has archived them. */
+    public void markFullBackup(Manifest started) throws IOException {
+        store.writeFile(FileNames.getFullMarkerName(started.id(), started.clusterId()), new byte[] {'\n'}, 1);
     }
 
     /** Completes the backup {@code started}, whose {@code parts} must cover the ring, or throws {@link MissingFilesException}. */

@@ -14,7 +14,7 @@ public interface ObjectStore extends AutoCloseable {
     /** Creates a file with the first {@code length} bytes of {@code contents}. It appears whole or not at all. */
     void writeFile(String name, byte[] contents, int length) throws IOException;
 
-    /** Returns up to {@code maxLength} bytes from {@code offset}, or null if the file does not exist or is archived. */
+    /** Returns up to {@code maxLength} bytes from {@code offset}, or null if the file does not exist. It throws {@link ArchivedFileException} for an archived one. */
     byte @Nullable [] readFile(String name, int offset, int maxLength) throws IOException;
 
     /** Returns the size of each entry of {@code directory}, by full name. The name of a directory ends with a slash. */
@@ -36,7 +36,11 @@ public interface ObjectStore extends AutoCloseable {
     default void checkDeletable(String directory) throws IOException {}
 
     default boolean hasFile(String name) throws IOException {
-        return readFile(name, 0, 1) != null;
+        try {
+            return readFile(name, 0, 1) != null;
+        } catch (ArchivedFileException _) {
+            return true;
+        }
     }
 
     @Override

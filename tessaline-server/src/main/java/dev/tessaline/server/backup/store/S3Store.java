@@ -168,7 +168,7 @@ final class S3Store implements ObjectStore {
         try {
             return Optional.of(
                     client.getObject(request -> request.bucket(bucket).key(key).range(range), S3Store::readBody));
-        } catch (NoSuchKeyException | InvalidObjectStateException missingOrArchived) {
+        } catch (NoSuchKeyException _) {
             return Optional.empty();
         } catch (S3Exception failure) {
             if (failure.statusCode() == RANGE_NOT_SATISFIABLE) {
@@ -189,6 +189,8 @@ final class S3Store implements ObjectStore {
     private <T> T sendRequest(String action, String name, Supplier<T> request) throws IOException {
         try {
             return request.get();
+        } catch (InvalidObjectStateException _) {
+            throw new ArchivedFileException(name);
         } catch (SdkException | UncheckedIOException failure) {
             throw new IOException(
                     "cannot %s s3://%s/%s%s: %s".formatted(action, bucket, prefix, name, failure.getMessage()),

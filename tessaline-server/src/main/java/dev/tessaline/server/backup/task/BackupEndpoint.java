@@ -2,6 +2,7 @@ package dev.tessaline.server.backup.task;
 
 import dev.tessaline.core.backup.LocalRestore;
 import dev.tessaline.core.backup.RestoreAbandonment;
+import dev.tessaline.core.backup.RestoreRun;
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.node.Node;
@@ -24,6 +25,7 @@ public final class BackupEndpoint implements Closeable {
     private final Executor controlLoop;
     private final LocalRestore restore;
     private final RestoreAbandonment abandonment;
+    private final RestoreRun restoreRun;
     private final TaskRunner tasks;
 
     public BackupEndpoint(TaskSettings settings, Node node, LocalProcess localProcess, Executor controlLoop) {
@@ -33,6 +35,7 @@ public final class BackupEndpoint implements Closeable {
         this.controlLoop = controlLoop;
         this.restore = node.getBackupService().getRestore();
         this.abandonment = node.getBackupService().getAbandonment();
+        this.restoreRun = node.getBackupService().getRestoreRun();
         this.tasks = new TaskRunner(settings, node.getBackupService(), controlLoop);
     }
 
@@ -51,17 +54,18 @@ public final class BackupEndpoint implements Closeable {
             case INSPECT -> summarizeAfter(completion -> completion.onComplete(null));
             case BEGIN_RESTORE -> {
                 String backupId = requireBackupId(request);
-                yield summarizeAfter(completion -> restore.begin(backupId, request.initialPurgedRound(), completion));
+                yield runRestoreStep(
+                        request, completion -> restore.begin(backupId, request.initialPurgedRound(), completion));
             }
-            case STOP_LOADS -> summarizeAfter(abandonment::stopLoads);
+            case STOP_LOADS -> runRestoreStep(request, abandonment::stopLoads);
             case MERGE_LOADS ->
-                summarizeAfter(completion -> {
+                runRestoreStep(request, completion -> {
                     abandonment.startMerge();
                     completion.onComplete(null);
                 });
             case FINISH_RESTORE -> {
                 String backupId = requireBackupId(request);
-                yield summarizeAfter(completion -> restore.finish(backupId, completion));
+                yield runRestoreStep(request, completion -> restore.finish(backupId, completion));
             }
             case RECORD_BACKUP ->
                 summarizeAfter(completion ->
@@ -73,6 +77,20 @@ public final class BackupEndpoint implements Closeable {
     @Override
     public void close() {
         tasks.close();
+    }
+
+    private CompletableFuture<ReplicaSummary> runRestoreStep(BackupRequest request, Consumer<Completion> step) {
+        if (request.runId() == RestoreRun.NONE) {
+            throw new IllegalArgumentException("a restore without --match needs the command of release 0.6.0 or later");
+        }
+        return summarizeAfter(completion -> {
+            Runnable action = () -> step.accept(completion);
+            if (request.kind() == BackupRequest.Kind.FINISH_RESTORE) {
+                restoreRun.runLastStep(request.previousRunId(), request.runId(), completion, action);
+            } else {
+                restoreRun.runStep(request.previousRunId(), request.runId(), completion, action);
+            }
+        });
     }
 
     private CompletableFuture<TaskStatus> pollTask(Task task, @Nullable Long answeredChallenge) {
@@ -127,6 +145,7 @@ public final class BackupEndpoint implements Closeable {
                 restore.getPurgedRound(),
                 restore.getLoadedRanges().getRanges(),
                 restore.getRestoredRanges().getRanges(),
-                abandonment.getMergedRanges().getRanges());
+                abandonment.getMergedRanges().getRanges(),
+                restoreRun.getId());
     }
 }

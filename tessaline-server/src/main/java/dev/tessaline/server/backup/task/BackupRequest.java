@@ -1,5 +1,6 @@
 package dev.tessaline.server.backup.task;
 
+import dev.tessaline.core.backup.RestoreRun;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param task for RUN_TASK
  * @param answeredChallenge for RUN_TASK, the {@link TaskStatus#permitChallenge} of the last reply, or 0; null from release 0.4.0
  * @param startSeconds for RECORD_BACKUP, the Unix time at which a backup began that is now complete
+ * @param runId for the requests that begin, abandon or finish a restore, the {@link RestoreRun} of the command; 0 from release 0.5.0
+ * @param previousRunId the run that {@code runId} may take over from
  */
 public record BackupRequest(
         Kind kind,
@@ -18,21 +21,28 @@ public record BackupRequest(
         long initialPurgedRound,
         @Nullable Task task,
         @Nullable Long answeredChallenge,
-        long startSeconds) {
+        long startSeconds,
+        long runId,
+        long previousRunId) {
     public BackupRequest(Kind kind) {
-        this(kind, null, 0, null, null, 0);
+        this(kind, null, 0, null, null, 0, 0, 0);
     }
 
     public BackupRequest(Kind kind, String backupId, long initialPurgedRound) {
-        this(kind, backupId, initialPurgedRound, null, null, 0);
+        this(kind, backupId, initialPurgedRound, null, null, 0, 0, 0);
     }
 
     public BackupRequest(Task task, long answeredChallenge) {
-        this(Kind.RUN_TASK, null, 0, task, answeredChallenge, 0);
+        this(Kind.RUN_TASK, null, 0, task, answeredChallenge, 0, 0, 0);
     }
 
     public BackupRequest(Instant backupStartTime) {
-        this(Kind.RECORD_BACKUP, null, 0, null, null, backupStartTime.getEpochSecond());
+        this(Kind.RECORD_BACKUP, null, 0, null, null, backupStartTime.getEpochSecond(), 0, 0);
+    }
+
+    public BackupRequest withRun(long newPreviousRunId, long newRunId) {
+        return new BackupRequest(
+                kind, backupId, initialPurgedRound, task, answeredChallenge, startSeconds, newRunId, newPreviousRunId);
     }
 
     /** What to do, and what the reply is. */

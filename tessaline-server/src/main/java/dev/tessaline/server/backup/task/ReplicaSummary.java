@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param runningBackupIds the backups whose command has polled it in the last seconds; null from release 0.4.0
  * @param restoringId the backup of its unfinished restore
  * @param mergedRanges those in which the restore may be abandoned; null from release 0.4.0
+ * @param restoreRunId the run that controls its restore; null from release 0.5.0 or earlier
  */
 public record ReplicaSummary(
         String clusterId,
@@ -27,4 +28,5 @@ public record ReplicaSummary(
         long purgedRound,
         List<TokenRange> loadedRanges,
         List<TokenRange> restoredRanges,
-        @Nullable List<TokenRange> mergedRanges) {}
+        @Nullable List<TokenRange> mergedRanges,
+        @Nullable Long restoreRunId) {}

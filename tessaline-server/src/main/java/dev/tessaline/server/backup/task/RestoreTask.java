@@ -17,10 +17,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 
 /** Reads the records of a backup in one range, and loads or replaces them. Confined to the task's thread. */
 record RestoreTask(Task task, TaskControl control, ObjectStore store) {
     private static final int CHUNK_BYTES = 1 << 20;
+
+    /** Each key takes several synced writes, and the command sees progress only between batches. */
+    private static final int MAX_BATCH_KEY_COUNT = 1024;
 
     void loadRecords() throws IOException {
         RangeRestore restore =
@@ -38,11 +42,15 @@ record RestoreTask(Task task, TaskControl control, ObjectStore store) {
     KeyReplacer.Result replaceKeys() throws IOException {
         var pattern = new GlobPattern(task.pattern().getBytes(UTF_8));
         List<KeyReplacer.Result> results = new ArrayList<>();
-        forEachChunk(
-                key -> pattern.matches(key.getBytes()),
-                records -> results.add(control.awaitResult(callback -> control.getService()
-                        .replaceKeys(
-                                records, Objects.requireNonNull(task.selection()), control.getPermits(), callback))));
+        forEachChunk(key -> pattern.matches(key.getBytes()), records -> {
+            for (List<KeyedValue> batch : records.stream()
+                    .gather(Gatherers.<KeyedValue>windowFixed(MAX_BATCH_KEY_COUNT))
+                    .toList()) {
+                results.add(control.awaitResult(callback -> control.getService()
+                        .replaceKeys(batch, Objects.requireNonNull(task.selection()), control.getPermits(), callback)));
+                control.recordProgress();
+            }
+        });
         return results.stream().reduce(KeyReplacer.Result.EMPTY, KeyReplacer.Result::add);
     }
 
