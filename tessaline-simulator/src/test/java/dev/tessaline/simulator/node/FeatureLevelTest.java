@@ -5,15 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.node.status.ProblemFinder;
+import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.simulator.cluster.MixedReleases;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FeatureLevelTest {
+    private static final int GET_LEVELS_TYPE = 8;
     private static final Duration SEVERAL_POLLS = Duration.ofSeconds(20);
 
     private final SimulatedCluster cluster = new SimulatedCluster(1, ClusterSettings.DEFAULT);
@@ -71,6 +74,45 @@ class FeatureLevelTest {
         cluster.runFor(SEVERAL_POLLS);
 
         assertThat(getLevels()).containsOnly(FeatureLevel.LATEST);
+    }
+
+    @Test
+    void lastOldMemberBlocksTheLevelUntilItHasStoppedAfterItsLeave() {
+        upgradeNodes("a1", "b1", "c1");
+        SimulatedNode leaver = cluster.getNode("a2");
+        // Without gossip from its peers, the leaver cannot confirm that they know of its departure.
+        cluster.getNetwork()
+                .drop(packet -> packet.destination().equals(leaver.getHost())
+                        && packet.requestType() != GET_LEVELS_TYPE
+                        && leaver.isRunning()
+                        && leaver.getMember().state() == NodeState.LEFT);
+        cluster.leave("a2");
+        cluster.runUntil(
+                "a1 knows that a2 has left", () -> cluster.getNode("a1").isKnownDeparted(leaver.getId()));
+        cluster.runFor(Duration.ofSeconds(3));
+        assertThat(leaver.isRunning()).isTrue();
+        assertThat(getLevels()).containsOnly(FeatureLevel.LEVEL_2);
+
+        leaver.retire();
+        cluster.runFor(SEVERAL_POLLS);
+
+        assertThat(getLevels()).containsOnly(FeatureLevel.LATEST);
+    }
+
+    @Test
+    void restartedMemberWithAFullDiskCanLeaveBeforeTheLevelRises() {
+        upgradeNodes("a1", "a2", "b1");
+        SimulatedNode leaver = cluster.getNode("a2");
+        leaver.crash();
+        IntStream.range(0, 20).forEach(index -> cluster.set("a1", "vehicle" + index));
+        leaver.getDisk().setOnReserve(true);
+        leaver.start();
+        cluster.runUntil("a2 is a member", leaver::isMember);
+
+        cluster.leave("a2");
+
+        cluster.runUntil("a2 has left", () -> cluster.getNode("a1").isKnownDeparted(leaver.getId()));
+        assertThat(getLevel(cluster.getNode("a1"))).isEqualTo(FeatureLevel.LEVEL_2);
     }
 
     @Test

@@ -23,7 +23,8 @@ import java.util.stream.Stream;
  * Raises this node's feature level to the highest one that one poll finds every member to support, or any member to have
  * activated. Confined to the control loop.
  *
- * <p>A silent member may run an earlier release, so it blocks the raise until it answers or departs.
+ * <p>A silent member may run an earlier release, so it blocks the raise until it answers or departs. A
+ * departed one blocks it while it answers, because it still serves clients and must learn that its peers know of the departure.
  * Meanwhile this node asks only one such member and one random peer, so the traffic does not grow with the cluster.
  *
  * <p>An older process that starts during or after the deciding poll cannot exchange messages with the nodes that have
@@ -96,10 +97,10 @@ public final class FeatureLevelTracker {
     }
 
     private void pollAllPeers() {
-        pollPeers(getPeers(), replies -> {
+        pollPeers(getOtherMembers(), replies -> {
             // The members are read again, because one may have joined during the poll.
-            List<Member> blockers = getPeers().stream()
-                    .filter(peer -> !supportsNextLevel(replies, peer.id()))
+            List<Member> blockers = getOtherMembers().stream()
+                    .filter(peer -> isBlocking(replies, peer.id()))
                     .toList();
             if (blockers.isEmpty()) {
                 raiseLevel(replies.values().stream()
@@ -119,15 +120,15 @@ public final class FeatureLevelTracker {
 
     private void pollBlocker(NodeId blockerId) {
         Member blocker = view.getMember(blockerId);
-        if (blocker == null || blocker.state().isDeparted()) {
+        if (blocker == null || getPeers().isEmpty()) {
             pollAllPeers();
             return;
         }
         pollPeers(Stream.of(blocker, drawMember(getPeers())).distinct().toList(), replies -> {
-            if (supportsNextLevel(replies, blockerId)) {
-                pollAllPeers();
-            } else {
+            if (isBlocking(replies, blockerId)) {
                 scheduleBlockerPoll(blockerId);
+            } else {
+                pollAllPeers();
             }
         });
     }
@@ -159,9 +160,13 @@ public final class FeatureLevelTracker {
         });
     }
 
-    private boolean supportsNextLevel(Map<NodeId, Levels> replies, NodeId id) {
+    private boolean isBlocking(Map<NodeId, Levels> replies, NodeId id) {
         Levels levels = replies.get(id);
-        return levels != null && levels.supportedNumber > getActiveNumber();
+        if (levels != null) {
+            return levels.supportedNumber <= getActiveNumber();
+        }
+        Member member = view.getMember(id);
+        return member != null && !member.state().isDeparted();
     }
 
     private int getActiveNumber() {
@@ -173,8 +178,14 @@ public final class FeatureLevelTracker {
     }
 
     private List<Member> getPeers() {
+        return getOtherMembers().stream()
+                .filter(member -> !member.state().isDeparted())
+                .toList();
+    }
+
+    private List<Member> getOtherMembers() {
         return view.getMembers().stream()
-                .filter(member -> !member.state().isDeparted() && !member.id().equals(localProcess.getNodeId()))
+                .filter(member -> !member.id().equals(localProcess.getNodeId()))
                 .toList();
     }
 

@@ -16,6 +16,10 @@ public final class OwnershipRpc {
     public static final RpcMethod<Empty, Digest> GET_DIGEST =
             new RpcMethod<>(49, Lane.DATAGRAM, Empty::decode, Digest::decode);
 
+    /** Answered only by a node that cannot store records, and asked only below feature level 3. */
+    public static final RpcMethod<Empty, Empty> CHECK_FULL_DISK =
+            new RpcMethod<>(50, Lane.DATAGRAM, Empty::decode, Empty::decode);
+
     private OwnershipRpc() {}
 
     /** For each request in order, the reports for the parts of its range. */

@@ -85,7 +85,7 @@ final class TakeoverTrigger implements RangeProcedure {
         if (report == null
                 || report.voting()
                 || client.isSilent(range, range.getEntry().owner())
-                || report.storing()
+                || !client.pollForFullDisk(report)
                 || !context.store().isStoring()) {
             range.getWork().resetTimeout(RangeWork.Timeout.NON_VOTING_OWNER);
             return false;
