@@ -51,6 +51,14 @@ public interface RecordStore {
      */
     void write(PackedRecords records, long deadlineNanos, Completion completion);
 
+    /**
+     * Returns whether {@link #write} would refuse records. Even a refusal or an empty write stays in memory until the session's
+     * earlier mutations complete, so a caller whose writes are not otherwise bounded must submit none meanwhile.
+     */
+    default boolean isWriteQueueFull() {
+        return false;
+    }
+
     default void read(Key key, Callback<@Nullable VersionedValue> callback) {
         RecordBuffer record = RecordBuffer.of(key, null);
         readNowOrLater(

@@ -10,6 +10,10 @@ public final class StorageException extends Exception {
         super(message, cause);
     }
 
+    public static StorageException createQueueFullError() {
+        return new StorageException("the write queue is full: the disk is slower than the incoming writes");
+    }
+
     public static StorageException createDeadlineError() {
         return new StorageException("the deadline passed while the operation waited for the disk");
     }

@@ -53,6 +53,9 @@ final class StorageSession implements RecordStore, MetadataStore {
     /** An estimate of the heap that a queued request and its callback hold beyond the key and value. */
     private static final int REQUEST_OVERHEAD_BYTES = 256;
 
+    /** The same for each record of a request, which exceeds the size of a small record. */
+    private static final int RECORD_OVERHEAD_BYTES = 128;
+
     private final Prefetcher prefetcher;
     private final Executor loop;
     private final Backend backend;
@@ -99,6 +102,11 @@ final class StorageSession implements RecordStore, MetadataStore {
         } else {
             submit(new Mutation.Merge(values), 0, deadlineNanos, completion);
         }
+    }
+
+    @Override
+    public boolean isWriteQueueFull() {
+        return backend.committer().isFull();
     }
 
     @Override
@@ -262,16 +270,15 @@ final class StorageSession implements RecordStore, MetadataStore {
     }
 
     private void submit(Mutation.OfRecords mutation, int bulkKeyCount, long deadlineNanos, Completion completion) {
-        long sizeBytes = mutation.getSizeBytes() + REQUEST_OVERHEAD_BYTES;
+        long sizeBytes = mutation.getSizeBytes()
+                + REQUEST_OVERHEAD_BYTES
+                + (long) RECORD_OVERHEAD_BYTES * mutation.getKeyCount();
         backend.committer()
                 .submit(new CommitQueue.Request(mutation, sizeBytes, bulkKeyCount, deadlineNanos, loop, completion));
     }
 
     /** Even a refusal must wait for the session's earlier mutations. */
     private void refuseWrite(Completion completion) {
-        writeAll(
-                List.of(),
-                _ -> completion.onComplete(
-                        new StorageException("the write queue is full: the disk is slower than the incoming writes")));
+        writeAll(List.of(), _ -> completion.onComplete(StorageException.createQueueFullError()));
     }
 }

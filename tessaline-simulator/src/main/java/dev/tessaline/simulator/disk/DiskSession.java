@@ -87,6 +87,15 @@ public final class DiskSession implements RecordStore, MetadataStore {
     }
 
     @Override
+    public boolean isWriteQueueFull() {
+        return disk.getQueuedMutationCount() >= disk.getWriteQueueCapacity();
+    }
+
+    int getQueuedMutationCount() {
+        return mutations.getUnsyncedCount();
+    }
+
+    @Override
     public void writeAll(List<KeyedValue> records, Completion completion) {
         mutations.submitRecords(() -> records.forEach(disk::mergeRecord), completion);
     }

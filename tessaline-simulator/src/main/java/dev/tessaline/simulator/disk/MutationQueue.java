@@ -40,6 +40,10 @@ final class MutationQueue {
         this.random = random;
     }
 
+    int getUnsyncedCount() {
+        return unsynced.size();
+    }
+
     boolean hasPassed(long deadlineNanos) {
         return RecordStore.hasPassed(deadlineNanos, nanoClock.getAsLong());
     }

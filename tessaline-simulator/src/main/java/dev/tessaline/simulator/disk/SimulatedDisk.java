@@ -45,6 +45,7 @@ public final class SimulatedDisk {
     private int changeLogCapacity = DEFAULT_CHANGE_LOG_CAPACITY;
     private RangeSet salvagedRanges = RangeSet.EMPTY;
     private boolean full;
+    private int writeQueueCapacity = Integer.MAX_VALUE;
     private long capacityBytes = Long.MAX_VALUE;
     private double errorProbability;
     private long readRecordCount;
@@ -170,6 +171,24 @@ public final class SimulatedDisk {
     /** Sets the mean latency of a sync, and of a read that is not served from memory. */
     public void setLatency(Duration meanLatency) {
         meanLatencyNanos = meanLatency.toNanos();
+    }
+
+    /** Sets the number of unsynced mutations from which the sessions report a full write queue. */
+    public void setWriteQueueCapacity(int mutationCount) {
+        writeQueueCapacity = mutationCount;
+    }
+
+    int getWriteQueueCapacity() {
+        return writeQueueCapacity;
+    }
+
+    /** Returns the number of mutations that wait for a sync. */
+    public int getQueuedMutationCount() {
+        int count = 0;
+        for (DiskSession session : sessions) {
+            count += session.getQueuedMutationCount();
+        }
+        return count;
     }
 
     /** While the disk is full every mutation fails, and some of the failed ones still take effect. */

@@ -9,6 +9,7 @@ import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.simulator.disk.SimulatedDisk;
 import dev.tessaline.simulator.environment.NetworkConditions;
 import dev.tessaline.simulator.environment.Packet;
 import dev.tessaline.simulator.replication.StaticCluster.TestNode;
@@ -47,6 +48,35 @@ class FlowControlTest extends CoordinatorFixture {
         assertThat(countValues(stores)).isLessThan(10);
 
         writes.forEach(cluster::awaitResult);
+    }
+
+    @Test
+    void aReplicaWithAHungDiskQueuesNoStoreOrProbeBeyondItsCapacity() {
+        SimulatedDisk disk = third.host.getDisk();
+        disk.setWriteQueueCapacity(3);
+        disk.setLatency(Duration.ofSeconds(20));
+        int maxQueuedCount = 0;
+        for (Key key : createKeys(10)) {
+            cluster.awaitResult(first.set(key, VALUE));
+            cluster.simulation.runFor(Duration.ofMillis(300));
+            maxQueuedCount = Math.max(maxQueuedCount, disk.getQueuedMutationCount());
+        }
+        assertThat(maxQueuedCount).isEqualTo(3);
+
+        disk.setLatency(SimulatedDisk.DEFAULT_LATENCY);
+        cluster.simulation.runFor(Duration.ofMinutes(5));
+        second.host.crash();
+        cluster.awaitResult(first.set(KEY, VALUE));
+    }
+
+    @Test
+    void aStoreThatAFullQueueRefusesIsNotAcknowledged() {
+        third.host.getDisk().setWriteQueueCapacity(0);
+        second.host.crash();
+
+        cluster.awaitFailure(first.setNewer(KEY, START_MILLIS, VALUE));
+
+        assertThat(third.getStoredRecord(KEY)).isNull();
     }
 
     @Test

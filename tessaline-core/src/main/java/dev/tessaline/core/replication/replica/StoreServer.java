@@ -14,6 +14,7 @@ import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.PackedRecords;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.RecordStore;
+import dev.tessaline.core.store.StorageException;
 import dev.tessaline.core.time.ClusterClock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class StoreServer {
     private static final int MAX_SPARE_BYTES = 4 << 20;
 
+    private final StorageException queueFullError = StorageException.createQueueFullError();
     private final ReplicationContext context;
     private final Clock clock;
     private final RecordStore store;
@@ -100,22 +102,31 @@ final class StoreServer {
             startNanos = nowNanos;
             deadlineNanos = nowNanos + batch.getTimeoutNanos();
             advertisedTimeMillis = ClusterClock.NO_PEER_TIME;
+            boolean queueFull = store.isWriteQueueFull();
             for (int index = 0; index < count; index++) {
                 if (index == attempts.size()) {
                     attempts.add(new StoreAttempt());
                 }
-                addStore(batch.getRequest(index), attempts.get(index));
+                addStore(batch.getRequest(index), attempts.get(index), !queueFull);
+            }
+            if (queueFull) {
+                // Nothing may wait for a disk that is this far behind, not even a probe. The refusal overtakes earlier
+                // batches,
+                // so it acknowledges no position; a batch or probe that storage accepts later does.
+                endPosition = ReplyReceiver.NO_POSITION;
+                onComplete(queueFullError);
+                return;
             }
             // Also without records, so that batches are acknowledged in order.
             store.write(records, deadlineNanos, this);
         }
 
-        private void addStore(ReplicaRequest request, StoreAttempt attempt) {
+        private void addStore(ReplicaRequest request, StoreAttempt attempt, boolean copiesRecord) {
             RecordBuffer record = request.getRecord();
             attempt.begin(request, context.ranges());
             attempt.newReport = request.isNewReport();
             attempt.status = attempt.state.acceptsStores() ? admitStore(request) : ReplyStatus.NOT_OWNER;
-            if (attempt.status == ReplyStatus.STORED || keepsDuringCatchUp(request, attempt.state)) {
+            if (copiesRecord && (attempt.status == ReplyStatus.STORED || keepsDuringCatchUp(request, attempt.state))) {
                 request.addRecordTo(records);
             }
             if (attempt.needsPresentRecord()) {
