@@ -56,6 +56,7 @@ final class Committer implements AutoCloseable {
     private volatile boolean idle;
     private volatile boolean closed;
     private volatile @Nullable StorageException lastFailure;
+    private volatile boolean metadataFailed;
     private volatile long retryTimeNanos;
 
     Committer(
@@ -74,7 +75,7 @@ final class Committer implements AutoCloseable {
         metrics.registerGauge("storage_queued_bytes", "Writes that wait for the disk.", queue::getQueuedBytes);
         metrics.registerGauge(
                 "storage_writable",
-                "0 if the disk is full or the last write to it failed, otherwise 1.",
+                "0 if the disk is full, the last write of some kind failed, or a block is unreadable; otherwise 1.",
                 () -> isDiskWritable() ? 1 : 0);
         thread.start();
     }
@@ -83,13 +84,24 @@ final class Committer implements AutoCloseable {
         return health.getSpace().getFreeBytes();
     }
 
+    /** Each kind of write counts as failing until one of its kind has succeeded. */
     boolean isDiskWritable() {
-        return lastFailure == null && !health.getSpace().isFull();
+        return lastFailure == null
+                && !metadataFailed
+                && !areTablesFailing()
+                && !health.getSpace().isFull()
+                && !health.hasUnreadableBlock();
     }
 
-    /** Writes an empty frame if the last write failed, so that an idle node also notices that its disk works again. */
+    boolean areTablesFailing() {
+        return recordWriter.areTablesFailing();
+    }
+
+    /** Repeats a failed kind of write without content, so that an idle node also notices that its disk works again. */
     void retryFailedDisk() {
-        if (lastFailure != null) {
+        if (metadataFailed && health.getSpace().isRetryWorthwhile()) {
+            submit(new CommitQueue.Request(new Mutation.WriteMetadata(new MetadataBatch()), 0, Runnable::run, _ -> {}));
+        } else if (lastFailure != null) {
             submit(new CommitQueue.Request(new Mutation.DeleteRanges(RangeSet.EMPTY), 0, Runnable::run, _ -> {}));
         }
     }
@@ -215,7 +227,8 @@ final class Committer implements AutoCloseable {
             lastFailure = failure;
             return failure;
         }
-        if (earlierFailure != null) {
+        // A metadata write does not show that the log works.
+        if (earlierFailure != null && !(group.getFirst().mutation() instanceof Mutation.WriteMetadata)) {
             LOGGER.info("Storage accepts writes again");
             lastFailure = null;
         }
@@ -246,7 +259,13 @@ final class Committer implements AutoCloseable {
                 directory.upgradeFormat(batch.getFeatureLevel());
             }
         }
-        metadata.write(batches, records);
+        try {
+            metadata.write(batches, records);
+        } catch (IOException e) {
+            metadataFailed = true;
+            throw e;
+        }
+        metadataFailed = false;
     }
 
     private static <T extends Mutation> Stream<T> getMutations(List<CommitQueue.Request> group, Class<T> type) {

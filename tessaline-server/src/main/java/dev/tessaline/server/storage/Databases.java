@@ -3,6 +3,7 @@ package dev.tessaline.server.storage;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.server.storage.cold.RocksDatabase;
+import dev.tessaline.server.storage.directory.BadBlockCheck;
 import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.directory.DirectoryMarker;
@@ -32,25 +33,32 @@ record Databases(
     /** Opens the databases. It quarantines damaged records, and keeps what is readable of damaged metadata. */
     static Databases open(DataDirectory directory, StorageSettings settings, DiskProof proof) throws IOException {
         RocksDatabase.loadNativeLibrary(directory.getRoot());
-        if (!Files.exists(directory.getMarkerFile())
-                && !Files.exists(directory.getMetadataDirectory())
-                && !Files.exists(directory.getRecordsDirectory())) {
+        if (Files.notExists(directory.getMarkerFile())
+                && Files.notExists(directory.getMetadataDirectory())
+                && Files.notExists(directory.getRecordsDirectory())) {
             DirectoryMarker.EMPTY.write(directory.getMarkerFile());
         }
         if (!directory.hasDamageReport()) {
             try {
-                return openIntact(directory, settings, proof);
+                return BadBlockCheck.callAndClassify(() -> openIntact(directory, settings, proof));
             } catch (CorruptionException e) {
                 reportDamage(directory, e);
             }
         }
         try {
-            return openDamaged(directory, settings, proof);
+            return BadBlockCheck.callAndClassify(() -> openDamaged(directory, settings, proof));
         } catch (CorruptionException e) {
             // The records are damaged as well as the metadata.
             reportDamage(directory, e);
             return openDamaged(directory, settings, proof);
         }
+    }
+
+    /** Throws {@link CorruptionException} if a file was deleted, to which writes would go on succeeding. For any thread. */
+    void checkFilesExist() throws IOException {
+        records.hot().getLog().checkFileExists();
+        metadata.checkFilesExist();
+        records.cold().checkFilesExist();
     }
 
     @Override
@@ -116,7 +124,8 @@ record Databases(
     /** Opens the metadata as of the last write before any damage, or else empty. */
     private static MetadataDatabase salvageMetadata(DataDirectory directory) throws IOException {
         try {
-            return MetadataDatabase.openUpToDamage(directory.getMetadataDirectory());
+            return BadBlockCheck.callAndClassify(
+                    () -> MetadataDatabase.openUpToDamage(directory.getMetadataDirectory()));
         } catch (CorruptionException e) {
             LOGGER.error("Discarding the metadata: {}", e.getMessage());
             directory.quarantine(directory.getMetadataDirectory());

@@ -12,6 +12,7 @@ import dev.tessaline.server.storage.log.RingLog;
 import dev.tessaline.server.storage.records.Checkpoint;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -51,6 +52,7 @@ final class LogWriter {
     private final ReentrantLock appendLock = new ReentrantLock();
     private volatile CompletableFuture<Optional<IOException>> checkpoint =
             CompletableFuture.completedFuture(Optional.empty());
+    private volatile boolean checkpointFailed;
     private volatile boolean reserveHalfUsed;
     private volatile double checkpointNanosPerByte;
     private boolean frameRequired;
@@ -162,6 +164,25 @@ final class LogWriter {
         return reserveHalfUsed && !checkpoint.isDone();
     }
 
+    /** Returns whether the last checkpoint, or the last write to the tables, failed. For any thread. */
+    boolean areTablesFailing() {
+        return checkpointFailed || records.cold().hasFailedWrite();
+    }
+
+    /** Repeats the kind of write that failed, if any, since nothing else shows that the tables work again. For the checkpoint thread. */
+    void retryFailedTables() throws IOException {
+        if (!areTablesFailing() || !(space.isRetryWorthwhile() || records.cold().isClosed())) {
+            return;
+        }
+        if (checkpointFailed) {
+            advanceHead();
+            checkpointFailed = false;
+        } else {
+            records.cold().write(List.of(), log.getHead());
+            records.cold().flush();
+        }
+    }
+
     /** The sync thread writes a large frame while this thread copies it to memory. */
     private FrameHeader writeAndPrepareFrame() throws IOException {
         long position = log.getTail();
@@ -217,7 +238,7 @@ final class LogWriter {
             return;
         }
         Optional<IOException> failure = checkpoint.join();
-        if (failure.isPresent() && !(failure.get() instanceof DiskFullException)) {
+        if (checkpointFailed && failure.isPresent() && !(failure.get() instanceof DiskFullException)) {
             checkpoint = CompletableFuture.completedFuture(Optional.empty());
             throw failure.get();
         }
@@ -227,8 +248,10 @@ final class LogWriter {
     private Optional<IOException> runCheckpoint() {
         try {
             advanceHead();
+            checkpointFailed = false;
             return Optional.empty();
         } catch (IOException e) {
+            checkpointFailed = true;
             return Optional.of(space.classifyFailure(e));
         }
     }

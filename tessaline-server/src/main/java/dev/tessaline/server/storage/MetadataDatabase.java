@@ -12,7 +12,6 @@ import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -21,7 +20,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.ColumnFamilyDescriptor;
@@ -29,6 +27,7 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -132,6 +131,11 @@ final class MetadataDatabase implements Closeable {
         syncListener = listener;
     }
 
+    /** See {@link RocksDatabase#checkFilesExist}. */
+    void checkFilesExist() throws IOException {
+        database.checkFilesExist(true);
+    }
+
     NavigableMap<String, byte[]> load(String prefix) throws IOException {
         return database.read((rocks, _) -> {
             NavigableMap<String, byte[]> entries = new TreeMap<>();
@@ -164,8 +168,14 @@ final class MetadataDatabase implements Closeable {
             try (var writeBatch = new WriteBatch();
                     WriteOptions options = new WriteOptions().setSync(true)) {
                 // A failed write may have taken effect, so only the database knows the present checksum.
-                long checksum = Objects.requireNonNullElse(
-                        Positions.decode(rocks.get(encodeKey(POSITIONS_KEY))).checksum(), initialChecksum);
+                Positions stored = Positions.decode(rocks.get(encodeKey(POSITIONS_KEY)));
+                if (stored.position() < position) {
+                    String message = "a reopening found write %d, but write %d was durable"
+                            .formatted(stored.position(), position);
+                    throw new RocksDBException(
+                            message, new Status(Status.Code.Corruption, Status.SubCode.None, message));
+                }
+                long checksum = Objects.requireNonNullElse(stored.checksum(), initialChecksum);
                 for (Map.Entry<String, byte @Nullable []> change :
                         mergeBatches(batches).entrySet()) {
                     checksum += addChange(rocks, writeBatch, change.getKey(), change.getValue());
@@ -218,10 +228,7 @@ final class MetadataDatabase implements Closeable {
 
     private static List<Path> listWriteAheadLogs(Path directory) throws IOException {
         DurableFiles.createDirectories(directory);
-        try (Stream<Path> files = Files.list(directory)) {
-            return files.filter(file -> file.getFileName().toString().matches("\\d+\\.log"))
-                    .toList();
-        }
+        return RocksDatabase.listWriteAheadLogs(directory);
     }
 
     private static byte[] encodeKey(String key) {

@@ -9,11 +9,15 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Turns mutations into log entries, and owns the threads that maintain the records. Used by the commit thread. */
 final class RecordWriter implements AutoCloseable {
     private static final int READ_THREAD_COUNT = 8;
     private static final long RECLAIM_INTERVAL_SECONDS = 10;
+    private static final long RETRY_INTERVAL_MILLIS = 1000;
+    private static final Logger LOGGER = LoggerFactory.getLogger(RecordWriter.class);
 
     private final ScheduledExecutorService checkpointThread = StorageThreads.createScheduler("storage-checkpoint");
     private final ThreadPoolExecutor compactionThread = StorageThreads.createPool("storage-compact", 1);
@@ -36,6 +40,13 @@ final class RecordWriter implements AutoCloseable {
                 RECLAIM_INTERVAL_SECONDS,
                 RECLAIM_INTERVAL_SECONDS,
                 TimeUnit.SECONDS);
+        var _ = checkpointThread.scheduleWithFixedDelay(
+                () -> retryFailedTables(health), RETRY_INTERVAL_MILLIS, RETRY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Any thread may call this method. */
+    boolean areTablesFailing() {
+        return logWriter.areTablesFailing();
     }
 
     /** Applies {@code mutations} in order. Only those that change a record reach the log, so replay compares nothing. */
@@ -76,5 +87,15 @@ final class RecordWriter implements AutoCloseable {
         compactionThread.close();
         readThreads.close();
         syncThread.close();
+    }
+
+    private void retryFailedTables(StorageHealth health) {
+        try {
+            if (health.getPermanentFailure() == null) {
+                logWriter.retryFailedTables();
+            }
+        } catch (IOException e) {
+            LOGGER.debug("The tables still refuse writes", health.reportFailure(e));
+        }
     }
 }

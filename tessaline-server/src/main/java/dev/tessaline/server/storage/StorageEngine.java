@@ -87,6 +87,7 @@ public final class StorageEngine implements Closeable {
         var _ = maintenanceThread.scheduleWithFixedDelay(
                 () -> {
                     checkDisk(settings);
+                    checkFiles();
                     buildTokenFilters(filterBuilder);
                 },
                 0,
@@ -206,8 +207,33 @@ public final class StorageEngine implements Closeable {
         long compactionBytes = cold.estimateCompactionBytes();
         // RocksDB retries a compaction that does not fit, which would fill the disk again every few seconds.
         long pendingBytes = settings.getCheckpointBytes() + Math.min(compactionBytes, cold.getPendingCompactionBytes());
-        directory.getSpace().refreshState(pendingBytes, compactionBytes);
+        if (directory.getSpace().isFull()) {
+            deleteQuarantinedRecords();
+        }
+        directory
+                .getSpace()
+                .refreshState(pendingBytes, compactionBytes, backend.committer().areTablesFailing());
         backend.committer().retryFailedDisk();
+    }
+
+    /** Storage never reads them again, and they can take the space that the rebuild needs. */
+    private void deleteQuarantinedRecords() {
+        try {
+            if (directory.deleteQuarantinedRecords()) {
+                LOGGER.warn("Deleted the damaged records of {}, because its disk is full", directory.getRoot());
+            }
+        } catch (IOException e) {
+            LOGGER.debug("Cannot delete the damaged records of {}", directory.getRoot(), e);
+        }
+    }
+
+    private void checkFiles() {
+        try {
+            backend.health().retryFailedRead();
+            databases.checkFilesExist();
+        } catch (IOException e) {
+            LOGGER.debug("The check of the files failed", backend.health().reportFailure(e));
+        }
     }
 
     private void buildTokenFilters(TokenFilterBuilder builder) {

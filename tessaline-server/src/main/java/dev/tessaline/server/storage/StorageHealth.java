@@ -1,9 +1,11 @@
 package dev.tessaline.server.storage;
 
 import dev.tessaline.core.store.StorageException;
+import dev.tessaline.server.storage.directory.BadBlockCheck;
 import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.directory.DiskSpace;
+import dev.tessaline.server.storage.directory.ReadFailureException;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -18,6 +20,9 @@ final class StorageHealth {
     private final DataDirectory directory;
     private final Consumer<CorruptionException> onCorruption;
     private final AtomicReference<@Nullable StorageException> permanentFailure = new AtomicReference<>();
+
+    /** The first failed read that has not succeeded since. */
+    private final AtomicReference<@Nullable BadBlockCheck> failedRead = new AtomicReference<>();
 
     StorageHealth(DataDirectory directory, Consumer<CorruptionException> onCorruption) {
         this.directory = directory;
@@ -42,6 +47,10 @@ final class StorageHealth {
     StorageException reportFailure(IOException cause) {
         IOException classified = getSpace().classifyFailure(cause);
         var failure = new StorageException(String.valueOf(classified.getMessage()), classified);
+        if (cause instanceof ReadFailureException readFailure
+                && failedRead.compareAndSet(null, new BadBlockCheck(readFailure))) {
+            LOGGER.error("A read failed, and is retried: {}", cause.getMessage());
+        }
         if (cause instanceof CorruptionException corruption && permanentFailure.compareAndSet(null, failure)) {
             try {
                 directory.writeDamageReport(corruption);
@@ -52,5 +61,20 @@ final class StorageHealth {
             onCorruption.accept(corruption);
         }
         return failure;
+    }
+
+    /** Returns whether a failed read has failed again, so that this node may lack a record. */
+    boolean hasUnreadableBlock() {
+        BadBlockCheck check = failedRead.get();
+        return check != null && check.hasFailedAgain();
+    }
+
+    /** Repeats the failed read, if any. One thread calls it every {@link BadBlockCheck#ATTEMPT_INTERVAL}. */
+    void retryFailedRead() throws CorruptionException {
+        BadBlockCheck check = failedRead.get();
+        if (check != null && check.retryRead()) {
+            failedRead.set(null);
+            LOGGER.info("The failed read has succeeded");
+        }
     }
 }

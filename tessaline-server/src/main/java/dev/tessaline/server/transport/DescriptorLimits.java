@@ -33,6 +33,11 @@ public record DescriptorLimits(long descriptorCount) {
         return Math.clamp(descriptorCount / 32, 1, MAX_HTTP_CONNECTIONS);
     }
 
+    /** Returns how many table and blob files storage keeps open. */
+    public int getMaxTableFileCount() {
+        return Math.clamp(descriptorCount / 8, 1, Integer.MAX_VALUE);
+    }
+
     /** Returns the limit on connections to the peer port that have not proved the cluster secret yet. */
     int getMaxPeerHandshakeCount() {
         return Math.clamp(descriptorCount / 16, 1, MAX_PEER_HANDSHAKES);

@@ -3,6 +3,7 @@ package dev.tessaline.server.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
@@ -18,6 +19,7 @@ import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.store.WriteKind;
 import dev.tessaline.server.storage.cold.ColdStore;
 import dev.tessaline.server.storage.cold.RocksDatabase;
+import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.directory.DirectoryMarker;
 import dev.tessaline.server.storage.format.LogChange;
@@ -32,6 +34,7 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,6 +48,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DiskFaultTest {
     private static final List<KeyedValue> RECORDS = TestStore.createRecords(0, 20, 3000);
@@ -100,6 +105,66 @@ class DiskFaultTest {
         writeRecords();
         Files.delete(getLogFile());
         assertRecordsAreQuarantined();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"records, .log", "records/tables, .sst", "metadata, .log"})
+    void stopsServingWhenAnOpenFileIsDeleted(String subdirectory, String suffix) throws Exception {
+        try (var store = new TestStore(directory)) {
+            store.writeMetadata("node/id", 1);
+            store.loadRecords(TokenRange.ALL, RECORDS.subList(0, 1));
+            store.writeAll(RECORDS);
+
+            Files.delete(TestFiles.findLargestFile(directory.resolve(subdirectory), suffix));
+
+            assertThat(store.corruption.get(30, TimeUnit.SECONDS)).hasMessageContaining(subdirectory);
+            assertThatThrownBy(() -> store.writeAll(RECORDS)).hasCauseInstanceOf(StorageException.class);
+        }
+        try (var store = new TestStore(directory)) {
+            assertThat(store.getCondition()).isEqualTo(DiskCondition.CORRUPT);
+        }
+    }
+
+    @Test
+    void stopsServingWhenTheLogIsReplacedByACopy() throws Exception {
+        try (var store = new TestStore(directory)) {
+            Files.move(
+                    Files.copy(getLogFile(), directory.resolve("copy")), getLogFile(), StandardCopyOption.ATOMIC_MOVE);
+
+            assertThat(store.corruption.get(30, TimeUnit.SECONDS)).hasMessageContaining("ring.log");
+        }
+    }
+
+    /** A failed write makes the next one reopen the metadata, which then lacks the writes of the deleted file. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void reportsMetadataThatAReopeningLost() throws Exception {
+        try (DataDirectory files = DataDirectory.open(directory)) {
+            RocksDatabase.loadNativeLibrary(directory);
+            try (RecordDatabase records = RecordDatabase.open(files, TestStore.SMALL);
+                    MetadataDatabase metadata = MetadataDatabase.open(files.getMetadataDirectory())) {
+                metadata.write(List.of(), records);
+                try (var _ = new FileSizeLimit(0)) {
+                    assertThrows(IOException.class, () -> metadata.write(List.of(), records));
+                }
+                Files.delete(TestFiles.findLargestFile(files.getMetadataDirectory(), ".log"));
+
+                assertThrows(CorruptionException.class, () -> metadata.write(List.of(), records));
+            }
+        }
+    }
+
+    @Test
+    void keepsItsRecordsIfTheFileOfALoadIsDeleted() throws IOException {
+        try (var store = new TestStore(directory)) {
+            Runnable deleteFile = () -> assertDoesNotThrow(
+                    () -> Files.delete(TestFiles.findLargestFile(directory.resolve("records/loading"), ".sst")));
+            assertThatThrownBy(() -> store.loadRecords(TokenRange.ALL, RECORDS.subList(0, 1), deleteFile))
+                    .hasCauseInstanceOf(StorageException.class);
+
+            store.loadRecords(TokenRange.ALL, RECORDS.subList(0, 1));
+            assertThat(store.scanAll()).isEqualTo(RECORDS.subList(0, 1));
+        }
     }
 
     @Test

@@ -2,19 +2,27 @@ package dev.tessaline.server.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.StorageException;
+import dev.tessaline.server.storage.cold.ColdStore;
+import dev.tessaline.server.storage.cold.RocksDatabase;
+import dev.tessaline.server.storage.directory.Directories;
+import dev.tessaline.server.storage.format.LogChange;
 import dev.tessaline.server.storage.memory.StorageSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -22,6 +30,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Needs root, to mount a file system. */
 @Tag("external")
@@ -50,14 +60,14 @@ class FullDiskTest {
     void reportsAFullDiskAndItsEndWithoutAnyWrite() throws Exception {
         try (var store = new TestStore(directory, SETTINGS)) {
             fillDisk();
-            waitUntilWritable(store, false);
+            store.waitUntilWritable(false);
             store.writeMetadata("node/state", 1);
             assertThat(store.metadata.isDiskWritable()).isFalse();
             assertThatThrownBy(() -> writeRecords(store)).hasMessageEndingWith("is full; free disk space");
 
             Files.delete(directory.resolve("filler"));
 
-            waitUntilWritable(store, true);
+            store.waitUntilWritable(true);
             writeRecords(store);
         }
     }
@@ -98,9 +108,129 @@ class FullDiskTest {
             while (TestFiles.getSizeBytes(directory.resolve("records/tables")) > DISK_BYTES / 4) {
                 Thread.sleep(100);
             }
-            waitUntilWritable(store, true);
+            store.waitUntilWritable(true);
             writeRecords(store);
             assertThat(new HashSet<>(store.scanAll())).isEqualTo(new HashSet<>(acknowledged));
+        }
+    }
+
+    /** Without a free inode, or with read-only tables, the log takes writes until it is full, and every checkpoint fails. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void staysUnwritableUntilACheckpointSucceeds(boolean lacksInodes) throws Exception {
+        String tables = directory.resolve("records/tables").toString();
+        try (var store = new TestStore(directory, SETTINGS)) {
+            waitForReserve();
+            if (lacksInodes) {
+                TestFiles.runProgram("mount", "--options=remount,nr_inodes=100", directory.toString());
+                Path fillers = Files.createDirectory(directory.resolve("fillers"));
+                assertThatThrownBy(() -> {
+                            while (true) {
+                                Files.createTempFile(fillers, "", "");
+                            }
+                        })
+                        .hasMessageContaining("No space left");
+            } else {
+                TestFiles.runProgram("mount", "--bind", "--read-only", tables, tables);
+            }
+            assertThatThrownBy(() -> IntStream.range(0, 1000).forEach(_ -> writeRecords(store)))
+                    .hasCauseInstanceOf(StorageException.class);
+
+            for (int sample = 0; sample < 150; sample++) {
+                assertThat(store.metadata.isDiskWritable()).isFalse();
+                Thread.sleep(20);
+            }
+
+            if (lacksInodes) {
+                Directories.deleteRecursively(directory.resolve("fillers"));
+            } else {
+                TestFiles.runProgram("umount", "--lazy", tables);
+            }
+            store.waitUntilWritable(true);
+            writeRecords(store);
+            assertThat(store.scanAll()).containsAll(acknowledged);
+        }
+    }
+
+    /** A flush fails in the background and deletes its file, while the writer fills the other memtable. */
+    @Test
+    void failsAWriteThatWaitsForAFlushWithoutSpace() throws Exception {
+        RocksDatabase.loadNativeLibrary(directory);
+        Files.write(directory.resolve("filler"), new byte[DISK_BYTES - (3 << 20)]);
+        assertTimeoutPreemptively(Duration.ofSeconds(30), () -> {
+            try (var cold = new ColdStore(directory.resolve("tables"), new StorageSettings(144 << 20))) {
+                List<LogChange> changes = TestStore.createRecords(0, 2000, 3000).stream()
+                        .<LogChange>map(record -> new LogChange.OfKey(record.key(), record.value(), false))
+                        .toList();
+                assertThatThrownBy(() -> {
+                            while (true) {
+                                cold.write(changes, 0);
+                            }
+                        })
+                        .hasMessageContaining("No space left");
+            }
+        });
+    }
+
+    @Test
+    void keepsItsLogIfTheMemoryChangesOnAFullDisk() throws Exception {
+        try (var store = new TestStore(directory, new StorageSettings(64 << 20))) {
+            IntStream.range(0, 120).forEach(_ -> writeRecords(store));
+            waitForReserve();
+        }
+        fillDisk();
+
+        assertTimeoutPreemptively(Duration.ofSeconds(60), () -> {
+            try (var store = new TestStore(directory, new StorageSettings(72 << 20))) {
+                assertThat(new HashSet<>(store.scanAll())).isEqualTo(new HashSet<>(acknowledged));
+                Files.delete(directory.resolve("filler"));
+                store.waitUntilWritable(true);
+                writeRecords(store);
+            }
+        });
+    }
+
+    @Test
+    void deletesQuarantinedRecordsWhenTheDiskFills() throws Exception {
+        try (var store = new TestStore(directory, SETTINGS)) {
+            IntStream.range(0, 100).forEach(_ -> writeRecords(store));
+        }
+        Files.delete(directory.resolve("records/ring.log"));
+
+        try (var store = new TestStore(directory, SETTINGS)) {
+            waitForReserve();
+            assertThat(directory.resolve("damaged/records")).isNotEmptyDirectory();
+            fillDisk();
+            store.waitUntilWritable(false);
+
+            store.waitUntilWritable(true);
+            assertThat(directory.resolve("damaged/records")).doesNotExist();
+            assertThat(directory.resolve("damaged/DAMAGE")).isNotEmptyFile();
+        }
+    }
+
+    @Test
+    void quarantinesRecordsThatAreOnTheirOwnVolume() throws Exception {
+        Path records = Files.createDirectory(directory.resolve("records"));
+        TestFiles.runProgram("mount", "--types=tmpfs", "tmpfs", records.toString());
+        for (int count = 0; count < 2; count++) {
+            try (var store = new TestStore(directory, SETTINGS)) {
+                writeRecords(store);
+            }
+            Files.delete(records.resolve("ring.log"));
+
+            try (var store = new TestStore(directory, SETTINGS)) {
+                assertThat(store.getCondition()).isEqualTo(DiskCondition.CORRUPT);
+                assertThat(store.scanAll()).isEmpty();
+                assertThat(records.resolve("damaged/tables")).isNotEmptyDirectory();
+            }
+        }
+    }
+
+    /** Waits for the first check of the disk, which creates the reserve. */
+    private void waitForReserve() throws InterruptedException {
+        while (TestFiles.getSizeBytes(directory.resolve("RESERVE")) < 8 << 20) {
+            Thread.sleep(50);
         }
     }
 
@@ -118,11 +248,5 @@ class FullDiskTest {
                         StandardOpenOption.CREATE,
                         StandardOpenOption.APPEND))
                 .isInstanceOf(IOException.class);
-    }
-
-    private static void waitUntilWritable(TestStore store, boolean expected) throws InterruptedException {
-        while (store.metadata.isDiskWritable() != expected) {
-            Thread.sleep(50);
-        }
     }
 }

@@ -52,6 +52,31 @@ class SpaceReclaimerTest {
     }
 
     @Test
+    void compactsRangesThatWereErasedBeforeARestart() throws Exception {
+        try (var store = new TestStore(directory)) {
+            store.loadRecords(
+                    TokenRange.ALL,
+                    TestStore.createRecords(0, 400, 2000).stream()
+                            .sorted(Comparator.comparing(KeyedValue::key))
+                            .toList());
+            TestStore.mutate(done -> store.session.deleteRanges(RangeSet.of(new TokenRange(0, Long.MAX_VALUE)), done));
+        }
+        try (DataDirectory files = DataDirectory.open(directory);
+                RecordDatabase records = RecordDatabase.open(files, TestStore.SMALL)) {
+            records.applyErasures();
+        }
+
+        try (DataDirectory files = DataDirectory.open(directory);
+                RecordDatabase records = RecordDatabase.open(files, TestStore.SMALL)) {
+            SpaceReclaimer reclaimer = createReclaimer(files, records);
+            reclaimer.run();
+            reclaimer.run();
+
+            assertThat(records.cold().getFileBytes()).isLessThan(600_000);
+        }
+    }
+
+    @Test
     void rewritesBlobFilesThatAreMostlyGarbage() throws Exception {
         List<KeyedValue> values = TestStore.createRecords(0, 400, 2 * DATA_BYTES / 400);
         var erased = new TokenRange(Long.MIN_VALUE, Long.MAX_VALUE / 4 * 3);

@@ -125,6 +125,16 @@ final class TestStore implements Closeable {
         return engine.getInspection().condition();
     }
 
+    void waitUntilWritable(boolean expected) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS);
+        while (metadata.isDiskWritable() != expected) {
+            assertThat(System.nanoTime() - deadlineNanos)
+                    .as("isDiskWritable must become %s", expected)
+                    .isNegative();
+            Thread.sleep(50);
+        }
+    }
+
     VersionedValue read(Key key) {
         return query(callback -> session.read(key, callback));
     }

@@ -2,6 +2,7 @@ package dev.tessaline.server.storage.cold;
 
 import dev.tessaline.server.storage.format.ColdFamily;
 import dev.tessaline.server.storage.memory.StorageSettings;
+import dev.tessaline.server.transport.DescriptorLimits;
 import java.io.Closeable;
 import java.util.List;
 import java.util.Properties;
@@ -97,6 +98,7 @@ final class ColdOptions implements Closeable {
 
     DBOptions createDatabaseOptions() {
         return RocksDatabase.createOptions()
+                .setMaxOpenFiles(DescriptorLimits.ofProcess().getMaxTableFileCount())
                 .setAtomicFlush(true)
                 .setAvoidFlushDuringShutdown(true)
                 .setAvoidUnnecessaryBlockingIO(true)

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
@@ -38,6 +39,9 @@ public final class ColdStore implements Closeable {
     private final TableTuner tuner;
     private final RocksDatabase database;
     private final VersionSummary versions = new VersionSummary();
+
+    /** The erased ranges whose space has not returned. Each write stores them, so that a restart does not forget them. */
+    private final AtomicReference<RangeSet> uncompactedRanges = new AtomicReference<>(RangeSet.EMPTY);
 
     private long unflushedBytes;
     private long requiredLogPosition;
@@ -94,6 +98,7 @@ public final class ColdStore implements Closeable {
         requiredLogPosition = fields.requiredLogPosition();
         loadCount = fields.loadCount();
         durableLoadCount = loadCount;
+        uncompactedRanges.set(fields.uncompactedRanges());
         versions.addVersions(fields.maxTimestampMicros(), fields.hasReportHistory());
         return fields.checkpoint();
     }
@@ -104,7 +109,7 @@ public final class ColdStore implements Closeable {
 
     /** Makes later writes record that this store omits entries which the log overwrote before {@code position}. */
     public void requireLogPosition(long position) {
-        requiredLogPosition = position;
+        requiredLogPosition = Math.max(requiredLogPosition, position);
     }
 
     /** Returns the number of durable ingestions. For any thread. */
@@ -115,6 +120,25 @@ public final class ColdStore implements Closeable {
     /** Returns empty files for {@link #ingestFiles}, whose names start with {@code pathPrefix}. */
     public TableFiles createTableFiles(Path pathPrefix, boolean directIo) {
         return new TableFiles(pathPrefix, family -> coldOptions.createFileOptions(family, tuner.isLarge()), directIo);
+    }
+
+    public RangeSet getUncompactedRanges() {
+        return uncompactedRanges.get();
+    }
+
+    /** Returns whether the last write failed, so that the next one reopens the database. For any thread. */
+    public boolean hasFailedWrite() {
+        return database.isReopeningDue();
+    }
+
+    /** Returns whether reads fail until a write has reopened the database. */
+    public boolean isClosed() {
+        return database.isClosed();
+    }
+
+    /** See {@link RocksDatabase#checkFilesExist}. */
+    public void checkFilesExist() throws IOException {
+        database.checkFilesExist(false);
     }
 
     public long getErasurePosition() {
@@ -169,7 +193,8 @@ public final class ColdStore implements Closeable {
                                 erasurePosition,
                                 versions.hasReportHistory(),
                                 requiredLogPosition,
-                                loadCount)
+                                loadCount,
+                                getUncompactedRanges())
                         .encode();
                 batch.put(ColdFamily.CHECKPOINT.getHandle(families), CHECKPOINT_KEY, row);
                 unflushedBytes += batch.getDataSize();
@@ -206,6 +231,7 @@ public final class ColdStore implements Closeable {
             }
         }
         if (!occupiedRanges.isEmpty()) {
+            uncompactedRanges.accumulateAndGet(RangeSet.of(occupiedRanges), RangeSet::union);
             write(occupiedRanges.stream().<LogChange>map(LogChange.OfRange::new).toList(), checkpoint);
             flush();
         }
@@ -221,7 +247,7 @@ public final class ColdStore implements Closeable {
         flush();
         tokenFilter.setSuspended(true);
         try {
-            database.write(files::ingestInto);
+            files.ingestInto(database);
         } finally {
             tokenFilter.setSuspended(false);
         }
@@ -299,11 +325,12 @@ public final class ColdStore implements Closeable {
         return tokenFilter;
     }
 
-    private static void compactFamilies(RocksDB rocks, List<ColumnFamilyHandle> families, TokenRange range)
+    private void compactFamilies(RocksDB rocks, List<ColumnFamilyHandle> families, TokenRange range)
             throws RocksDBException {
         for (ColumnFamilyHandle family : families) {
             rocks.compactRange(family, RowCodec.encodeLowerBound(range, null), RowCodec.encodeUpperBound(range));
         }
+        uncompactedRanges.accumulateAndGet(RangeSet.of(range), RangeSet::subtract);
     }
 
     private void adjustWriteRate(RocksDB rocks, List<ColumnFamilyHandle> families) throws RocksDBException {

@@ -3,19 +3,30 @@ package dev.tessaline.server.storage.cold;
 import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.DiskFullException;
 import dev.tessaline.server.storage.directory.DurableFiles;
+import dev.tessaline.server.storage.directory.ReadFailureException;
+import dev.tessaline.server.storage.format.ColdFamily;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.DBOptions;
 import org.rocksdb.InfoLogLevel;
+import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -48,10 +59,22 @@ public final class RocksDatabase implements Closeable {
         void apply(DBOptions options) throws RocksDBException;
     }
 
+    @FunctionalInterface
+    private interface Opener {
+        RocksDB open(DBOptions options, String path) throws RocksDBException;
+    }
+
     private static final Logger LOGGER = LoggerFactory.getLogger(RocksDatabase.class);
 
     /** RocksDB reports a table file that it cannot open as corruption, whatever the cause. */
-    private static final Pattern ACCESS_FAILURE_PATTERN = Pattern.compile("Permission denied|Too many open files");
+    private static final Pattern ACCESS_FAILURE_PATTERN =
+            Pattern.compile("IO error|Input/output error|Permission denied|Too many open files");
+
+    private static final Pattern READ_FAILURE_PATTERN =
+            Pattern.compile("While pread offset (\\d+) len (\\d+): (/.+?\\.(?:sst|blob)): ");
+    private static final Pattern TABLE_NAME_PATTERN = Pattern.compile("\\d+\\.sst");
+    private static final String MISSING_FILE_MESSAGE = "No such file or directory";
+    private static final long STALL_CHECK_INTERVAL_MILLIS = 250;
 
     private final Path directory;
     private final DBOptions options;
@@ -59,6 +82,7 @@ public final class RocksDatabase implements Closeable {
     private final OptionsUpdate optionsUpdate;
     private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock();
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
+    private final ScheduledThreadPoolExecutor stallMonitor = createStallMonitor();
     private @Nullable RocksDB database;
     private volatile boolean writeFailed;
 
@@ -161,9 +185,76 @@ public final class RocksDatabase implements Closeable {
             cancelBackgroundWork();
             reopen();
         }
-        writeFailed = true;
-        run(action);
-        writeFailed = false;
+        Future<?> stallChecks = stallMonitor.scheduleWithFixedDelay(
+                this::failStalledWrite,
+                STALL_CHECK_INTERVAL_MILLIS,
+                STALL_CHECK_INTERVAL_MILLIS,
+                TimeUnit.MILLISECONDS);
+        boolean succeeded = false;
+        try {
+            run(action);
+            succeeded = true;
+        } finally {
+            stallChecks.cancel(false);
+            writeFailed = !succeeded;
+        }
+    }
+
+    /**
+     * Moves the table {@code file} into {@code family}. If the sync of the MANIFEST fails, RocksDB deletes its link to the file,
+     * although the MANIFEST may list it. A second link therefore stays until the next opening. No reopening may be due.
+     */
+    void ingestFile(ColdFamily family, Path file) throws IOException {
+        Path spareLink = getSpareLink();
+        Files.deleteIfExists(spareLink);
+        try {
+            Files.createLink(spareLink, file);
+        } catch (FileSystemException e) {
+            LOGGER.debug("Cannot link {}, so it is copied", file, e);
+            Files.copy(file, spareLink);
+        }
+        try (IngestExternalFileOptions ingestion = new IngestExternalFileOptions().setMoveFiles(true)) {
+            write((rocks, handles) ->
+                    rocks.ingestExternalFile(family.getHandle(handles), List.of(file.toString()), ingestion));
+        } catch (CorruptionException e) {
+            // Damage to the new file costs only its load.
+            throw String.valueOf(e.getMessage()).contains(file.toString()) ? new IOException(e.getMessage(), e) : e;
+        }
+        Files.delete(spareLink);
+    }
+
+    /**
+     * Throws {@link CorruptionException} if a file that the next opening needs was deleted. For any thread.
+     *
+     * @param usesWriteAheadLog whether writes are durable before they are flushed
+     */
+    public void checkFilesExist(boolean usesWriteAheadLog) throws IOException {
+        lock.readLock().lock();
+        try {
+            // Otherwise the reopening checks the files.
+            if (!writeFailed) {
+                checkLiveFilesExist();
+                if (usesWriteAheadLog && listWriteAheadLogs(directory).isEmpty()) {
+                    throw new CorruptionException(directory, "the write-ahead log was deleted while it was open");
+                }
+            }
+        } finally {
+            lock.readLock().unlock();
+        }
+    }
+
+    public static List<Path> listWriteAheadLogs(Path directory) throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.filter(file -> file.getFileName().toString().matches("\\d+\\.log"))
+                    .toList();
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
+    }
+
+    /** Returns whether a failed reopening has left the instance closed, so that reads fail too. */
+    boolean isClosed() {
+        return tryRead((_, _) -> true) == null;
     }
 
     /** Ensures that the loss of any flush or ingestion so far is reported as damage, and not taken for a torn write. */
@@ -180,6 +271,7 @@ public final class RocksDatabase implements Closeable {
 
     @Override
     public void close() {
+        stallMonitor.close();
         lock.writeLock().lock();
         try {
             closeInstance();
@@ -193,15 +285,14 @@ public final class RocksDatabase implements Closeable {
     private void reopen() throws IOException {
         lock.writeLock().lock();
         try {
-            closeInstance();
-            optionsUpdate.apply(options);
-            database = RocksDB.open(options, directory.toString(), descriptors, families);
+            openInstance((rocksOptions, path) -> RocksDB.open(rocksOptions, path, descriptors, families));
             recordManifestSize();
-        } catch (RocksDBException e) {
-            if (writeFailed) {
+            Files.deleteIfExists(getSpareLink());
+        } catch (IOException e) {
+            if (writeFailed && database == null) {
                 openReadOnly();
             }
-            throw translateError(e);
+            throw e;
         } finally {
             lock.writeLock().unlock();
         }
@@ -210,10 +301,92 @@ public final class RocksDatabase implements Closeable {
     /** An opening for writes needs disk space, but reads must go on while the disk is full. */
     private void openReadOnly() {
         try {
-            database = RocksDB.openReadOnly(options, directory.toString(), descriptors, families);
-        } catch (RocksDBException e) {
+            openInstance((rocksOptions, path) -> RocksDB.openReadOnly(rocksOptions, path, descriptors, families));
+        } catch (IOException e) {
             LOGGER.debug("Cannot open {} for reading", directory, e);
         }
+    }
+
+    private void openInstance(Opener opener) throws IOException {
+        try {
+            openAndCheckFiles(opener);
+        } catch (CorruptionException e) {
+            if (!restoreIngestedFile(String.valueOf(e.getMessage()))) {
+                throw e;
+            }
+            openAndCheckFiles(opener);
+        }
+    }
+
+    private void openAndCheckFiles(Opener opener) throws IOException {
+        closeInstance();
+        // RocksDB would create an empty database, and delete the tables.
+        if (writeFailed && Files.notExists(directory.resolve("CURRENT"))) {
+            throw new CorruptionException(directory.resolve("CURRENT"), MISSING_FILE_MESSAGE);
+        }
+        try {
+            optionsUpdate.apply(options);
+            database = opener.open(options, directory.toString());
+            // With a limit on open files, RocksDB opens only a few tables at first.
+            checkLiveFilesExist();
+        } catch (RocksDBException e) {
+            throw translateError(e);
+        } catch (IOException e) {
+            closeInstance();
+            throw e;
+        }
+    }
+
+    /** See {@link #ingestFile}. RocksDB verifies the unique id of a table, so the link cannot pass for another missing one. */
+    private boolean restoreIngestedFile(String message) throws IOException {
+        Matcher name = TABLE_NAME_PATTERN.matcher(message.replace(directory.toString(), ""));
+        if (!message.contains(MISSING_FILE_MESSAGE) || !name.find() || Files.notExists(getSpareLink())) {
+            return false;
+        }
+        DurableFiles.syncParentDirectory(Files.move(getSpareLink(), directory.resolve(name.group())));
+        return true;
+    }
+
+    private Path getSpareLink() {
+        return directory.resolve("INGESTING");
+    }
+
+    /** A compaction may delete a listed file, so only a file that is still listed after it was missed proves a loss. */
+    private void checkLiveFilesExist() throws IOException {
+        List<Path> missingFiles =
+                listLiveFiles().stream().filter(Files::notExists).toList();
+        if (!missingFiles.isEmpty()) {
+            for (Path file : listLiveFiles()) {
+                if (missingFiles.contains(file)) {
+                    throw new CorruptionException(file, MISSING_FILE_MESSAGE);
+                }
+            }
+        }
+    }
+
+    private List<Path> listLiveFiles() throws IOException {
+        return read((rocks, _) -> rocks.getLiveFiles(false)).files.stream()
+                .filter(name -> !name.contains("OPTIONS"))
+                .map(name -> Path.of(directory.toString(), name))
+                .toList();
+    }
+
+    /** After a flush or compaction has found the disk full, RocksDB stalls a writer until there is space, and reports nothing. */
+    private void failStalledWrite() {
+        Boolean stalled = tryRead((rocks, _) -> rocks.getLongProperty("rocksdb.background-errors") > 0
+                && rocks.getLongProperty("rocksdb.is-write-stopped") > 0);
+        if (Objects.equals(stalled, true)) {
+            cancelBackgroundWork();
+        }
+    }
+
+    private static ScheduledThreadPoolExecutor createStallMonitor() {
+        var executor = new ScheduledThreadPoolExecutor(
+                1, Thread.ofPlatform().daemon().name("storage-stall").factory());
+        executor.setRemoveOnCancelPolicy(true);
+        executor.setKeepAliveTime(1, TimeUnit.MINUTES);
+        executor.allowCoreThreadTimeOut(true);
+        return executor;
     }
 
     private void closeInstance() {
@@ -232,9 +405,20 @@ public final class RocksDatabase implements Closeable {
         if (status != null && status.getCode() == Status.Code.Undefined) {
             return new DiskFullException(directory, error);
         }
-        boolean corrupt = (status != null && status.getCode() == Status.Code.Corruption)
-                || message.contains("No such file or directory");
-        return corrupt && !ACCESS_FAILURE_PATTERN.matcher(message).find()
+        Matcher failedRead = READ_FAILURE_PATTERN.matcher(message);
+        if (failedRead.find()) {
+            return new ReadFailureException(
+                    Path.of(failedRead.group(3)),
+                    Long.parseLong(failedRead.group(1)),
+                    Long.parseLong(failedRead.group(2)),
+                    message,
+                    error);
+        }
+        boolean missing = message.contains(MISSING_FILE_MESSAGE) && message.contains(directory.toString());
+        boolean corrupt = status != null
+                && status.getCode() == Status.Code.Corruption
+                && !ACCESS_FAILURE_PATTERN.matcher(message).find();
+        return missing || corrupt
                 ? new CorruptionException(DamagedTables.findSource(directory, message), message)
                 : new IOException(message, error);
     }

@@ -1,7 +1,9 @@
 package dev.tessaline.server.storage.cold;
 
 import dev.tessaline.server.storage.directory.CorruptionException;
+import dev.tessaline.server.storage.directory.ReadFailureException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
@@ -42,7 +44,7 @@ public final class RocksLogFile {
 
     public RocksLogFile(Path path) throws IOException {
         this.path = path;
-        contents = ByteBuffer.wrap(Files.readAllBytes(path)).order(ByteOrder.LITTLE_ENDIAN);
+        contents = ByteBuffer.wrap(readContents(path)).order(ByteOrder.LITTLE_ENDIAN);
         int offset = 0;
         int recordEnd = 0;
         while (isValidFragment(offset)) {
@@ -101,5 +103,16 @@ public final class RocksLogFile {
 
     private int getType(int offset) {
         return contents.get(offset + TYPE_OFFSET);
+    }
+
+    private static byte[] readContents(Path path) throws IOException {
+        try (InputStream input = Files.newInputStream(path)) {
+            try {
+                return input.readAllBytes();
+            } catch (IOException e) {
+                throw new ReadFailureException(
+                        path, 0, Files.size(path), "cannot read %s: %s".formatted(path, e.getMessage()), e);
+            }
+        }
     }
 }

@@ -51,6 +51,6 @@ record RocksManifest(Path directory) {
 
     private String readText(String fileName) throws IOException {
         Path file = directory.resolve(fileName);
-        return Files.exists(file) ? Files.readString(file, ISO_8859_1) : "";
+        return Files.notExists(file) ? "" : Files.readString(file, ISO_8859_1);
     }
 }

@@ -12,11 +12,8 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.EnvOptions;
-import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
-import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksObject;
 import org.rocksdb.SstFileWriter;
@@ -65,13 +62,10 @@ public final class TableFiles implements Closeable {
         return versions;
     }
 
-    void ingestInto(RocksDB rocks, List<ColumnFamilyHandle> families) throws RocksDBException {
-        try (IngestExternalFileOptions options = new IngestExternalFileOptions().setMoveFiles(true)) {
-            for (ColdFamily family : INGESTION_ORDER) {
-                if (hasFile(family)) {
-                    rocks.ingestExternalFile(
-                            family.getHandle(families), List.of(getPath(family).toString()), options);
-                }
+    void ingestInto(RocksDatabase database) throws IOException {
+        for (ColdFamily family : INGESTION_ORDER) {
+            if (hasFile(family)) {
+                database.ingestFile(family, getPath(family));
             }
         }
     }

@@ -5,6 +5,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -12,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** The layout of a data directory, its format version, and the lock that gives one process exclusive use of it. */
 public final class DataDirectory implements Closeable {
@@ -22,6 +24,7 @@ public final class DataDirectory implements Closeable {
     private static final List<String> FORMATS =
             List.of("tessaline-data 1", "tessaline-data 2", "tessaline-data 3", "tessaline-data 4", "tessaline-data 5");
 
+    private static final String DAMAGED_NAME = "damaged";
     private static final Set<Path> LOCKED_PATHS = ConcurrentHashMap.newKeySet();
 
     private final Path root;
@@ -130,20 +133,53 @@ public final class DataDirectory implements Closeable {
         quarantine(getDamageReportFile());
     }
 
-    /** Moves {@code path} to the {@code damaged} directory, in place of an earlier entry of the same name. */
+    /**
+     * Moves {@code path} to the {@code damaged} directory, in place of an earlier entry of the same name. A mount point cannot move,
+     * so its contents go to a {@code damaged} directory within it.
+     */
     public void quarantine(Path path) throws IOException {
-        if (Files.exists(path)) {
-            Path target = Files.createDirectories(root.resolve("damaged")).resolve(path.getFileName());
-            Directories.deleteRecursively(target);
-            Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
-            DurableFiles.syncParentDirectory(path);
+        if (Files.notExists(path)) {
+            return;
         }
+        try {
+            moveToDamagedDirectory(path, root);
+        } catch (FileSystemException e) {
+            if (!Files.isDirectory(path)) {
+                throw e;
+            }
+            try (Stream<Path> entries = Files.list(path)) {
+                for (Path entry : entries.toList()) {
+                    if (!entry.endsWith(DAMAGED_NAME) && !entry.endsWith("lost+found")) {
+                        moveToDamagedDirectory(entry, path);
+                    }
+                }
+            }
+        }
+    }
+
+    /** Deletes the quarantined records, but not their damage report. Returns whether there were any. */
+    public boolean deleteQuarantinedRecords() throws IOException {
+        boolean existed = false;
+        for (Path path : List.of(
+                root.resolve(DAMAGED_NAME).resolve(getRecordsDirectory().getFileName()),
+                getRecordsDirectory().resolve(DAMAGED_NAME))) {
+            existed |= Files.exists(path);
+            Directories.deleteRecursively(path);
+        }
+        return existed;
     }
 
     @Override
     public void close() throws IOException {
         lockChannel.close();
         LOCKED_PATHS.remove(root);
+    }
+
+    private static void moveToDamagedDirectory(Path path, Path parent) throws IOException {
+        Path target = Files.createDirectories(parent.resolve(DAMAGED_NAME)).resolve(path.getFileName());
+        Directories.deleteRecursively(target);
+        Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.syncParentDirectory(path);
     }
 
     private Path getDamageReportFile() {
@@ -156,7 +192,7 @@ public final class DataDirectory implements Closeable {
 
     private void checkFormat() throws IOException {
         Path file = getFormatFile(root);
-        if (!Files.exists(file)) {
+        if (Files.notExists(file)) {
             writeFormat(FeatureLevel.LEVEL_1);
             DurableFiles.syncParentDirectory(root);
         }

@@ -25,7 +25,7 @@ public record DirectoryMarker(DiskCondition condition, long recordPosition, long
 
     /** Reads {@code file}, or returns {@link #EMPTY} if it is missing or damaged. */
     public static DirectoryMarker read(Path file) throws IOException {
-        byte[] bytes = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
+        byte[] bytes = Files.notExists(file) ? new byte[0] : Files.readAllBytes(file);
         int length = bytes.length - Integer.BYTES;
         if (length <= 0 || new WireReader(bytes, length, Integer.BYTES).readInt() != computeChecksum(bytes, length)) {
             return EMPTY;

@@ -46,6 +46,7 @@ public final class DiskSpace {
     private volatile boolean full;
     private volatile long measuredFreeBytes = Long.MAX_VALUE;
     private volatile boolean ample;
+    private volatile boolean spaceToResume;
 
     /** What the reserve has given up since the disk became full, which does not count as free. */
     private long releasedBytes;
@@ -69,6 +70,11 @@ public final class DiskSpace {
     /** Returns whether so much space was free at the last measurement that the log may grow. */
     public boolean isAmple() {
         return ample && !full;
+    }
+
+    /** Returns whether a failed write should be retried: the disk is not full, or had enough free bytes at the last measurement. */
+    public boolean isRetryWorthwhile() {
+        return !full || spaceToResume;
     }
 
     public void checkNotFull() throws DiskFullException {
@@ -111,15 +117,18 @@ public final class DiskSpace {
      *
      * @param pendingBytes the space that the next checkpoint and the pending compactions may need
      * @param compactionBytes the space that the compaction of an erased range may need
+     * @param tablesFailing whether the last write to the tables failed. A full disk then stays so, because free bytes do not show
+     *     that it has free inodes or quota.
      */
-    public synchronized void refreshState(long pendingBytes, long compactionBytes) {
+    public synchronized void refreshState(long pendingBytes, long compactionBytes, boolean tablesFailing) {
         long freeBytes = readFreeBytes();
         measuredFreeBytes = freeBytes;
         ample = freeBytes > AMPLE_FREE_BYTES + 2 * compactionBytes;
         if (freeBytes < MIN_FREE_BYTES) {
             markFull();
         }
-        if (full && freeBytes - releasedBytes < pendingBytes + RESUMPTION_MARGIN_BYTES) {
+        spaceToResume = freeBytes - releasedBytes >= pendingBytes + RESUMPTION_MARGIN_BYTES;
+        if (full && (!spaceToResume || tablesFailing)) {
             return;
         }
         try {

@@ -192,6 +192,13 @@ final class HotIndex {
                 .sum();
     }
 
+    /** Returns the capacity of all tables, which determines the heap size of the index. */
+    long countAllocatedCells() {
+        return listLeaves(TokenRange.ALL).stream()
+                .mapToLong(leaf -> leaf.table().length / CELL_LENGTH)
+                .sum();
+    }
+
     private List<TableDirectory.Leaf> listLeaves(TokenRange range) {
         List<TableDirectory.Leaf> leaves = new ArrayList<>(List.of(root.findLeaf(range.first())));
         while (leaves.getLast().range().last() < range.last()) {

@@ -1,5 +1,6 @@
 package dev.tessaline.server.storage.hot;
 
+import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.ChangeListener;
 import dev.tessaline.core.store.RecordBuffer;
@@ -33,6 +34,8 @@ public final class HotStore implements Closeable {
     /** Above the limit for appends, so that a log always opens with the memory setting that wrote it. */
     private static final double MAX_REPLAYED_HEADER_FRACTION = 0.625;
 
+    private static final int POOL_DIVISOR_PER_SWEEP = 4;
+
     /** The distinct tokens that the log has in {@code range}, in ascending order. */
     public record TokenRun(TokenRange range, PrimitiveIterator.OfLong tokens) {}
 
@@ -56,6 +59,7 @@ public final class HotStore implements Closeable {
     private volatile long durablePosition;
     private volatile long visiblePosition;
     private volatile long checkpointEnd;
+    private long sweptAddress;
     private List<TokenRange> preparedRanges = List.of();
 
     /** Takes ownership of {@code log} and {@code pool}. The caller then publishes the frames of the log. */
@@ -127,6 +131,10 @@ public final class HotStore implements Closeable {
         return erasedRecordCount.sum();
     }
 
+    public long countIndexCells() {
+        return index.countAllocatedCells();
+    }
+
     public long countValues() {
         return index.countValues(headers.getHead());
     }
@@ -178,9 +186,17 @@ public final class HotStore implements Closeable {
         return true;
     }
 
-    /** Frees a little of the index's expired space. For the commit thread. */
+    /**
+     * Frees some of the index's expired space, after each frame. The sweep completes a cycle whenever the log has received half as
+     * many headers as it can hold, which bounds the expired cells however large the frames are. For the commit thread.
+     */
     public void sweepIndex() {
-        index.sweepNextTables(headers.getHead());
+        long cycleBytes = pool.getMemory().byteSize() / POOL_DIVISOR_PER_SWEEP;
+        long addedBytes = Math.min(headers.getTail() - sweptAddress, cycleBytes);
+        sweptAddress = headers.getTail();
+        for (long count = Math.ceilDiv(addedBytes * KeyTokens.SLOT_COUNT, cycleBytes); count > 0; count--) {
+            index.sweepNextTables(headers.getHead());
+        }
     }
 
     public Prefetcher createPrefetcher() {

@@ -4,7 +4,10 @@ import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.tessaline.server.storage.directory.CorruptionException;
+import dev.tessaline.server.storage.directory.DirectIo;
 import dev.tessaline.server.storage.directory.DurableFiles;
+import dev.tessaline.server.storage.directory.ReadFailureException;
 import dev.tessaline.server.storage.directory.ResourceScope;
 import java.io.Closeable;
 import java.io.IOException;
@@ -12,15 +15,17 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.OpenOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The file of the log. It is read and written in whole blocks, past the page cache, and each write is synced. */
 public final class LogFile implements Closeable {
-    public static final int BLOCK_BYTES = 4096;
+    public static final int BLOCK_BYTES = DirectIo.BLOCK_BYTES;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(LogFile.class);
 
@@ -33,6 +38,7 @@ public final class LogFile implements Closeable {
     private final Path path;
     private final FileChannel channel;
     private final boolean directIo;
+    private final @Nullable Object fileKey;
     private long sizeBytes;
 
     LogFile(Path path) throws IOException {
@@ -41,12 +47,16 @@ public final class LogFile implements Closeable {
             if (!Files.exists(path)) {
                 DurableFiles.syncParentDirectory(Files.createFile(path));
             }
-            FileChannel directChannel = tryOpenDirectChannel(path);
+            FileChannel directChannel = DirectIo.tryOpenChannel(path, READ, WRITE, DSYNC);
             directIo = directChannel != null;
+            if (!directIo) {
+                LOGGER.info("The file system of {} has no direct I/O in 4 KiB blocks; using the page cache", path);
+            }
             channel = resources.add(directChannel != null ? directChannel : FileChannel.open(path, READ, WRITE, DSYNC));
             // A killed process may have left its last write in the disk's volatile cache.
             channel.force(true);
             sizeBytes = channel.size();
+            fileKey = readFileKey(path);
             resources.release();
         }
     }
@@ -77,7 +87,8 @@ public final class LogFile implements Closeable {
                         || (directIo && buffer.position() % BLOCK_BYTES != 0);
             }
         } catch (IOException e) {
-            throw new IOException("cannot read %s: %s".formatted(path, e.getMessage()), e);
+            throw new ReadFailureException(
+                    path, offset, blocks.byteSize(), "cannot read %s: %s".formatted(path, e.getMessage()), e);
         }
         blocks.asSlice(buffer.position()).fill((byte) 0);
     }
@@ -99,6 +110,17 @@ public final class LogFile implements Closeable {
         sizeBytes = Math.max(sizeBytes, alignedEnd);
     }
 
+    /** Throws {@link CorruptionException} if the next opening would not find this file at its path. For any thread. */
+    void checkLinked() throws IOException {
+        try {
+            if (!Objects.equals(fileKey, readFileKey(path))) {
+                throw new CorruptionException(path, "the file was replaced while it was open");
+            }
+        } catch (NoSuchFileException e) {
+            throw new CorruptionException(path, "the file was deleted while it was open");
+        }
+    }
+
     void truncate(long newSizeBytes) throws IOException {
         sizeBytes = newSizeBytes;
         channel.truncate(newSizeBytes);
@@ -109,22 +131,7 @@ public final class LogFile implements Closeable {
         channel.close();
     }
 
-    private static @Nullable FileChannel tryOpenDirectChannel(Path path) throws IOException {
-        try {
-            if (BLOCK_BYTES % Files.getFileStore(path).getBlockSize() == 0) {
-                return FileChannel.open(path, READ, WRITE, DSYNC, getDirectOption());
-            }
-        } catch (IOException | UnsupportedOperationException | ReflectiveOperationException e) {
-            LOGGER.debug("Cannot open {} for direct I/O", path, e);
-        }
-        LOGGER.info("The file system of {} has no direct I/O in 4 KiB blocks; using the page cache", path);
-        return null;
-    }
-
-    /** A plain reference to this option draws a compiler warning that cannot be suppressed. */
-    private static OpenOption getDirectOption() throws ReflectiveOperationException {
-        return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
-                .getField("DIRECT")
-                .get(null);
+    private static @Nullable Object readFileKey(Path path) throws IOException {
+        return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
     }
 }

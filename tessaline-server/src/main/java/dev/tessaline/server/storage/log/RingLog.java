@@ -72,7 +72,7 @@ public final class RingLog implements Closeable {
     @FunctionalInterface
     public interface FrameVisitor {
         /** Returns whether to continue. */
-        boolean visit(FrameHeader frame, long payloadOffset);
+        boolean visit(FrameHeader frame, long payloadOffset) throws IOException;
     }
 
     /** Visits the frames from the head, and finds the tail. Returns false if {@code visitor} stopped that. */
@@ -98,6 +98,11 @@ public final class RingLog implements Closeable {
     /** Returns whether the file system of the log supports direct I/O. */
     public boolean isDirectIo() {
         return file.isDirectIo();
+    }
+
+    /** Throws {@link CorruptionException} if the file was deleted or replaced. For any thread. */
+    public void checkFileExists() throws IOException {
+        file.checkLinked();
     }
 
     /** Returns a reader of the frames that are durable now, which loads at least {@code readAheadBytes} at a time. */

@@ -10,6 +10,7 @@ import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.storage.cold.ColdStore;
 import dev.tessaline.server.storage.cold.ScanKind;
 import dev.tessaline.server.storage.directory.DataDirectory;
+import dev.tessaline.server.storage.directory.DiskFullException;
 import dev.tessaline.server.storage.directory.ResourceScope;
 import dev.tessaline.server.storage.hot.HotStore;
 import dev.tessaline.server.storage.log.LogReader;
@@ -22,38 +23,66 @@ import java.nio.file.Files;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reads the node's records: from the log if it has the key, and otherwise from the cold store. Thread-safe. */
 public record RecordDatabase(HotStore hot, ColdStore cold, StorageSettings settings) implements Closeable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RecordDatabase.class);
+
     /** Opens the records, with a log of the size that it had before, and with more memory if its headers need that. */
     public static RecordDatabase open(DataDirectory directory, StorageSettings settings) throws IOException {
-        try (var resources = new ResourceScope()) {
-            ColdStore cold = resources.add(new ColdStore(directory.getTablesDirectory(), settings));
-            long head = cold.loadCheckpoint();
-            HotStore hot = null;
-            for (long poolBytes = settings.getPoolBytes(); hot == null; poolBytes *= 2) {
-                hot = tryOpenLog(directory, head, settings, poolBytes);
-            }
-            hot.getErasedRanges().markApplied(cold.getErasurePosition(), RangeSet.EMPTY);
-            resources.release();
-            return new RecordDatabase(hot, cold, settings);
+        RecordDatabase records = null;
+        for (long poolBytes = settings.getPoolBytes(); records == null; poolBytes *= 2) {
+            records = tryOpen(directory, settings, poolBytes);
         }
+        return records;
     }
 
-    /** Opens the records. A log that does not suit the memory setting is first emptied into the cold store. */
+    /**
+     * Opens the records within the memory setting. A log that does not suit it is first emptied into the cold store. On a full
+     * disk it keeps its size instead, if its headers fit.
+     */
     public static RecordDatabase openResized(DataDirectory directory, StorageSettings settings) throws IOException {
-        RecordDatabase records = open(directory, settings);
+        RecordDatabase records = tryOpen(directory, settings, settings.getPoolBytes());
+        if (records == null) {
+            LOGGER.info("The keys of {} exceed the memory, so they are moved to the tables", directory.getLogFile());
+            LogDrain.emptyLog(directory, settings);
+            return open(directory, settings);
+        }
         long logBytes = records.hot.getLog().getUsableBytes();
-        if (logBytes >= settings.getLogBytes()
-                && logBytes <= (directory.hasResizableLog() ? settings.getMaxLogBytes() : settings.getLogBytes())
-                && records.hot.getPool().getMemory().byteSize() <= settings.getPoolBytes()) {
+        if (directory.getSpace().isFull()
+                || (logBytes >= settings.getLogBytes()
+                        && logBytes
+                                <= (directory.hasResizableLog()
+                                        ? settings.getMaxLogBytes()
+                                        : settings.getLogBytes()))) {
             return records;
         }
         try (records) {
             new Checkpoint(records).advanceTo(records.getPosition());
             records.hot.getLog().truncateIfEmpty(settings.getLogBytes());
+        } catch (IOException e) {
+            if (!(directory.getSpace().classifyFailure(e) instanceof DiskFullException)) {
+                throw e;
+            }
         }
         return open(directory, settings);
+    }
+
+    /** Returns null if the headers of the log do not fit in {@code poolBytes}. */
+    private static @Nullable RecordDatabase tryOpen(DataDirectory directory, StorageSettings settings, long poolBytes)
+            throws IOException {
+        try (var resources = new ResourceScope()) {
+            ColdStore cold = resources.add(new ColdStore(directory.getTablesDirectory(), settings));
+            HotStore hot = tryOpenLog(directory, cold.loadCheckpoint(), settings, poolBytes);
+            if (hot == null) {
+                return null;
+            }
+            hot.getErasedRanges().markApplied(cold.getErasurePosition(), cold.getUncompactedRanges());
+            resources.release();
+            return new RecordDatabase(hot, cold, settings);
+        }
     }
 
     public long getPosition() {

@@ -1,0 +1,165 @@
+package dev.tessaline.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.store.DiskCondition;
+import dev.tessaline.core.store.KeyedValue;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Gatherers;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Makes system calls of storage fail with EIO, in a child JVM. Only a bad block may cost the records. Needs a C compiler. */
+@Tag("external")
+class IoErrorTest {
+    private static final List<KeyedValue> RECORDS = TestStore.createRecords(0, 100, 3000).stream()
+            .sorted(Comparator.comparing(KeyedValue::key))
+            .toList();
+    private static final String ONE_BLOCK = " 100000 100000";
+    private static final String ALL_BLOCKS = " 0 1000000000";
+
+    @TempDir
+    Path directory;
+
+    enum Scenario {
+        FAILED_SYNC_OF_A_LOAD,
+        FAILED_SYNC_OF_A_LOAD_INTO_MANY_TABLES,
+        FAILED_SYNC_OF_A_LOAD_BEFORE_A_RESTART,
+        BAD_BLOCK_OF_A_TABLE,
+        BAD_BLOCK_OF_THE_LOG,
+        UNREADABLE_TABLES_AT_A_START,
+        UNREADABLE_TABLES_WHILE_RUNNING
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void discardsRecordsOnlyForABadBlock(Scenario scenario) throws Exception {
+        Path source = directory.resolve("io_errors.c");
+        Path library = directory.resolve("io_errors.so");
+        try (InputStream input = IoErrorTest.class.getResourceAsStream("io_errors.c")) {
+            Files.copy(input, source);
+        }
+        TestFiles.runProgram("gcc", "-shared", "-fPIC", "-o", library.toString(), source.toString());
+
+        ChildJvm.runMain(
+                Child.class,
+                "256m",
+                Map.of("LD_PRELOAD", library.toString(), "IO_ERROR_FILE", directory + "/rule"),
+                directory,
+                scenario.name());
+    }
+
+    record Child(Path dataDirectory, Path ruleFile) {
+        public static void main(String[] arguments) throws Exception {
+            var child = new Child(Path.of(arguments[0], "data"), Path.of(arguments[0], "rule"));
+            switch (Scenario.valueOf(arguments[1])) {
+                case FAILED_SYNC_OF_A_LOAD -> child.failSyncOfLoad(1, false);
+                case FAILED_SYNC_OF_A_LOAD_INTO_MANY_TABLES -> child.failSyncOfLoad(40, false);
+                case FAILED_SYNC_OF_A_LOAD_BEFORE_A_RESTART -> child.failSyncOfLoad(1, true);
+                case BAD_BLOCK_OF_A_TABLE -> child.failBlockOfTable();
+                case BAD_BLOCK_OF_THE_LOG -> child.failBlockOfLog();
+                case UNREADABLE_TABLES_AT_A_START -> child.failTablesAtStart();
+                case UNREADABLE_TABLES_WHILE_RUNNING -> child.failTablesWhileRunning();
+            }
+        }
+
+        private void failSyncOfLoad(int tableCount, boolean restarts) throws Exception {
+            List<KeyedValue> lastRecords = RECORDS.subList(80, RECORDS.size());
+            try (var store = new TestStore(dataDirectory)) {
+                RECORDS.subList(0, 80).stream()
+                        .gather(Gatherers.windowFixed(80 / tableCount))
+                        .forEach(records -> store.loadRecords(TokenRange.ALL, records));
+                Files.writeString(ruleFile, "sync /tables/MANIFEST 0 0");
+                assertThatThrownBy(() -> store.loadRecords(TokenRange.ALL, lastRecords))
+                        .hasMessageContaining("Input/output error");
+                if (!restarts) {
+                    store.loadRecords(TokenRange.ALL, lastRecords);
+                    assertThat(store.scanAll()).isEqualTo(RECORDS);
+                }
+            }
+            try (var store = new TestStore(dataDirectory)) {
+                store.loadRecords(TokenRange.ALL, lastRecords);
+            }
+            assertRecordsAreIntact();
+        }
+
+        private void failBlockOfTable() throws Exception {
+            try (TestStore store = openWithTables()) {
+                Files.writeString(ruleFile, "read .sst" + ONE_BLOCK);
+                assertThatThrownBy(store::scanAll).hasMessageContaining("Input/output error");
+
+                assertThat(store.corruption.get(60, TimeUnit.SECONDS)).hasMessageContaining(".sst");
+            }
+            assertRecordsAreQuarantined();
+        }
+
+        private void failBlockOfLog() throws Exception {
+            try (var store = new TestStore(dataDirectory)) {
+                store.writeAll(RECORDS);
+            }
+            Files.writeString(ruleFile, "read ring.log" + ONE_BLOCK);
+
+            assertRecordsAreQuarantined();
+        }
+
+        private void failTablesAtStart() throws Exception {
+            try (TestStore store = openWithTables()) {
+                TestStore.mutate(store.session::advanceChangeCursor);
+            }
+            for (String rule : List.of("open .sst", "read .sst", "read ring.log")) {
+                Files.writeString(ruleFile, rule + ALL_BLOCKS);
+                assertThatThrownBy(() -> new TestStore(dataDirectory).close())
+                        .hasMessageContaining("Input/output error");
+                Files.delete(ruleFile);
+
+                assertRecordsAreIntact();
+            }
+        }
+
+        private void failTablesWhileRunning() throws Exception {
+            try (TestStore store = openWithTables()) {
+                Files.writeString(ruleFile, "read .sst" + ALL_BLOCKS);
+                assertThatThrownBy(store::scanAll).hasMessageContaining("Input/output error");
+                store.waitUntilWritable(false);
+                // Longer than it takes to confirm a bad block.
+                Thread.sleep(13_000);
+                Files.delete(ruleFile);
+
+                store.waitUntilWritable(true);
+                assertThat(store.scanAll()).isEqualTo(RECORDS);
+            }
+            assertRecordsAreIntact();
+        }
+
+        private TestStore openWithTables() throws IOException {
+            var store = new TestStore(dataDirectory);
+            store.loadRecords(TokenRange.ALL, RECORDS);
+            return store;
+        }
+
+        private void assertRecordsAreIntact() throws IOException {
+            try (var store = new TestStore(dataDirectory)) {
+                assertThat(store.getCondition()).isEqualTo(DiskCondition.INTACT);
+                assertThat(store.scanAll()).isEqualTo(RECORDS);
+            }
+        }
+
+        private void assertRecordsAreQuarantined() throws IOException {
+            try (var store = new TestStore(dataDirectory)) {
+                assertThat(store.getCondition()).isEqualTo(DiskCondition.CORRUPT);
+            }
+            assertThat(dataDirectory.resolve("damaged/DAMAGE")).content().contains("Input/output error");
+        }
+    }
+}

@@ -1,0 +1,72 @@
+// An LD_PRELOAD library that fails system calls with EIO. The file named by IO_ERROR_FILE, if it exists, holds one rule:
+//
+//   read SUBSTRING START END   fails each positional read that overlaps those offsets, in files whose path has SUBSTRING
+//   sync SUBSTRING 0 0         fails one sync of such a file, on a thread that has linked a table file since the rule exists
+//   open SUBSTRING 0 0         fails each opening of such a file
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <stdarg.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+static __thread int has_linked;
+
+static int matches_rule(const char *operation, int descriptor, long offset, long length) {
+    char rule_operation[16], substring[256], link_path[64], path[4096] = "";
+    long start, end;
+    FILE *file = fopen(getenv("IO_ERROR_FILE"), "r");
+    if (!file) {
+        return 0;
+    }
+    int field_count = fscanf(file, "%15s %255s %ld %ld", rule_operation, substring, &start, &end);
+    fclose(file);
+    sprintf(link_path, "/proc/self/fd/%d", descriptor);
+    return field_count == 4 && strcmp(operation, rule_operation) == 0 && readlink(link_path, path, sizeof path - 1) > 0 &&
+           strstr(path, substring) && offset <= end && offset + length >= start;
+}
+
+ssize_t pread(int descriptor, void *buffer, size_t length, off_t offset) {
+    ssize_t byte_count = syscall(SYS_pread64, descriptor, buffer, length, offset);
+    if (byte_count > 0 && matches_rule("read", descriptor, offset, byte_count - 1)) {
+        errno = EIO;
+        return -1;
+    }
+    return byte_count;
+}
+
+ssize_t pread64(int descriptor, void *buffer, size_t length, off64_t offset) {
+    return pread(descriptor, buffer, length, offset);
+}
+
+int open(const char *path, int flags, ...) {
+    va_list arguments;
+    va_start(arguments, flags);
+    int descriptor = syscall(SYS_openat, AT_FDCWD, path, flags, va_arg(arguments, int));
+    va_end(arguments);
+    if (descriptor >= 0 && matches_rule("open", descriptor, 0, 0)) {
+        close(descriptor);
+        errno = EIO;
+        return -1;
+    }
+    return descriptor;
+}
+
+int open64(const char *path, int flags, ...) __attribute__((alias("open")));
+
+int link(const char *source, const char *target) {
+    has_linked = strstr(target, ".sst") && access(getenv("IO_ERROR_FILE"), F_OK) == 0;
+    return syscall(SYS_linkat, AT_FDCWD, source, AT_FDCWD, target, 0);
+}
+
+int fdatasync(int descriptor) {
+    if (has_linked && matches_rule("sync", descriptor, 0, 0)) {
+        unlink(getenv("IO_ERROR_FILE"));
+        errno = EIO;
+        return -1;
+    }
+    return syscall(SYS_fdatasync, descriptor);
+}
