@@ -8,11 +8,14 @@ import dev.tessaline.bench.cluster.Commands;
 import dev.tessaline.bench.cluster.LocalCluster;
 import dev.tessaline.bench.cluster.NodeProcess;
 import dev.tessaline.bench.cluster.Polling;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -121,6 +124,52 @@ class UpgradeIT {
             assertThat(first.awaitExit(TIMEOUT)).isOne();
             assertThat(first.getLogFile()).content().contains("names the format 'tessaline-data 5'");
         }
+    }
+
+    /** The shell's functions map the manual's host names to the nodes, and hand each upgrade to this test. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void loopOfTheManualUpgradesEveryNode(int oldLevel) throws Exception {
+        String oldLauncher = oldLevel == 2 ? release4Launcher : release5Launcher;
+        try (LocalCluster cluster =
+                LocalCluster.start(ClusterSettings.createSmall(directory).withLauncher(oldLauncher), 3)) {
+            var script = new StringBuilder(
+                    "ssh() { touch \"$1.requested\"; until [ -e \"$1.upgraded\" ]; do sleep 0.1; done; }\n");
+            script.append("curl() { command curl --noproxy '*'");
+            for (int index = 0; index < 3; index++) {
+                script.append(" --connect-to node-%d:9379:127.0.0.1:%d"
+                        .formatted(
+                                index + 1, cluster.getNode(index).getAddress().getHttpPort()));
+            }
+            script.append(" \"$@\"; }\n").append(readUpgradeLoop());
+            Process shell = new ProcessBuilder("bash", "-c", script.toString())
+                    .directory(directory.toFile())
+                    .redirectErrorStream(true)
+                    .redirectOutput(directory.resolve("loop.log").toFile())
+                    .start();
+            try {
+                for (int index = 0; index < 3; index++) {
+                    Path request = directory.resolve("node-%d.requested".formatted(index + 1));
+                    Polling.waitUntil("the loop creates " + request, TIMEOUT, () -> Files.exists(request));
+                    NodeProcess node = cluster.getNode(index);
+                    node.terminate();
+                    node.setLauncher(Commands.getLauncher());
+                    node.start();
+                    Files.createFile(directory.resolve("node-%d.upgraded".formatted(index + 1)));
+                }
+                assertThat(shell.waitFor(TIMEOUT)).as("the loop ended").isTrue();
+                waitUntilLogged(cluster.getNode(0), "feature level 4, which is now active");
+            } finally {
+                shell.destroyForcibly();
+            }
+        }
+    }
+
+    private static String readUpgradeLoop() throws IOException {
+        Matcher loop = Pattern.compile("To upgrade,.*?```sh\n(.*?)```", Pattern.DOTALL)
+                .matcher(Files.readString(Path.of("../docs/operations.md")));
+        assertThat(loop.find()).isTrue();
+        return loop.group(1);
     }
 
     private static String buildCommit(String commit) throws Exception {

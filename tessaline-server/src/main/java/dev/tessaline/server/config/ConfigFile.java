@@ -22,9 +22,13 @@ public final class ConfigFile {
     private static final Pattern SETTING_PATTERN = Pattern.compile("([\\w.-]+)\\s*=\\s*(.*)");
     private static final Pattern QUOTED_VALUE_PATTERN = Pattern.compile("([\"'])(.*?)\\1(?:\\s+#.*)?");
     private static final Pattern TRAILING_COMMENT_PATTERN = Pattern.compile("(?:^|\\s+)#.*");
+
+    /** Unbalanced or typographic quotes, shell expansions, an INI comment, or white space that is not ASCII. */
+    private static final Pattern AMBIGUOUS_PATH_PATTERN = Pattern.compile("^[\"'\\p{Pi}\\p{Pf}~$\\h]|\\h;|\\h$");
+
     private static final Set<String> COMMAND_LINE_ONLY_FLAGS = Set.of("--config", "--help", "--version");
 
-    private record Setting(String location, String name, String value) {
+    private record Setting(String location, String name, String value, boolean quoted) {
         String getFlag() {
             return "--" + name;
         }
@@ -79,7 +83,7 @@ public final class ConfigFile {
         String value = quotedValue.matches()
                 ? quotedValue.group(2)
                 : TRAILING_COMMENT_PATTERN.matcher(matcher.group(2)).replaceFirst("");
-        return new Setting(location, matcher.group(1), value);
+        return new Setting(location, matcher.group(1), value, quotedValue.matches());
     }
 
     private static void validateSetting(Setting setting, CommandLine command) {
@@ -91,6 +95,14 @@ public final class ConfigFile {
         if (setting.value().isEmpty()) {
             throw new ConfigurationException(
                     "%s: setting '%s' has no value".formatted(setting.location(), setting.name()));
+        }
+        // A node would create the misread directory, and start in it without its data.
+        if (command.getCommandSpec().findOption(setting.getFlag()).type() == Path.class
+                && !setting.quoted()
+                && AMBIGUOUS_PATH_PATTERN.matcher(setting.value()).find()) {
+            throw new ConfigurationException(
+                    "%s: setting '%s' is ambiguous, got <%s>; ~ and $ are not expanded, only ' #' starts a comment, and a path that is meant as written needs straight quotes around it"
+                            .formatted(setting.location(), setting.name(), setting.value()));
         }
         try {
             command.parseArgs(setting.toArgument());

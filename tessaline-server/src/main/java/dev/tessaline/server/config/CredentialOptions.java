@@ -25,6 +25,10 @@ public final class CredentialOptions {
     private static final Pattern WRAPPED_BASE64_PATTERN =
             Pattern.compile("(?!\\p{XDigit}+\n)([\\p{Alnum}+/]{64}|[\\p{Alnum}+/]{76})\n([\\p{Alnum}+/=]{4})+");
 
+    /** xxd wraps after 60 digits, and coreutils after 76. */
+    private static final Pattern WRAPPED_HEXADECIMAL_PATTERN =
+            Pattern.compile("(\\p{XDigit}{60}|\\p{XDigit}{76})\n(\\p{XDigit}{2})+");
+
     @Option(
             names = "--password",
             paramLabel = "TEXT",
@@ -134,11 +138,13 @@ public final class CredentialOptions {
     /** Rejects two {@code lines} of which one is easy to guess because it was not meant as a secret of its own. */
     private static void checkLinesAreSecrets(String flag, Path file, List<String> lines) {
         rejectComments(flag, file, lines, List.of(";", "//"));
+        String text = String.join("\n", lines);
+        boolean hexadecimal = WRAPPED_HEXADECIMAL_PATTERN.matcher(text).matches();
         if (lines.getLast().length() < lines.getFirst().length()
-                && WRAPPED_BASE64_PATTERN.matcher(String.join("\n", lines)).matches()) {
+                && (hexadecimal || WRAPPED_BASE64_PATTERN.matcher(text).matches())) {
             throw new ConfigurationException(
-                    "%s %s looks like one Base64 value on two lines, but each line is accepted as a secret; pass an existing value in its environment variable, or create one with `openssl rand -hex 32`"
-                            .formatted(flag, file));
+                    "%s %s looks like one %s value on two lines, but each line is accepted as a secret; pass an existing value in its environment variable, or create one with `openssl rand -hex 32`"
+                            .formatted(flag, file, hexadecimal ? "hexadecimal" : "Base64"));
         }
     }
 

@@ -217,6 +217,38 @@ class StartSettingsTest {
                         .isTrue());
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "data ; comment",
+                "\"data\"# comment",
+                "\"data\";",
+                "\u201Cdata\u201D",
+                "data\u00A0",
+                "~/data",
+                "$HOME/data"
+            })
+    void refusesAnAmbiguousPathUnlessItIsQuoted(String value) throws IOException {
+        Path unquotedFile = writeFile("name = n1\nrack = r1\ndata-dir = " + value);
+        Path quotedFile = writeFile("name = n1\nrack = r1\ndata-dir = '%s'".formatted(value));
+
+        assertThatThrownBy(() -> loadOptions(Map.of(), List.of("--config=" + unquotedFile)))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContainingAll("line 3", "data-dir");
+        assertThat(loadOptions(Map.of(), List.of("--config=" + quotedFile)).getDataDirectory())
+                .isEqualTo(Path.of(value));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"60, 4", "76, 20"})
+    void refusesAHexadecimalSecretThatIsWrapped(int firstLength, int secondLength) throws IOException {
+        Path file = writeFile("a".repeat(firstLength) + "\n" + "b".repeat(secondLength) + "\n");
+
+        assertThatThrownBy(() -> loadWithRequiredFlags("--admin-password-file=" + file))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContaining("value on two lines");
+    }
+
     private Path writeFile(String text) throws IOException {
         return Files.writeString(Files.createTempFile(directory, "settings", ".conf"), text);
     }

@@ -152,6 +152,20 @@ class AvailabilityTest {
     }
 
     @Test
+    void rackThatConcurrentRemovalsHaveEmptiedIsAProblem() {
+        cluster.getNode("a1").crash();
+        cluster.getNode("a2").crash();
+        cluster.partition("b1", "b2");
+        cluster.remove("b1", "a1");
+        cluster.remove("c1", "a2");
+        cluster.getNetwork().heal();
+        cluster.runFor(DOWN_VERDICT_DURATION);
+
+        assertThat(ProblemFinder.findProblems(cluster.getStatus("b1")))
+                .anyMatch(problem -> problem.cause().startsWith("rack a has no member"));
+    }
+
+    @Test
     void rackWhoseNodesAllLeaveIsAProblemUntilOneCancels() {
         cluster.partition("a1");
         cluster.leave("a1");

@@ -16,6 +16,7 @@ import dev.tessaline.core.ring.TokenSets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -35,6 +36,7 @@ public final class ProblemFinder {
             applyToMembers(ProblemFinder::findOverload),
             applyToMembers(node -> node.getHealth().problems().stream()),
             SlowNodeFinder::findSlowNodes,
+            ProblemFinder::findEmptyRacks,
             ProblemFinder::findLeavingRacks,
             BlockedMoveFinder::findBlockedMoves,
             ProblemFinder::findHeldBackLevel);
@@ -131,6 +133,18 @@ public final class ProblemFinder {
                                         .formatted(
                                                 node.member().tokens() instanceof TokenSets ? "--replace" : "--name",
                                                 name))));
+    }
+
+    /** Each node refuses to remove a rack's last member, but two that cannot reach each other may remove one each. */
+    private static Stream<Problem> findEmptyRacks(ClusterStatus status) {
+        return Objects.requireNonNull(status.cluster()).rackNames().stream()
+                .filter(rack -> status.nodes().stream()
+                        .noneMatch(node -> node.rackName().equals(rack)))
+                .map(rack -> new Problem(
+                        ProblemKind.MOVE_BLOCKED,
+                        null,
+                        "rack %s has no member, so no key has a third replica".formatted(rack),
+                        "add a node to that rack"));
     }
 
     private static Stream<Problem> findLeavingRacks(ClusterStatus status) {
