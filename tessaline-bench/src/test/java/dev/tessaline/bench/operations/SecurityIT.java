@@ -143,6 +143,33 @@ class SecurityIT {
         }
     }
 
+    @Test
+    void aRebuildKeepsTheCertificatesInUseIfTheirFilesAreInvalid() throws Exception {
+        X509Bundle authority = createAuthority();
+        Path authorityFile = writeFile("authority.pem", authority.getCertificatePEM());
+        ClusterSettings settings = ClusterSettings.createSmall(directory)
+                .withStartArguments("--config=" + writeConfigFile(authority, authorityFile));
+        try (LocalCluster cluster = startBlankNodes(settings)) {
+            NodeProcess node = cluster.getNode(0);
+            runTessaline(
+                            "init",
+                            "--expect=3",
+                            formatHostFlag(node),
+                            "--tls-ca-file=" + authorityFile,
+                            "--admin-password=admin")
+                    .assertSuccess();
+            writeFile("node.key", "invalid");
+
+            Files.delete(node.getDataDirectory().resolve("records/ring.log"));
+
+            Polling.waitUntil("the node quarantines its records", TIMEOUT, () -> {
+                node.checkNotCrashed();
+                return Files.exists(node.getDataDirectory().resolve("damaged"));
+            });
+            node.waitUntilReady(TIMEOUT);
+        }
+    }
+
     private static LocalCluster startBlankNodes(ClusterSettings settings) throws Exception {
         LocalCluster cluster = new LocalCluster(settings, new LoopbackHosts(0));
         for (String rack : LocalCluster.RACKS) {

@@ -28,8 +28,11 @@ final class InspectCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         PrintWriter output = new PrintWriter(System.out, false, UTF_8);
-        OfflineReader.forEachHeader(dataDirectory, header -> output.println(formatHeader(header)));
-        output.flush();
+        try {
+            OfflineReader.forEachHeader(dataDirectory, header -> output.println(formatHeader(header)));
+        } finally {
+            output.flush();
+        }
         return CommandLine.ExitCode.OK;
     }
 

@@ -39,9 +39,29 @@ public final class TlsOptions {
     private @Nullable Path peerAuthorityFile;
 
     private final CertificateExpiry expiry = new CertificateExpiry();
+    private @Nullable Reloadable<@Nullable SslContext> clientPortContext;
+    private @Nullable Reloadable<@Nullable Tls> peerContexts;
 
     public CertificateExpiry getExpiry() {
         return expiry;
+    }
+
+    /** Loads the files at the first call. A node that restarts within its process so keeps its context, whatever they hold by then. */
+    public Reloadable<@Nullable SslContext> getClientPortContext() {
+        if (clientPortContext == null) {
+            clientPortContext = new Reloadable<@Nullable SslContext>(
+                    "the client certificates", getClientPortFiles(), this::createClientPortContext);
+        }
+        return clientPortContext;
+    }
+
+    /** Like {@link #getClientPortContext}, for the peer port. */
+    public Reloadable<@Nullable Tls> getPeerContexts() {
+        if (peerContexts == null) {
+            peerContexts =
+                    new Reloadable<@Nullable Tls>("the peer certificates", getPeerFiles(), this::createPeerContexts);
+        }
+        return peerContexts;
     }
 
     public List<Path> getClientPortFiles() {

@@ -97,10 +97,8 @@ final class NodeRuntime {
         this.resources = resources;
         this.stopListener = stopListener;
         TlsOptions tls = options.getTlsOptions();
-        Reloadable<@Nullable SslContext> clientTls = new Reloadable<@Nullable SslContext>(
-                "the client certificates", tls.getClientPortFiles(), tls::createClientPortContext);
-        Reloadable<@Nullable Tls> peerTls =
-                new Reloadable<@Nullable Tls>("the peer certificates", tls.getPeerFiles(), tls::createPeerContexts);
+        Reloadable<@Nullable SslContext> clientTls = tls.getClientPortContext();
+        Reloadable<@Nullable Tls> peerTls = tls.getPeerContexts();
         List<Reloadable<?>> credentials = List.of(options.getCredentials(), clientTls, peerTls);
         resources.add(new CredentialReloader(credentials, log, metrics));
         PeerNetworkSettings networkSettings = createNetworkSettings(peerTls);

@@ -53,13 +53,12 @@ final class BackgroundReader implements AutoCloseable {
 
     /** Returns the task that reports the outcome. */
     private <T extends @Nullable Object> Runnable runRead(Read<T> read, Callback<T> callback) {
-        StorageException permanentFailure = health.getPermanentFailure();
-        if (permanentFailure != null) {
-            return () -> callback.onFailure(permanentFailure);
-        }
         try {
+            health.awaitReadable();
             T result = read.run();
             return () -> callback.onSuccess(result);
+        } catch (StorageException e) {
+            return () -> callback.onFailure(e);
         } catch (IOException e) {
             StorageException failure = health.reportFailure(e);
             return () -> callback.onFailure(failure);

@@ -90,7 +90,8 @@ final class Committer implements AutoCloseable {
                 && !metadataFailed
                 && !areTablesFailing()
                 && !health.getSpace().isFull()
-                && !health.hasUnreadableBlock();
+                && !health.hasUnreadableBlock()
+                && health.isReadable();
     }
 
     boolean areTablesFailing() {

@@ -68,30 +68,37 @@ record Databases(
         }
     }
 
+    /** Throws unless the log, the tables and the metadata have reached the positions that the others know to be durable. */
+    static void checkComplete(
+            DataDirectory directory, DirectoryMarker marker, MetadataDatabase metadata, RecordDatabase records)
+            throws CorruptionException {
+        // Every opening writes metadata before any record.
+        long minMetadataPosition = Math.max(marker.metadataPosition(), Long.signum(records.getPosition()));
+        checkPosition(directory.getMetadataDirectory(), metadata.getPosition(), minMetadataPosition);
+        checkPosition(
+                directory.getLogFile(),
+                records.getPosition(),
+                LongStream.of(
+                                marker.recordPosition(),
+                                metadata.getRequiredRecordPosition(),
+                                records.cold().getRequiredLogPosition())
+                        .max()
+                        .orElseThrow());
+        if (records.cold().getLoadCount() < metadata.getRequiredLoadCount()) {
+            throw new CorruptionException(
+                    directory.getTablesDirectory(),
+                    "the tables hold %d loaded ranges, but %d were durable"
+                            .formatted(records.cold().getLoadCount(), metadata.getRequiredLoadCount()));
+        }
+    }
+
     private static Databases openIntact(DataDirectory directory, StorageSettings settings, DiskProof proof)
             throws IOException {
         DirectoryMarker marker = DirectoryMarker.read(directory.getMarkerFile());
         try (var resources = new ResourceScope()) {
             MetadataDatabase metadata = resources.add(MetadataDatabase.open(directory.getMetadataDirectory()));
             RecordDatabase records = resources.add(RecordDatabase.openResized(directory, settings));
-            // Every opening writes metadata before any record.
-            long minMetadataPosition = Math.max(marker.metadataPosition(), Long.signum(records.getPosition()));
-            checkPosition(directory.getMetadataDirectory(), metadata.getPosition(), minMetadataPosition);
-            checkPosition(
-                    directory.getLogFile(),
-                    records.getPosition(),
-                    LongStream.of(
-                                    marker.recordPosition(),
-                                    metadata.getRequiredRecordPosition(),
-                                    records.cold().getRequiredLogPosition())
-                            .max()
-                            .orElseThrow());
-            if (records.cold().getLoadCount() < metadata.getRequiredLoadCount()) {
-                throw new CorruptionException(
-                        directory.getTablesDirectory(),
-                        "the tables hold %d loaded ranges, but %d were durable"
-                                .formatted(records.cold().getLoadCount(), metadata.getRequiredLoadCount()));
-            }
+            checkComplete(directory, marker, metadata, records);
             LogEpochHistory epochs = LogEpochHistory.startEpoch(metadata, records, proof, false);
             RangeSet salvagedRanges =
                     marker.condition() == DiskCondition.CORRUPT ? OccupiedRanges.findRanges(records) : RangeSet.EMPTY;

@@ -5,7 +5,9 @@ import dev.tessaline.core.store.Page;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.server.storage.cold.RocksDatabase;
 import dev.tessaline.server.storage.cold.ScanKind;
+import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.DataDirectory;
+import dev.tessaline.server.storage.directory.DirectoryMarker;
 import dev.tessaline.server.storage.memory.StorageSettings;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
@@ -21,7 +23,7 @@ public final class OfflineReader {
     private OfflineReader() {}
 
     /**
-     * Passes the header of each record to {@code action}, in token order.
+     * Passes the header of each record to {@code action}, in token order. Damage may be reported after the readable records.
      *
      * @throws IOException if {@code path} is not a data directory, or is locked, damaged or owned by another user
      */
@@ -32,6 +34,8 @@ public final class OfflineReader {
         checkOwner(path);
         try (DataDirectory directory = DataDirectory.open(path)) {
             RocksDatabase.loadNativeLibrary(directory.getRoot());
+            checkExists(directory.getLogFile());
+            checkExists(directory.getTablesDirectory().resolve("CURRENT"));
             try (RecordDatabase records = RecordDatabase.open(directory, StorageSettings.DEFAULT)) {
                 Page<RecordHeader> page = records.scan(ScanKind.HEADERS, TokenRange.ALL, null, PAGE_SIZE);
                 page.items().forEach(action);
@@ -43,7 +47,26 @@ public final class OfflineReader {
                             PAGE_SIZE);
                     page.items().forEach(action);
                 }
+                checkComplete(directory, records);
             }
+        }
+    }
+
+    private static void checkComplete(DataDirectory directory, RecordDatabase records) throws IOException {
+        if (directory.hasDamageReport()) {
+            throw new CorruptionException(
+                    directory.getRecordsDirectory(), "the node has described the damage in its file DAMAGE");
+        }
+        checkExists(directory.getMetadataDirectory().resolve("CURRENT"));
+        try (MetadataDatabase metadata = MetadataDatabase.open(directory.getMetadataDirectory())) {
+            Databases.checkComplete(directory, DirectoryMarker.read(directory.getMarkerFile()), metadata, records);
+        }
+    }
+
+    /** An opening would create what is missing. */
+    private static void checkExists(Path file) throws CorruptionException {
+        if (Files.notExists(file)) {
+            throw new CorruptionException(file, "the file is missing");
         }
     }
 

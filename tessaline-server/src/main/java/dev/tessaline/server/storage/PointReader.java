@@ -108,10 +108,7 @@ final class PointReader implements AutoCloseable {
     }
 
     private void checkStartable(Request request) throws StorageException {
-        StorageException permanentFailure = health.getPermanentFailure();
-        if (permanentFailure != null) {
-            throw permanentFailure;
-        }
+        health.awaitReadable();
         if (RecordStore.hasPassed(request.deadlineNanos(), System.nanoTime())) {
             throw StorageException.createDeadlineError();
         }

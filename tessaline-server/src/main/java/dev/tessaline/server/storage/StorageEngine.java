@@ -1,6 +1,7 @@
 package dev.tessaline.server.storage;
 
 import dev.tessaline.core.messaging.FeatureLevel;
+import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.DiskCondition;
@@ -12,6 +13,7 @@ import dev.tessaline.server.storage.cold.TokenFilterBuilder;
 import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.directory.DirectoryMarker;
+import dev.tessaline.server.storage.directory.DiskLease;
 import dev.tessaline.server.storage.directory.DiskProof;
 import dev.tessaline.server.storage.directory.ResourceScope;
 import dev.tessaline.server.storage.memory.StorageSettings;
@@ -46,6 +48,7 @@ public final class StorageEngine implements Closeable {
 
     private final DataDirectory directory;
     private final DiskProof proof;
+    private final DiskLease lease;
     private final Databases databases;
     private final StorageSession.Backend backend;
     private final AtomicBoolean closed = new AtomicBoolean();
@@ -57,6 +60,7 @@ public final class StorageEngine implements Closeable {
     private StorageEngine(
             DataDirectory directory,
             DiskProof proof,
+            DiskLease lease,
             Databases databases,
             StorageSettings settings,
             Metrics metrics,
@@ -64,9 +68,10 @@ public final class StorageEngine implements Closeable {
             throws IOException {
         this.directory = directory;
         this.proof = proof;
+        this.lease = lease;
         this.databases = databases;
         unacknowledgedCondition = databases.condition();
-        var health = new StorageHealth(directory, onCorruption);
+        var health = new StorageHealth(directory, lease, onCorruption);
         Path loadDirectory = directory.getSpace().callWithReserve(directory::resetLoadDirectory);
         var committer = new Committer(directory, databases, health, settings, metrics);
         backend = new StorageSession.Backend(
@@ -115,13 +120,27 @@ public final class StorageEngine implements Closeable {
             Metrics metrics,
             Consumer<CorruptionException> onCorruption)
             throws IOException {
+        return open(path, settings, proofOpener, metrics, onCorruption, DiskLease.SYSTEM_CLOCK);
+    }
+
+    static StorageEngine open(
+            Path path,
+            StorageSettings settings,
+            Function<Path, DiskProof> proofOpener,
+            Metrics metrics,
+            Consumer<CorruptionException> onCorruption,
+            Clock leaseClock)
+            throws IOException {
         try (var resources = new ResourceScope()) {
             DataDirectory directory = resources.add(DataDirectory.open(path));
             directory.getSpace().runWithReserve(() -> directory.upgradeFormat(FeatureLevel.LEVEL_1));
             DiskProof proof = resources.add(proofOpener.apply(directory.getRoot()));
             Databases databases = resources.add(
                     directory.getSpace().callWithReserve(() -> Databases.open(directory, settings, proof)));
-            var engine = new StorageEngine(directory, proof, databases, settings, metrics, onCorruption);
+            DiskLease lease = resources.add(
+                    directory.getSpace().callWithReserve(() -> new DiskLease(directory, proof, leaseClock)));
+            lease.startRenewals();
+            var engine = new StorageEngine(directory, proof, lease, databases, settings, metrics, onCorruption);
             resources.release();
             return engine;
         }
@@ -164,6 +183,7 @@ public final class StorageEngine implements Closeable {
         }
         try (directory;
                 proof;
+                lease;
                 databases) {
             backend.committer().close();
             backend.loaders().close();
@@ -251,7 +271,7 @@ public final class StorageEngine implements Closeable {
                 unacknowledgedCondition,
                 databases.records().getPosition(),
                 databases.metadata().getPosition());
-        if (marker.equals(lastMarker)) {
+        if (marker.equals(lastMarker) || lease.isRevoked()) {
             return;
         }
         try {

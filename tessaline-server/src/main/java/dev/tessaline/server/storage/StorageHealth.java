@@ -4,6 +4,7 @@ import dev.tessaline.core.store.StorageException;
 import dev.tessaline.server.storage.directory.BadBlockCheck;
 import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.DataDirectory;
+import dev.tessaline.server.storage.directory.DiskLease;
 import dev.tessaline.server.storage.directory.DiskSpace;
 import dev.tessaline.server.storage.directory.ReadFailureException;
 import java.io.IOException;
@@ -18,6 +19,7 @@ final class StorageHealth {
     private static final Logger LOGGER = LoggerFactory.getLogger(StorageHealth.class);
 
     private final DataDirectory directory;
+    private final @Nullable DiskLease lease;
     private final Consumer<CorruptionException> onCorruption;
     private final AtomicReference<@Nullable StorageException> permanentFailure = new AtomicReference<>();
 
@@ -25,7 +27,13 @@ final class StorageHealth {
     private final AtomicReference<@Nullable BadBlockCheck> failedRead = new AtomicReference<>();
 
     StorageHealth(DataDirectory directory, Consumer<CorruptionException> onCorruption) {
+        this(directory, null, onCorruption);
+    }
+
+    /** @param lease null if no read of this directory answers a peer or a client */
+    StorageHealth(DataDirectory directory, @Nullable DiskLease lease, Consumer<CorruptionException> onCorruption) {
         this.directory = directory;
+        this.lease = lease;
         this.onCorruption = onCorruption;
     }
 
@@ -40,7 +48,23 @@ final class StorageHealth {
     /** Returns why no operation may run, or null if storage is usable. */
     @Nullable
     StorageException getPermanentFailure() {
-        return permanentFailure.get();
+        return lease != null && lease.isRevoked() ? lease.createLapseError() : permanentFailure.get();
+    }
+
+    /** Returns whether a read may be answered at once. */
+    boolean isReadable() {
+        return permanentFailure.get() == null && (lease == null || lease.isValid());
+    }
+
+    /** Throws unless a read may be answered. It may wait briefly for a renewal of the lease. */
+    void awaitReadable() throws StorageException {
+        StorageException failure = getPermanentFailure();
+        if (failure != null) {
+            throw failure;
+        }
+        if (lease != null) {
+            lease.awaitValid();
+        }
     }
 
     /** Notes that an operation failed, and returns the exception for its caller. May block. */

@@ -192,7 +192,7 @@ final class StorageSession implements RecordStore, MetadataStore {
         var start = new ChangeCursor(epochs.epochId(), cursor.position());
         if (!epochs.contains(cursor)) {
             loop.execute(() -> callback.onSuccess(null));
-        } else if (cursor.position() == records.hot().getDurablePosition()) {
+        } else if (cursor.position() == records.hot().getDurablePosition() && isUsable()) {
             loop.execute(() -> callback.onSuccess(new ChangePage(List.of(), start, true)));
         } else {
             scanReader.<@Nullable ChangePage>submit(
@@ -241,7 +241,7 @@ final class StorageSession implements RecordStore, MetadataStore {
     }
 
     private boolean isUsable() {
-        return backend.health().getPermanentFailure() == null;
+        return backend.health().isReadable();
     }
 
     /** Splits a bulk mutation, so that the writes of clients wait for one slice at most. Reports the first failure. */

@@ -13,6 +13,7 @@ import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.StorageException;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
@@ -21,6 +22,7 @@ import dev.tessaline.server.storage.cold.ColdStore;
 import dev.tessaline.server.storage.cold.RocksDatabase;
 import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.DataDirectory;
+import dev.tessaline.server.storage.directory.Directories;
 import dev.tessaline.server.storage.directory.DirectoryMarker;
 import dev.tessaline.server.storage.format.LogChange;
 import dev.tessaline.server.storage.log.LogFile;
@@ -165,6 +167,37 @@ class DiskFaultTest {
             store.loadRecords(TokenRange.ALL, RECORDS.subList(0, 1));
             assertThat(store.scanAll()).isEqualTo(RECORDS.subList(0, 1));
         }
+    }
+
+    @Test
+    void listingReportsATruncatedLogAfterItsRecords() throws IOException {
+        writeRecords();
+        TestFiles.truncate(getLogFile(), findValue(getLogFile(), RECORDS.getLast()));
+        List<RecordHeader> headers = new ArrayList<>();
+
+        assertThatThrownBy(() -> OfflineReader.forEachHeader(directory, headers::add))
+                .hasMessageContaining("was durable");
+        assertThat(headers).hasSize(RECORDS.size() - 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"records/ring.log", "records/tables", "metadata"})
+    void listingReportsAMissingPartAndDoesNotCreateIt(String part) throws IOException {
+        writeRecords();
+        Directories.deleteRecursively(directory.resolve(part));
+
+        assertThatThrownBy(() -> OfflineReader.forEachHeader(directory, _ -> {}))
+                .hasMessageContaining(part);
+        assertThat(directory.resolve(part)).doesNotExist();
+    }
+
+    @Test
+    void listingRepeatsADamageReport() throws IOException {
+        writeRecords();
+        Files.writeString(directory.resolve("DAMAGE"), "corrupt data in 000013.sst");
+
+        assertThatThrownBy(() -> OfflineReader.forEachHeader(directory, _ -> {}))
+                .hasMessageContaining("DAMAGE");
     }
 
     @Test

@@ -109,6 +109,20 @@ class DiskProofTest {
         assertFreshnessAtEveryOpening(data, PROVED);
     }
 
+    /** The volume may have been detached, and used on another machine. */
+    @Test
+    void processWhoseWritesFailDoesNotRenewItsProof() throws IOException, InterruptedException {
+        TestStore store = openAndAcknowledge(data);
+        try (var _ = new FileSizeLimit(0);
+                store) {
+            now = new ProofTime(3_600_000, 3_600_000);
+            clockReadings.drainPermits();
+            assertThat(clockReadings.tryAcquire(2, 1, TimeUnit.MINUTES)).isTrue();
+        }
+
+        assertFreshnessAtEveryOpening(data, UNPROVED);
+    }
+
     @Test
     void proofOfAnotherBootIsIgnored() throws IOException {
         TestFiles.invertByte(TestFiles.findLargestFile(proofDirectory, ".proof"), Long.BYTES);

@@ -7,6 +7,7 @@ import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Cancellable;
+import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.runtime.Metrics;
@@ -26,6 +27,7 @@ import dev.tessaline.core.store.RecordStore;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.storage.directory.CorruptionException;
+import dev.tessaline.server.storage.directory.DiskLease;
 import dev.tessaline.server.storage.directory.DiskProof;
 import dev.tessaline.server.storage.memory.StorageSettings;
 import java.io.Closeable;
@@ -64,7 +66,12 @@ final class TestStore implements Closeable {
     }
 
     TestStore(Path directory, StorageSettings settings, Function<Path, DiskProof> proofOpener) throws IOException {
-        engine = StorageEngine.open(directory, settings, proofOpener, Metrics.NONE, corruption::complete);
+        this(directory, settings, proofOpener, DiskLease.SYSTEM_CLOCK);
+    }
+
+    TestStore(Path directory, StorageSettings settings, Function<Path, DiskProof> proofOpener, Clock leaseClock)
+            throws IOException {
+        engine = StorageEngine.open(directory, settings, proofOpener, Metrics.NONE, corruption::complete, leaseClock);
         EventLoop loop = createLoop(Runnable::run);
         session = engine.openSession(loop);
         metadata = engine.openMetadata(loop);

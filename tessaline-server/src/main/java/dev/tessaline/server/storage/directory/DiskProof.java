@@ -19,11 +19,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Evidence, kept outside a data directory, of how far its last process got. It is a mapped file in a {@link ProofDirectory},
@@ -36,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * EPOCH_ID or PREVIOUS_EPOCH_ID has FRESHNESS, provided that it has reached both positions. The fields are written in an
  * order that keeps this true if the process is killed between any two.
  *
- * <p>A thread renews the file every second. PROVED lapses {@link DiskFreshness#PROOF_LIFETIME} after the last renewal.
+ * <p>The {@link DiskLease} renews the file every second, while the volume is attached. PROVED lapses {@link DiskFreshness#PROOF_LIFETIME} after the last renewal.
  */
 public final class DiskProof implements Closeable {
     private enum Field {
@@ -58,9 +54,7 @@ public final class DiskProof implements Closeable {
         }
     }
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(DiskProof.class);
     private static final long FORMAT_VERSION = 2;
-    private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(1);
     private static final int HEADER_BYTES = Field.values().length * Long.BYTES;
     private static final VarHandle LONG_HANDLE = ValueLayout.JAVA_LONG.varHandle();
     private static final List<DiskFreshness> FRESHNESS_BY_CODE =
@@ -73,8 +67,6 @@ public final class DiskProof implements Closeable {
     /** The age of the proof is taken at this time, so that a long recovery of the locked directory does not count. */
     private final ProofTime openingTime;
 
-    private final Thread renewer =
-            Thread.ofPlatform().name("proof-renewer").daemon().unstarted(this::renewUntilClosed);
     private boolean closed;
 
     private DiskProof(MemorySegment header, Closeable file, ProofTime.Source clock, ProofTime openingTime) {
@@ -138,10 +130,7 @@ public final class DiskProof implements Closeable {
         } else {
             writeFreshness(readRenewalTime().applyAge(getFreshness(), openingTime));
         }
-        renew();
-        if (renewer.getState() == Thread.State.NEW) {
-            renewer.start();
-        }
+        writeRenewalTime(openingTime);
         setRecordPosition(end.position());
         setMetadataPosition(metadataPosition);
         writeField(Field.PREVIOUS_EPOCH_ID, end.epochId());
@@ -178,25 +167,21 @@ public final class DiskProof implements Closeable {
     @Override
     public synchronized void close() throws IOException {
         closed = true;
-        renewer.interrupt();
         file.close();
     }
 
-    private void renewUntilClosed() {
-        while (!Thread.currentThread().isInterrupted()) {
-            LockSupport.parkNanos(RENEWAL_INTERVAL.toNanos());
-            renew();
-        }
-    }
-
-    private synchronized void renew() {
+    /** Renews the proof as of the start of {@code probe}, if that succeeds. The proof must not be closed meanwhile. */
+    void renewAfter(DiskSpace.Action probe) throws IOException {
+        ProofTime startTime;
         try {
-            if (!closed) {
-                writeRenewalTime(clock.readTime());
-            }
+            startTime = clock.readTime();
         } catch (IOException e) {
-            LOGGER.debug("Cannot read the clock, so the proof is not renewed", e);
+            // The lease does not depend on this clock, whose file cannot be opened without a free descriptor.
+            probe.run();
+            return;
         }
+        probe.run();
+        writeRenewalTime(startTime);
     }
 
     private ProofTime readRenewalTime() {

@@ -180,7 +180,7 @@ public final class DiskSpace {
         return directory.getTotalSpace() == 0 ? Long.MAX_VALUE : directory.getUsableSpace();
     }
 
-    private static boolean isOutOfSpace(IOException failure) {
+    static boolean isOutOfSpace(IOException failure) {
         return failure instanceof DiskFullException
                 || NO_SPACE_PATTERN
                         .matcher(String.valueOf(failure.getMessage()))
