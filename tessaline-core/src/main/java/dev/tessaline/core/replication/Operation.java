@@ -6,6 +6,7 @@ import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.time.TimeBounds;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ abstract class Operation {
     private final QueryResult queryResult;
     private @Nullable QueryRound queryRound;
     private @Nullable StoreRound storeRound;
+    private @Nullable QueryResult unconfirmedResult;
 
     Operation(Context context, KeyQueue.Batch batch) {
         this.rounds = context.rounds;
@@ -64,6 +66,36 @@ abstract class Operation {
     /** Returns, during a query, whether a write of the batch may have taken effect already. */
     abstract boolean isPossiblyApplied();
 
+    /** Returns, during a query, whether a client's reply depends on the record that it finds. The query then includes the value. */
+    boolean exposesQueriedRecord() {
+        return false;
+    }
+
+    /**
+     * A report is stored without a query, so a replica that lacks an acknowledged write can hold an older report that was sent after
+     * it. The key never has that value, and the other reply may be too early to show it. So a report that only one reply has counts once a
+     * quorum has had it as the latest record.
+     */
+    final void handleQueryQuorum(QueryResult result) {
+        if (result.isUnconfirmedReport() && exposesQueriedRecord()) {
+            unconfirmedResult = result.createCopy();
+            getStoreRound().startAfterQuery(StoreRound.Kind.CONFIRMATION, result.getLatest(), result);
+        } else {
+            handleQueryResult(result);
+        }
+    }
+
+    final void handleConfirmation(boolean confirmed) {
+        QueryResult result = Objects.requireNonNull(unconfirmedResult);
+        unconfirmedResult = null;
+        if (confirmed) {
+            result.markStoredByQuorum();
+            handleQueryResult(result);
+        } else {
+            repeatQuery();
+        }
+    }
+
     /** Returns a buffer that a query may overwrite with the value that it finds. */
     RecordBuffer getValueBuffer() {
         return new RecordBuffer();
@@ -71,6 +103,7 @@ abstract class Operation {
 
     /** Drops every reference to the requests of the finished batch, and to their records. */
     void releaseRequests() {
+        unconfirmedResult = null;
         if (queryRound != null) {
             queryRound.releaseRecords();
         }

@@ -13,6 +13,7 @@ final class QueryResult {
     private long purgedRound;
     private long highestTimestampMicros;
     private boolean storedByQuorum;
+    private boolean unconfirmedReport;
     private boolean reservationsAnnounced;
     private RangeDescriptor descriptor = RangeDescriptor.UNKNOWN;
 
@@ -25,6 +26,7 @@ final class QueryResult {
         long highestReplicatedRound = Math.max(first.replicatedRound(), second.replicatedRound());
         latest = secondLater ? secondRecord : firstRecord;
         reservationsAnnounced = announcesReservations(firstRecord) || announcesReservations(secondRecord);
+        unconfirmedReport = !equal && latest.getVersion().isReport();
         descriptor = quorum.descriptor();
         purgedRound = Math.max(first.purgedRound(), second.purgedRound());
         if (latest.isAbsent()) {
@@ -73,6 +75,15 @@ final class QueryResult {
     /** Returns whether the replies prove that every later query returns the latest record or a later one. */
     boolean isStoredByQuorum() {
         return storedByQuorum;
+    }
+
+    /** Returns whether the latest record has the version of a report, and only one vote had it. */
+    boolean isUnconfirmedReport() {
+        return unconfirmedReport;
+    }
+
+    void markStoredByQuorum() {
+        storedByQuorum = true;
     }
 
     /** Returns whether either vote {@linkplain Versions#announcesReservations announces reservations}. */

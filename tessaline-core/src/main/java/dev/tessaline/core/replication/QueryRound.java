@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a key's record from the owners of two racks. Once one replica has returned a value, usually the local one, the others
- * are told its version and return theirs only if it differs.
+ * are told its version and return theirs only if it differs. The version of a restored report does not identify its value, so it is never told.
  */
 final class QueryRound extends Round {
     private final Operation operation;
@@ -88,7 +88,8 @@ final class QueryRound extends Round {
                 operation.batch.recordValue(reply.getRecord());
                 if (knownValue != null
                         && !request.isVersionKnown()
-                        && reply.getRecord().hasValue()) {
+                        && reply.getRecord().hasValue()
+                        && !reply.getRecord().isRestoredValue()) {
                     knownValue.copyRecord(reply.getRecord());
                     request.setKnownVersion(knownValue);
                     records[index] = knownValue;
@@ -123,7 +124,7 @@ final class QueryRound extends Round {
             if (borrowedIndex >= 0 && result.getLatest().equals(records[borrowedIndex])) {
                 result.replaceLatest(copyBorrowedRecord());
             }
-            operation.handleQueryResult(result);
+            operation.handleQueryQuorum(result);
         } else if (replySet.isAwaitingRestore()) {
             finish();
             operation.handleQueryRefusal(RequestException.createNotRestoredError());

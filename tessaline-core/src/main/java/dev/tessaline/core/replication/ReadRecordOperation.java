@@ -34,6 +34,11 @@ final class ReadRecordOperation extends Operation {
     }
 
     @Override
+    boolean exposesQueriedRecord() {
+        return true;
+    }
+
+    @Override
     boolean isPossiblyApplied() {
         return false;
     }

@@ -1,5 +1,6 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.VersionedValue;
@@ -45,11 +46,12 @@ final class RegisterOperation extends Operation {
     void handleQueryResult(QueryResult result) {
         RecordBuffer latest = result.getLatest();
         KeyRequest lastWrite = findLastWrite();
-        boolean needsTime = lastWrite != null || latest.getExpiresAtMillis() != VersionedValue.NO_EXPIRY;
+        boolean expires = latest.hasValue() && latest.getExpiresAtMillis() != VersionedValue.NO_EXPIRY;
+        boolean needsTime = lastWrite != null || expires;
         if (needsTime && !admitBatch(latest.isAbsent() ? null : latest)) {
             return;
         }
-        boolean expired = Expiry.isExpired(latest.getExpiresAtMillis(), now);
+        boolean expired = expires && Expiry.isExpired(latest.getExpiresAtMillis(), now);
         queriedValue = latest.hasValue() && !expired ? latest : null;
         if (lastWrite != null && result.announcesReservations()) {
             storeAboveReservations(lastWrite, result.createCopy());
@@ -94,9 +96,14 @@ final class RegisterOperation extends Operation {
         return lastWrite;
     }
 
-    private static void replaceByTombstone(RecordBuffer record) {
+    /** A tombstone that will be purged keeps the expiry, from which its age counts. */
+    private void replaceByTombstone(RecordBuffer record) {
+        boolean keepsExpiry = !record.getVersion().hasReportHistory() && rounds.isActive(FeatureLevel.LEVEL_4);
         record.setHeader(
-                record.getTimestampMicros(), record.getWriteId(), VersionedValue.NO_EXPIRY, RecordBuffer.TOMBSTONE);
+                record.getTimestampMicros(),
+                record.getWriteId(),
+                keepsExpiry ? record.getExpiresAtMillis() : VersionedValue.NO_EXPIRY,
+                RecordBuffer.TOMBSTONE);
     }
 
     @Override
@@ -116,6 +123,11 @@ final class RegisterOperation extends Operation {
             }
         }
         batch.complete();
+    }
+
+    @Override
+    boolean exposesQueriedRecord() {
+        return batch.getFirst().isRead();
     }
 
     @Override

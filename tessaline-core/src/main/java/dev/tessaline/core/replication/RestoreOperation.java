@@ -3,6 +3,7 @@ package dev.tessaline.core.replication;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.Version;
+import dev.tessaline.core.time.TimeBounds;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * tombstone rejected stays rejected, and every other one still takes effect.
  */
 final class RestoreOperation extends Operation {
+    /** Exceeds the duration of a request plus the difference between the times of two coordinators. */
+    private static final long EXPIRY_MARGIN_MICROS = 10_000_000;
+
     private final CallRequest<Boolean> request;
     private final RecordBuffer report;
     private final JobWriter jobWriter;
@@ -76,17 +80,26 @@ final class RestoreOperation extends Operation {
         if (isSameReport(found)) {
             return found.getVersion();
         }
-        return Versions.isRestored(found.getVersion())
-                ? Versions.createVersionBeside(
-                        version,
-                        found.getVersion(),
-                        Objects.requireNonNull(reservations).getLatestMicros())
-                : version;
+        if (!Versions.isRestored(found.getVersion())) {
+            return version;
+        }
+        long reservedMicros = Objects.requireNonNull(reservations).getLatestMicros();
+        if (Expiry.mayBeExpired(
+                found.getExpiresAtMillis(), TimeBounds.ofExact(now.latestMicros() + EXPIRY_MARGIN_MICROS))) {
+            // A concurrent restore may find the value expired. Sharing its timestamp lets the event times decide.
+            reservedMicros = Math.max(reservedMicros, foundMicros + Versions.WRITE_STEP_MICROS - 1);
+        }
+        return Versions.createVersionBeside(version, found.getVersion(), reservedMicros);
     }
 
     private boolean isSameReport(RecordBuffer record) {
         return Versions.hasSameContents(
                 Objects.requireNonNull(record.toRecord()), Objects.requireNonNull(report.toRecord()));
+    }
+
+    @Override
+    boolean exposesQueriedRecord() {
+        return !versionChosen;
     }
 
     @Override
@@ -96,7 +109,9 @@ final class RestoreOperation extends Operation {
 
     @Override
     void handleStored(RecordBuffer stored) {
-        request.setResult(isSameReport(stored));
+        // A repetition with a relative expiry has the version of the first arrival, whose earlier expiry stays.
+        boolean repeated = stored.getVersion().equals(report.getVersion()) && stored.hasSameValue(report);
+        request.setResult(repeated || isSameReport(stored));
         batch.complete();
     }
 }

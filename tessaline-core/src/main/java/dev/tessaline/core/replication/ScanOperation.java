@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each range is read from a query quorum, exactly as a single key is, so a move of the range cannot hide a key. The
  * cursor is a token, which means the same on every node before and after any move. A key on which the two owners
- * disagree, or whose value has expired, is decided by an ordinary read. Records are counted by {@link
+ * disagree, whose value has expired, or that a pending node may lack, is decided by an ordinary read. Records are counted by {@link
  * Key#getScanWeight}, here and at the replicas, which bounds a page in bytes.
  */
 final class ScanOperation {
@@ -79,12 +79,13 @@ final class ScanOperation {
         new ScanRound().start(firstToken);
     }
 
-    private void mergeReplies(Reply.ScannedRange first, Reply.ScannedRange second, TimeBounds now) {
+    private void mergeReplies(
+            Reply.ScannedRange first, Reply.ScannedRange second, boolean hasPendingNode, TimeBounds now) {
         long lastToken = Math.min(range.last(), Math.min(first.lastToken(), second.lastToken()));
         Map<Key, List<RecordHeader>> copiesByKey = Stream.concat(first.headers().stream(), second.headers().stream())
                 .filter(header -> header.key().getToken() <= lastToken)
                 .collect(Collectors.groupingBy(RecordHeader::key, LinkedHashMap::new, Collectors.toList()));
-        copiesByKey.forEach((key, copies) -> classifyKey(key, copies, now));
+        copiesByKey.forEach((key, copies) -> classifyKey(key, copies, hasPendingNode, now));
         remainingRecordCount -=
                 copiesByKey.keySet().stream().mapToInt(Key::getScanWeight).sum();
         if (lastToken != range.last()
@@ -96,16 +97,21 @@ final class ScanOperation {
         }
     }
 
-    private void classifyKey(Key key, List<RecordHeader> copies, TimeBounds now) {
-        if (ReservationKeys.isReservationKey(key)) {
+    /** Headers decide a key only where a read would need no write-back. All replicas have had a tombstone that is pending erasure. */
+    private void classifyKey(Key key, List<RecordHeader> copies, boolean hasPendingNode, TimeBounds now) {
+        if (ReservationKeys.isReservationKey(key)
+                || copies.stream().allMatch(copy -> copy.version().isPendingErasure())) {
             return;
         }
-        if (copies.size() == 2
-                && copies.stream()
-                        .noneMatch(copy -> copy.tombstone() || Expiry.mayBeExpired(copy.expiresAtMillis(), now))) {
-            keys.add(key);
-        } else if (!copies.stream().allMatch(RecordHeader::tombstone)) {
+        RecordHeader header = copies.getFirst();
+        boolean storedByQuorum = copies.size() == 2
+                && !hasPendingNode
+                && !header.supersedes(copies.getLast())
+                && !copies.getLast().supersedes(header);
+        if (!storedByQuorum || (!header.tombstone() && Expiry.mayBeExpired(header.expiresAtMillis(), now))) {
             undecidedKeys.add(key);
+        } else if (!header.tombstone()) {
+            keys.add(key);
         }
     }
 
@@ -171,6 +177,7 @@ final class ScanOperation {
                 mergeReplies(
                         Objects.requireNonNull(rangesByReplyIndex.get(quorum.firstIndex())),
                         Objects.requireNonNull(rangesByReplyIndex.get(quorum.secondIndex())),
+                        quorum.hasPendingNode(),
                         clusterClock.getTimeAfter(getPeerTimeMillis()));
             } else if (replySet.isAwaitingRestore()) {
                 finish();

@@ -23,7 +23,9 @@ final class StoreRound extends Round {
         /** A report, or the later record that its query found. */
         QUERIED_REPORT,
         /** A read that stores what it is about to return. It does not need the majority of nodes. */
-        WRITE_BACK;
+        WRITE_BACK,
+        /** A write-back of a report, which also asks whether a quorum has had it as the latest record. It is part of the query. */
+        CONFIRMATION;
 
         /** Returns whether the operation may abandon this round and start again with a query. */
         boolean isRepeatable() {
@@ -72,10 +74,14 @@ final class StoreRound extends Round {
         kind = newKind;
         awaitingOtherRack = deadlineMillis != ReplicaRequest.NO_DEADLINE;
         supersedingVersion = null;
-        if (kind == Kind.WRITE_BACK || kind == Kind.QUERIED_REPORT) {
+        if (kind != Kind.WRITE && kind != Kind.NEW_REPORT) {
             record.copyKey(operation.batch.getKey());
         }
-        request.prepareStore(record, sourceReplicatedRound, kind == Kind.NEW_REPORT, deadlineMillis);
+        if (kind == Kind.CONFIRMATION) {
+            request.prepareConfirmation(record, sourceReplicatedRound);
+        } else {
+            request.prepareStore(record, sourceReplicatedRound, kind == Kind.NEW_REPORT, deadlineMillis);
+        }
         begin(operation.batch.getFirst().getDeadlineNanos());
         Peer delayedOwner = router.chooseDelayedOwner(route, request.getToken());
         for (Peer node : route.nodes()) {
@@ -104,9 +110,14 @@ final class StoreRound extends Round {
 
     @Override
     protected boolean evaluateReplies(ReplySet replySet) {
-        if (replySet.hasStoreQuorum() && (kind == Kind.WRITE_BACK || replySet.hasNodeMajority(table.getCluster()))) {
+        if (replySet.hasStoreQuorum()
+                && (kind == Kind.WRITE_BACK
+                        || kind == Kind.CONFIRMATION
+                        || replySet.hasNodeMajority(table.getCluster()))) {
             finishWithQuorum();
-            if (supersedingVersion == null) {
+            if (kind == Kind.CONFIRMATION) {
+                operation.handleConfirmation(supersedingVersion == null);
+            } else if (supersedingVersion == null) {
                 operation.handleStored(request.getRecord());
             } else {
                 operation.handleSuperseded(request.getRecord(), supersedingVersion);
@@ -142,6 +153,10 @@ final class StoreRound extends Round {
 
     @Override
     protected void handleTimeout() {
-        operation.batch.failAfterStore();
+        if (kind == Kind.CONFIRMATION) {
+            operation.handleQueryTimeout();
+        } else {
+            operation.batch.failAfterStore();
+        }
     }
 }

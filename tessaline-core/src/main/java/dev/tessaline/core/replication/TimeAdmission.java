@@ -113,7 +113,7 @@ final class TimeAdmission {
     }
 
     private boolean needsExactTime(KeyRequest request, @Nullable RecordBuffer found, TimeBounds now) {
-        if (found != null && isUndecided(Expiry.ofUnixTime(found.getExpiresAtMillis()), now)) {
+        if (found != null && found.hasValue() && isUndecided(Expiry.ofUnixTime(found.getExpiresAtMillis()), now)) {
             return true;
         }
         return switch (request.getKind()) {

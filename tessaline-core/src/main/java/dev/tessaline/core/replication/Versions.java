@@ -106,7 +106,7 @@ public final class Versions {
     }
 
     static boolean isRestored(Version version) {
-        return version.isReport() && version.timestampMicros() % MICROS_PER_MILLI != 0;
+        return version.isRestoredReport();
     }
 
     /** Returns the event time of a report's version. */

@@ -9,7 +9,8 @@ package dev.tessaline.core.store;
  *       was restored from a backup, and neither a remaining copy nor a delayed message may remove it.
  *   <li>Otherwise the higher version wins.
  *   <li>Within one version the order is: tombstone pending erasure, tombstone, earlier expiry, later expiry. So repeating a report
- *       neither extends its expiry nor undoes it.
+ *       neither extends its expiry nor undoes it. Between {@linkplain Version#isRestoredReport restored reports} with equal
+ *       headers, the higher value wins, which {@link RecordBuffer#supersedes} decides.
  *   <li>The winner inherits the loser's report history, which its query misses if the two writes are concurrent. Inheriting it
  *       does not count in rules 2 and 3.
  * </ol>

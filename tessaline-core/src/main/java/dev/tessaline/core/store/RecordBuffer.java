@@ -250,7 +250,7 @@ public final class RecordBuffer {
     /** Returns an immutable copy of the record, or null if there is none. A value that is not loaded becomes empty. */
     public @Nullable VersionedValue toRecord() {
         if (!hasValue()) {
-            return isAbsent() ? null : VersionedValue.createTombstone(getVersion());
+            return isAbsent() ? null : new VersionedValue(getVersion(), null, expiresAtMillis);
         }
         byte[] value = sharedValue != null ? sharedValue : Arrays.copyOf(reusedValue, valueLoaded ? valueLength : 0);
         return new VersionedValue(getVersion(), value, expiresAtMillis);
@@ -263,8 +263,34 @@ public final class RecordBuffer {
         // Replicas mostly hold the same record, which needs no version objects.
         boolean same =
                 timestampMicros == other.timestampMicros && writeId == other.writeId && endMillis == otherEndMillis;
-        return other.isAbsent()
-                || (!same && MergeRule.supersedes(getVersion(), endMillis, other.getVersion(), otherEndMillis));
+        if (other.isAbsent() || !same) {
+            return other.isAbsent()
+                    || MergeRule.supersedes(getVersion(), endMillis, other.getVersion(), otherEndMillis);
+        }
+        return valueLoaded && other.valueLoaded && needsValueComparison(other) && compareValue(other) > 0;
+    }
+
+    /** Returns whether this is the value of a {@linkplain Version#isRestoredReport restored report}, which its header does not identify. */
+    public boolean isRestoredValue() {
+        return hasValue() && Version.isRestoredReport(timestampMicros, writeId);
+    }
+
+    /** Returns whether only the values can decide between this record and that of {@code other}. */
+    public boolean needsValueComparison(RecordBuffer other) {
+        return timestampMicros == other.timestampMicros
+                && writeId == other.writeId
+                && expiresAtMillis == other.expiresAtMillis
+                && isRestoredValue()
+                && other.hasValue();
+    }
+
+    /** Returns whether both records have a loaded value, and these are equal. */
+    public boolean hasSameValue(RecordBuffer other) {
+        return valueLoaded && other.valueLoaded && compareValue(other) == 0;
+    }
+
+    private int compareValue(RecordBuffer other) {
+        return Arrays.compareUnsigned(getValueBytes(), 0, valueLength, other.getValueBytes(), 0, other.valueLength);
     }
 
     /** Returns whether merging this record changes {@code present}: it replaces it, or gives it a report history. */

@@ -49,7 +49,7 @@ public record RecordHeader(Key key, Version version, boolean tombstone, long exp
         if (version.hasReportHistory()) {
             return Long.MAX_VALUE;
         }
-        return version.isPendingErasure() ? 0 : version.timestampMicros() / 1000;
+        return version.isPendingErasure() ? 0 : Math.max(expiresAtMillis, version.timestampMicros() / 1000);
     }
 
     /** Returns a hash that identifies the write: its key, its version, and whether it is a tombstone. */

@@ -24,6 +24,18 @@ public record Version(long timestampMicros, long writeId) implements Comparable<
         return getKind() == WriteKind.REPORT;
     }
 
+    /**
+     * Returns whether this is a report that is ordered at another time than its event time. Its write id has few bits of a hash, so
+     * different values can share this version.
+     */
+    public boolean isRestoredReport() {
+        return isRestoredReport(timestampMicros, writeId);
+    }
+
+    static boolean isRestoredReport(long timestampMicros, long writeId) {
+        return WriteKind.fromWriteId(writeId) == WriteKind.REPORT && timestampMicros % 1000 != 0;
+    }
+
     /** Returns whether the key has held a report. Its tombstone is then never purged, because a report can be late by any time. */
     public boolean hasReportHistory() {
         return switch (getKind()) {

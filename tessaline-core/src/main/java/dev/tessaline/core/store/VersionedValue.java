@@ -10,12 +10,22 @@ import org.jspecify.annotations.Nullable;
  * What a replica holds for one key. Nobody modifies the array.
  *
  * @param value null for a tombstone
- * @param expiresAtMillis Unix time of the expiry, or {@link #NO_EXPIRY}
+ * @param expiresAtMillis Unix time of the expiry, or {@link #NO_EXPIRY}. Since feature level 4, the tombstone of an expired value keeps
+ *     it to delay its purge, unless it is permanent.
  */
 @SuppressWarnings("ArrayRecordComponent") // A wrapper would cost an allocation per request; equals compares contents.
 public record VersionedValue(Version version, byte @Nullable [] value, long expiresAtMillis) implements Encodable {
     public static final int MAX_VALUE_BYTES = 8 << 20;
     public static final long NO_EXPIRY = 0;
+
+    /** Stands for the length plus one of a tombstone that has an expiry. Since feature level 4. */
+    public static final int EXPIRED_TOMBSTONE_CODE = MAX_VALUE_BYTES + 2;
+
+    public VersionedValue(Version version, byte @Nullable [] value, long expiresAtMillis) {
+        this.version = version;
+        this.value = value;
+        this.expiresAtMillis = value == null && version.hasReportHistory() ? NO_EXPIRY : expiresAtMillis;
+    }
 
     public static VersionedValue createTombstone(Version version) {
         return new VersionedValue(version, null, NO_EXPIRY);
@@ -23,7 +33,10 @@ public record VersionedValue(Version version, byte @Nullable [] value, long expi
 
     public static VersionedValue decode(WireReader reader) {
         Version version = Version.decode(reader);
-        int lengthPlusOne = reader.readVarInt(MAX_VALUE_BYTES + 1);
+        int lengthPlusOne = reader.readVarInt(EXPIRED_TOMBSTONE_CODE);
+        if (lengthPlusOne == EXPIRED_TOMBSTONE_CODE) {
+            return new VersionedValue(version, null, reader.readVarLong());
+        }
         return lengthPlusOne == 0
                 ? createTombstone(version)
                 : new VersionedValue(version, reader.readRaw(lengthPlusOne - 1), reader.readVarLong());
@@ -31,12 +44,11 @@ public record VersionedValue(Version version, byte @Nullable [] value, long expi
 
     /** Returns whether this record replaces {@code other} under the {@link MergeRule}. */
     public boolean supersedes(@Nullable VersionedValue other) {
-        return other == null
-                || MergeRule.supersedes(
-                        version,
-                        MergeRule.getEndMillis(isTombstone(), expiresAtMillis),
-                        other.version,
-                        MergeRule.getEndMillis(other.isTombstone(), other.expiresAtMillis));
+        var record = new RecordBuffer();
+        var otherRecord = new RecordBuffer();
+        record.setRecord(this);
+        otherRecord.setRecord(other);
+        return record.supersedes(otherRecord);
     }
 
     /** Returns what a replica that holds {@code present} keeps after it has received this record. */
@@ -65,9 +77,21 @@ public record VersionedValue(Version version, byte @Nullable [] value, long expi
     @Override
     public void encode(WireWriter writer) {
         version.encode(writer);
-        writer.writeVarInt(value == null ? 0 : value.length + 1);
-        if (value != null) {
+        if (value == null) {
+            encodeTombstone(writer, expiresAtMillis);
+        } else {
+            writer.writeVarInt(value.length + 1);
             writer.writeRaw(value, 0, value.length);
+            writer.writeVarLong(expiresAtMillis);
+        }
+    }
+
+    /** Writes what follows the version of a tombstone. */
+    public static void encodeTombstone(WireWriter writer, long expiresAtMillis) {
+        if (expiresAtMillis == NO_EXPIRY) {
+            writer.writeVarInt(0);
+        } else {
+            writer.writeVarInt(EXPIRED_TOMBSTONE_CODE);
             writer.writeVarLong(expiresAtMillis);
         }
     }

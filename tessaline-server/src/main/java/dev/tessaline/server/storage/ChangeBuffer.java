@@ -7,6 +7,7 @@ import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
@@ -48,7 +49,8 @@ final class ChangeBuffer {
         boolean sideRows = readPresent();
         if (present.isAbsent()
                 || incoming.getVersion().replacesUnchanged(present.getVersion())
-                || resolveConflict(sideRows)) {
+                || resolveConflict(sideRows)
+                || (incoming.needsValueComparison(present) && hasHigherValue(valueSource, valueOffset))) {
             logWriter.addEntry(incoming, valueSource, valueOffset, sideRows);
         }
     }
@@ -63,14 +65,25 @@ final class ChangeBuffer {
             return true;
         }
         if (header.changes(presentHeader)) {
-            if (logWriter.getFrame().findEntry(incoming) != FrameBuilder.NOT_FOUND) {
-                logWriter.appendFrame();
-            }
-            VersionedValue winner = Objects.requireNonNull(records.read(header.key()));
+            VersionedValue winner = readPresentRecord();
             RecordBuffer rewritten = RecordBuffer.of(header.key(), winner.inheritReportHistory(header.version()));
             logWriter.addEntry(rewritten, rewritten.getValueBytes(), 0, sideRows);
         }
         return false;
+    }
+
+    /** Returns whether {@link #incoming}, whose header equals the present one, wins by its value. */
+    private boolean hasHigherValue(byte[] valueSource, int valueOffset) throws IOException {
+        byte[] value = Arrays.copyOfRange(valueSource, valueOffset, valueOffset + incoming.getValueLength());
+        return new VersionedValue(incoming.getVersion(), value, incoming.getExpiresAtMillis())
+                .supersedes(readPresentRecord());
+    }
+
+    private VersionedValue readPresentRecord() throws IOException {
+        if (logWriter.getFrame().findEntry(incoming) != FrameBuilder.NOT_FOUND) {
+            logWriter.appendFrame();
+        }
+        return Objects.requireNonNull(records.read(incoming.toKey()));
     }
 
     /** Reads the header of the record with the key of {@link #incoming}. Returns whether the cold store may hold side rows of it. */

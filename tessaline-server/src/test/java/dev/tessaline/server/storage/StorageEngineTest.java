@@ -14,6 +14,7 @@ import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.store.WriteKind;
 import dev.tessaline.server.storage.memory.StorageSettings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -61,6 +62,31 @@ class StorageEngineTest {
             TestStore.mutate(done -> store.session.purge(List.of(pendingErasure.getHeader()), done));
 
             assertThat(store.read(KEY)).isEqualTo(restored.value());
+        }
+    }
+
+    @Test
+    void restoredReportsWithEqualHeadersAreOrderedByValue() throws IOException {
+        var version = new Version(1001, WriteKind.REPORT.createWriteId(0));
+        List<KeyedValue> records = IntStream.of(1, 3, 2)
+                .mapToObj(content -> new KeyedValue(KEY, new VersionedValue(version, new byte[] {(byte) content}, 0)))
+                .toList();
+        try (var store = new TestStore(directory)) {
+            TestStore.mutate(done -> store.session.writeAll(records, done));
+
+            assertThat(store.read(KEY).value()).containsExactly(3);
+        }
+    }
+
+    @Test
+    void aTombstoneKeepsItsExpiryInTheLogAndTheTables() throws IOException {
+        var tombstone = new VersionedValue(new Version(10, 1), null, 5000);
+        try (var store = new TestStore(directory)) {
+            store.write(KEY, tombstone);
+            assertThat(store.read(KEY)).isEqualTo(tombstone);
+        }
+        try (var store = new TestStore(directory, StorageSettings.DEFAULT)) {
+            assertThat(store.read(KEY)).isEqualTo(tombstone);
         }
     }
 

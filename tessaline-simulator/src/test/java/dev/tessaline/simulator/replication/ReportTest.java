@@ -7,8 +7,12 @@ import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.Versions;
 import dev.tessaline.core.replication.WriteResult;
+import dev.tessaline.core.replication.protocol.RequestBatch;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.store.WriteKind;
 import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.replication.StaticCluster.TestNode;
 import java.nio.charset.StandardCharsets;
@@ -70,6 +74,75 @@ class ReportTest {
         assertThat(cluster.awaitResult(third.get(KEY))).isEqualTo("at3000");
         cluster.awaitResult(first.setNewer(KEY, deleteTimeMillis + 1, "after the delete"));
         assertThat(cluster.awaitResult(third.get(KEY))).isEqualTo("after the delete");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRepeatedRestoreWithARelativeExpirySucceedsAndKeepsTheExpiry(boolean deleted) {
+        if (deleted) {
+            cluster.awaitResult(first.delete(KEY));
+        }
+        var report = new EventTimeWrite(2000, new byte[1], Expiry.ofTimeToLive(TIME_TO_LIVE_MILLIS));
+        assertThat(cluster.awaitResult(startRestore(first, report))).isTrue();
+        long expiresAtMillis = readRecord(third).expiresAtMillis();
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(cluster.awaitResult(startRestore(second, report))).isTrue();
+
+        assertThat(readRecord(third).expiresAtMillis()).isEqualTo(expiresAtMillis);
+    }
+
+    @Test
+    void aRestoreThatFindsAnExpiryReplacesNoLaterConcurrentRestore() {
+        cluster.awaitResult(first.delete(KEY));
+        cluster.awaitResult(startRestore(first, new EventTimeWrite(2000, new byte[1], Expiry.ofTimeToLive(200))));
+        NetworkRule heldStores = holdStores(first);
+        third.host.setClockSkew(Duration.ofMillis(500));
+        cluster.simulation
+                .getNetwork()
+                .drop(packet -> packet.type() == RequestBatch.QUERY_TYPE
+                        && packet.source().equals(third.host)
+                        && packet.destination().equals(first.host));
+        var later = startRestore(first, new EventTimeWrite(3000, "at3000".getBytes(StandardCharsets.UTF_8)));
+        cluster.simulation.runFor(Duration.ofMillis(100));
+        cluster.awaitResult(startRestore(third, new EventTimeWrite(1000, new byte[1])));
+
+        heldStores.release();
+
+        assertThat(cluster.awaitResult(later)).isTrue();
+        assertThat(cluster.awaitResult(second.get(KEY))).isEqualTo("at3000");
+    }
+
+    /** The hashes of the two values share the bits that a restored version keeps. */
+    @Test
+    void concurrentRestoresWithEqualVersionsHaveOneWinner() {
+        cluster.awaitResult(first.delete(KEY));
+        cluster.simulation.runFor(Duration.ofMillis(100));
+        List<NetworkRule> heldStores = List.of(holdStores(first), holdStores(second));
+        var restores = List.of(
+                startRestore(first, new EventTimeWrite(2000, "{\"speed\":782}".getBytes(StandardCharsets.UTF_8))),
+                startRestore(second, new EventTimeWrite(2000, "{\"speed\":1810}".getBytes(StandardCharsets.UTF_8))));
+        cluster.simulation.runFor(Duration.ofMillis(50));
+        assertThat(first.getStoredRecord(KEY).version())
+                .isEqualTo(second.getStoredRecord(KEY).version());
+        assertThat(first.getStoredRecord(KEY)).isNotEqualTo(second.getStoredRecord(KEY));
+        cluster.simulation.getNetwork().partition(List.of(third.host));
+
+        heldStores.forEach(NetworkRule::release);
+        restores.forEach(cluster::awaitResult);
+        cluster.simulation.runFor(Duration.ofMillis(100));
+
+        assertThat(cluster.nodes).extracting(node -> node.getStoredRecord(KEY)).containsOnly(readRecord(first));
+    }
+
+    @Test
+    void aReadReconcilesRestoredReportsWithEqualVersions() {
+        var version = new Version(1001, WriteKind.REPORT.createWriteId(0));
+        first.host.getDisk().mergeRecord(new KeyedValue(KEY, new VersionedValue(version, new byte[] {1}, 0)));
+        second.host.getDisk().mergeRecord(new KeyedValue(KEY, new VersionedValue(version, new byte[] {2}, 0)));
+        third.host.crash();
+
+        assertThat(readRecord(first)).isEqualTo(readRecord(second)).isEqualTo(first.getStoredRecord(KEY));
     }
 
     @Test
@@ -151,8 +224,18 @@ class ReportTest {
     private boolean restore(long eventTimeMillis) {
         EventTimeWrite report =
                 new EventTimeWrite(eventTimeMillis, ("at" + eventTimeMillis).getBytes(StandardCharsets.UTF_8));
-        return cluster.awaitResult(
-                second.<Boolean>startRequest(callback -> second.coordinator.restoreReport(KEY, report, callback)));
+        return cluster.awaitResult(startRestore(second, report));
+    }
+
+    private static CompletableFuture<Boolean> startRestore(TestNode node, EventTimeWrite report) {
+        return node.startRequest(callback -> node.coordinator.restoreReport(KEY, report, callback));
+    }
+
+    private NetworkRule holdStores(TestNode coordinator) {
+        return cluster.simulation
+                .getNetwork()
+                .hold(packet -> packet.type() == RequestBatch.STORE_TYPE
+                        && packet.source().equals(coordinator.host));
     }
 
     private VersionedValue readRecord(TestNode node) {

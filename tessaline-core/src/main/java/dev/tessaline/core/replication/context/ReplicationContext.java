@@ -14,4 +14,17 @@ public record ReplicationContext(
         PublishedRanges ranges,
         PurgeFence purgeFence,
         LoadFence loadFence,
-        RequestHealth health) {}
+        RequestHealth health,
+        RecentReports recentReports) {
+    public ReplicationContext(
+            ReplicationSettings settings,
+            LocalProcess localProcess,
+            ClusterView cluster,
+            ClusterClock clusterClock,
+            PublishedRanges ranges,
+            PurgeFence purgeFence,
+            LoadFence loadFence,
+            RequestHealth health) {
+        this(settings, localProcess, cluster, clusterClock, ranges, purgeFence, loadFence, health, new RecentReports());
+    }
+}

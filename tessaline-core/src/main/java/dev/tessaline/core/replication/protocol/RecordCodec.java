@@ -13,6 +13,8 @@ import dev.tessaline.core.wire.WireWriter;
  * key     token:8 length:varint bytes
  * record  timestampMicros:8 writeId:8 valueLength+1:varint (value expiresAtMillis:varint)?, where 0 is a tombstone
  * </pre>
+ *
+ * A tombstone with an expiry has {@link VersionedValue#EXPIRED_TOMBSTONE_CODE} for its length, and no value.
  */
 final class RecordCodec {
     private RecordCodec() {}
@@ -39,7 +41,7 @@ final class RecordCodec {
             writer.writeRaw(record.getValueBytes(), 0, length);
             writer.writeVarLong(record.getExpiresAtMillis());
         } else {
-            writer.writeVarInt(0);
+            VersionedValue.encodeTombstone(writer, record.getExpiresAtMillis());
         }
     }
 
@@ -47,11 +49,13 @@ final class RecordCodec {
     static int readHeader(WireReader reader, RecordBuffer record) {
         long timestampMicros = reader.readLong();
         long writeId = reader.readLong();
-        int length = reader.readVarInt(VersionedValue.MAX_VALUE_BYTES + 1) - 1;
-        if (length < 0) {
-            record.setHeader(timestampMicros, writeId, VersionedValue.NO_EXPIRY, RecordBuffer.TOMBSTONE);
+        int lengthPlusOne = reader.readVarInt(VersionedValue.EXPIRED_TOMBSTONE_CODE);
+        if (lengthPlusOne == 0 || lengthPlusOne == VersionedValue.EXPIRED_TOMBSTONE_CODE) {
+            long expiresAtMillis = lengthPlusOne == 0 ? VersionedValue.NO_EXPIRY : reader.readVarLong();
+            record.setHeader(timestampMicros, writeId, expiresAtMillis, RecordBuffer.TOMBSTONE);
             return 0;
         }
+        int length = lengthPlusOne - 1;
         int offset = reader.skip(length);
         record.setHeader(timestampMicros, writeId, reader.readVarLong(), length);
         return offset;

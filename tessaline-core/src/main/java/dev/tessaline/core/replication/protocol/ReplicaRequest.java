@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaRequest implements Message {
     public static final long NO_DEADLINE = 0;
 
+    /** Marks a confirmation. Releases before 0.6.0 take it for a new report whose deadline never passes. */
+    private static final long CONFIRMATION_DEADLINE = Long.MAX_VALUE;
+
     /** This many keys of the largest size fit in the reply to a scan. */
     public static final int MAX_SCAN_RECORD_COUNT = 2000;
 
@@ -78,6 +81,11 @@ public final class ReplicaRequest implements Message {
         deadlineMillis = newDeadlineMillis;
     }
 
+    /** Prepares the store of a report that was read under {@code replicatedRound}, whose reply tells whether it is superseded. */
+    public void prepareConfirmation(RecordBuffer report, long replicatedRound) {
+        prepareStore(report, replicatedRound, true, CONFIRMATION_DEADLINE);
+    }
+
     public void prepareScan(long firstToken, int newRecordCount) {
         record.setKey(firstToken, NO_BYTES, 0, 0);
         recordCount = newRecordCount;
@@ -125,6 +133,10 @@ public final class ReplicaRequest implements Message {
 
     public boolean isNewReport() {
         return newReport;
+    }
+
+    public boolean isConfirmation() {
+        return deadlineMillis == CONFIRMATION_DEADLINE;
     }
 
     public long getDeadlineMillis() {

@@ -2,6 +2,7 @@ package dev.tessaline.core.replication.replica;
 
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
+import dev.tessaline.core.replication.context.RecentReports;
 import dev.tessaline.core.replication.context.ReplicationContext;
 import dev.tessaline.core.replication.context.RequestHealth;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
@@ -48,22 +49,31 @@ final class StoreServer {
         private ReplyStatus status = ReplyStatus.STORED;
 
         private boolean newReport;
+        private boolean confirmation;
 
         /** The reply to a new report names a later record. A store below the purged round needs no write if the replica has it. */
         boolean needsPresentRecord() {
             return status == ReplyStatus.BELOW_PURGED_ROUND || (newReport && status == ReplyStatus.STORED);
         }
 
-        ReplyStatus selectStatus(RecordBuffer present) {
+        ReplyStatus selectStatus(RecordBuffer present, RecentReports recentReports) {
             // A record that a client may get must keep its report history, whereas a superseded new report is just
             // ignored.
             if (status == ReplyStatus.BELOW_PURGED_ROUND
-                    && (newReport ? received.supersedes(present) : received.changes(present))) {
+                    && (received.needsValueComparison(present)
+                            || (newReport ? received.supersedes(present) : received.changes(present)))) {
                 return status;
             }
-            return newReport && !present.isAbsent() && present.getVersion().compareTo(received.getVersion()) > 0
-                    ? ReplyStatus.SUPERSEDED
-                    : ReplyStatus.STORED;
+            if (!newReport || present.isAbsent()) {
+                return ReplyStatus.STORED;
+            }
+            if (present.getVersion().compareTo(received.getVersion()) <= 0) {
+                recentReports.addReport(received, state);
+                return ReplyStatus.STORED;
+            }
+            return confirmation && recentReports.containsReport(received, state)
+                    ? ReplyStatus.STORED
+                    : ReplyStatus.SUPERSEDED;
         }
     }
 
@@ -125,6 +135,7 @@ final class StoreServer {
             RecordBuffer record = request.getRecord();
             attempt.begin(request, context.ranges());
             attempt.newReport = request.isNewReport();
+            attempt.confirmation = request.isConfirmation();
             attempt.status = attempt.state.acceptsStores() ? admitStore(request) : ReplyStatus.NOT_OWNER;
             if (copiesRecord && (attempt.status == ReplyStatus.STORED || keepsDuringCatchUp(request, attempt.state))) {
                 request.addRecordTo(records);
@@ -217,7 +228,7 @@ final class StoreServer {
             RecordBuffer present = replies.getReply().getRecord();
             present.copyKey(attempt.received);
             if (store.tryRead(present, 0)) {
-                return attempt.selectStatus(present);
+                return attempt.selectStatus(present, context.recentReports());
             }
             attempts.set(index, new StoreAttempt());
             var header = new RecordBuffer();
@@ -226,7 +237,9 @@ final class StoreServer {
                 present.copyRecord(header);
                 replies.addReply(
                         attempt,
-                        failure == null ? attempt.selectStatus(present) : replies.countStorageFailure(),
+                        failure == null
+                                ? attempt.selectStatus(present, context.recentReports())
+                                : replies.countStorageFailure(),
                         destination);
                 destination.finishReplies(RequestKind.STORE, ReplyReceiver.NO_POSITION);
             });

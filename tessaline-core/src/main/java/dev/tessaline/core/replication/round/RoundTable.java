@@ -107,6 +107,10 @@ public final class RoundTable {
         return context.cluster();
     }
 
+    public boolean isActive(FeatureLevel level) {
+        return context.localProcess().isActive(level);
+    }
+
     Router getRouter() {
         return router;
     }
