@@ -42,6 +42,8 @@ final class FailureDetector {
     private final RunningClock runningClock;
     private final ContactTracker contact;
     private final FlapDamper refutationDamper;
+    private final ProbeTracker probes;
+    private final MemberSurvey survey = new MemberSurvey();
     private final Metrics.Counter sentBytes;
     private final Map<NodeId, SubjectMonitor> monitors = new TreeMap<>();
     private List<Member> observers = List.of();
@@ -62,6 +64,7 @@ final class FailureDetector {
                 settings.heartbeatInterval().toNanos() * table.getEntryCount() / MEMBERS_PER_STARTUP_INTERVAL;
         this.contact = new ContactTracker(settings, startupNanos);
         this.refutationDamper = new FlapDamper(settings);
+        this.probes = new ProbeTracker(settings);
         this.sentBytes = environment.metrics().registerCounter("heartbeat_sent_bytes", "Heartbeat payload sent");
     }
 
@@ -86,6 +89,7 @@ final class FailureDetector {
     void handleHeartbeat(Sender sender, Heartbeat heartbeat) {
         long nowNanos = runningClock.getTimeNanos();
         contact.recordContact(nowNanos);
+        survey.recordHeartbeat(sender.getNodeId());
         SubjectMonitor monitor = monitors.get(sender.getNodeId());
         if (monitor != null) {
             monitor.recordHeartbeat(sender.getStamp().processId(), heartbeat.uptimeMillis(), nowNanos);
@@ -94,6 +98,7 @@ final class FailureDetector {
             }
         }
         if (heartbeat.replyRequested()) {
+            probes.recordProbe(sender.getNodeId(), heartbeat.uptimeMillis(), nowNanos);
             sender.reply(createHeartbeat(false));
         }
     }
@@ -138,10 +143,23 @@ final class FailureDetector {
             refutationDamper.recordFailure(nowNanos);
         }
         refutationDue = outvoted;
-        if (refutationDue && refutationDamper.isRecoveryAllowed(nowNanos)) {
+        // An observer that hears nothing keeps the old incarnation, so its accusation is void when it spreads after the
+        // fault.
+        boolean unheard = probes.pollUnheard(nowNanos);
+        if ((refutationDue || unheard) && refutationDamper.isRecoveryAllowed(nowNanos)) {
             refutationDue = false;
             incarnation++;
         }
+    }
+
+    /** Runs one tick of the {@link MemberSurvey}, and returns the members that it regards as DOWN. */
+    Set<NodeId> surveyMembers(boolean needed, List<Member> members, NodeId localId) {
+        survey.runTick(
+                needed,
+                members,
+                localId,
+                member -> transport.send(Lane.DATAGRAM, member.address(), createHeartbeat(true)));
+        return survey.getUnreachableIds();
     }
 
     boolean isIsolated() {

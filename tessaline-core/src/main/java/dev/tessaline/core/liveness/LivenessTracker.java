@@ -3,6 +3,7 @@ package dev.tessaline.core.liveness;
 import dev.tessaline.core.gossip.GossipEntry;
 import dev.tessaline.core.gossip.GossipTable;
 import dev.tessaline.core.gossip.LivenessReport;
+import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.runtime.Environment;
 import java.util.List;
@@ -16,12 +17,17 @@ import org.jspecify.annotations.Nullable;
  * one. A DOWN subject stays DOWN here for as long as this node does not hear it, even if its other accusers restart.
  */
 final class LivenessTracker {
+    /** With more accusations in gossip, there may be dead members that nobody observes. */
+    private static final int MAX_ACCUSATION_COUNT = 8;
+
     private final NodeId localId;
 
     private final GossipTable table;
     private final FailureDetector detector;
     private final VerdictEvaluator evaluator;
     private List<NodeId> silentSubjectIds = List.of();
+    private Set<NodeId> unreachableIds = Set.of();
+    private List<Member> tickMembers = List.of();
     private boolean isolated;
     private boolean localNodeOutvoted;
     private boolean neighboursOutdated = true;
@@ -51,6 +57,7 @@ final class LivenessTracker {
 
     /** Runs the failure detector and returns the report to publish. */
     LivenessReport runTick(MemberTable members) {
+        tickMembers = members.getMembers();
         if (neighboursOutdated) {
             neighboursOutdated = false;
             ObserverRing ring = new ObserverRing(members, id -> evaluator.isSuspected(id) && !id.equals(localId));
@@ -61,11 +68,19 @@ final class LivenessTracker {
 
     /** Reads the inputs of the verdicts that change with time alone, and returns whether any has changed. */
     boolean refreshObservations() {
+        Set<NodeId> previousUnreachableIds = unreachableIds;
         List<NodeId> previousSilentIds = silentSubjectIds;
         boolean wasIsolated = isolated;
         silentSubjectIds = detector.listSilentSubjects();
         isolated = detector.isIsolated();
-        return evaluator.restoreCredibility() || isolated != wasIsolated || !silentSubjectIds.equals(previousSilentIds);
+        boolean verdictsMayBeMissing = isolated
+                || evaluator.countAccusations() > MAX_ACCUSATION_COUNT
+                || !silentSubjectIds.stream().allMatch(evaluator::isSuspected);
+        unreachableIds = detector.surveyMembers(verdictsMayBeMissing, tickMembers, localId);
+        return evaluator.restoreCredibility()
+                || !unreachableIds.equals(previousUnreachableIds)
+                || isolated != wasIsolated
+                || !silentSubjectIds.equals(previousSilentIds);
     }
 
     Verdicts computeVerdicts(MemberTable members, Verdicts previous) {
@@ -76,6 +91,6 @@ final class LivenessTracker {
         downIds.remove(localId);
         localNodeOutvoted = evaluator.isOutvoted(members, localId);
         neighboursOutdated = true;
-        return new Verdicts(localId, downIds, isolated);
+        return new Verdicts(localId, downIds, unreachableIds, isolated);
     }
 }

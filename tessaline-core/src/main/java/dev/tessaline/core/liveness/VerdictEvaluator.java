@@ -144,6 +144,11 @@ final class VerdictEvaluator {
         return suspects.containsKey(id);
     }
 
+    /** Returns the number of distinct accusations, however many authors each has. */
+    int countAccusations() {
+        return authorsByAccusation.size();
+    }
+
     int getSuspectCount() {
         return suspects.size();
     }

@@ -1,12 +1,15 @@
 package dev.tessaline.simulator.scale;
 
 import dev.tessaline.core.ring.ClusterView;
+import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.environment.SimulatedNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Scenarios that start joins and leaves on both sides of a partition, and time the agreement after it heals. */
 final class PartitionScenarios {
@@ -44,6 +47,29 @@ final class PartitionScenarios {
         long undetectedCount =
                 side.stream().filter(node -> otherView.isUp(node.getId())).count();
         return measureHealing(cluster, new Measurement("unreachable_but_up", (double) undetectedCount, 0));
+    }
+
+    /** Lets {@code deafCount} nodes hear only each other while their own messages still arrive, and counts the verdicts among the others. */
+    static List<Measurement> runInboundCut(MembershipCluster cluster, int deafCount, Duration duration) {
+        List<MembershipNode> deafNodes = cluster.drawNodes(deafCount);
+        List<MembershipNode> healthyNodes = cluster.listOthers(deafNodes);
+        Set<List<NodeId>> falseVerdicts = new HashSet<>();
+        for (MembershipNode viewer : healthyNodes) {
+            viewer.getService()
+                    .addListener(() -> healthyNodes.stream()
+                            .filter(subject -> !viewer.getService().isUp(subject.getId()))
+                            .forEach(subject -> falseVerdicts.add(List.of(viewer.getId(), subject.getId()))));
+        }
+        SimulatedNetwork network = cluster.getSimulation().getNetwork();
+        network.cutOneWay(MembershipCluster.listHosts(healthyNodes), MembershipCluster.listHosts(deafNodes));
+        cluster.getSimulation().runFor(duration);
+
+        network.heal();
+        Duration allUpTime = cluster.waitUntilAllUp();
+        cluster.getSimulation().runFor(Duration.ofSeconds(10));
+        return List.of(
+                new Measurement("false_down_verdicts", falseVerdicts.size(), 0),
+                Measurement.ofSeconds("all_up", allUpTime, 30));
     }
 
     private static List<MembershipNode> startChanges(MembershipCluster cluster, List<MembershipNode> side) {

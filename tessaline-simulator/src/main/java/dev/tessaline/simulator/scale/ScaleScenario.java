@@ -21,6 +21,7 @@ enum ScaleScenario {
     LOSS,
     INBOUND_CUT,
     OUTBOUND_CUT,
+    GROUP_INBOUND_CUT,
     RACK_PARTITION,
     HALVES_PARTITION,
     ONE_WAY_PARTITION,
@@ -62,6 +63,8 @@ enum ScaleScenario {
             case LOSS -> LivenessScenarios.runLinkFault(cluster.get(), LinkFault.LOSS);
             case INBOUND_CUT -> LivenessScenarios.runLinkFault(cluster.get(), LinkFault.INBOUND_CUT);
             case OUTBOUND_CUT -> LivenessScenarios.runLinkFault(cluster.get(), LinkFault.OUTBOUND_CUT);
+            case GROUP_INBOUND_CUT ->
+                PartitionScenarios.runInboundCut(cluster.get(), nodeCount / 10, Duration.ofSeconds(14));
             case RACK_PARTITION -> PartitionScenarios.runPartition(cluster.get(), Shape.RACK, SHORT_PARTITION);
             case HALVES_PARTITION -> PartitionScenarios.runPartition(cluster.get(), Shape.HALVES, SHORT_PARTITION);
             case ONE_WAY_PARTITION -> PartitionScenarios.runPartition(cluster.get(), Shape.ONE_WAY, SHORT_PARTITION);

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -167,5 +168,38 @@ class FailureDetectionTest {
         assertThat(measurements)
                 .allMatch(Measurement::isWithinLimit)
                 .contains(new Measurement("down_verdicts_after_healing", 0, Measurement.NO_LIMIT));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"6, 8", "6, 14", "30, 6", "30, 14"})
+    void healedOneWayCutConvictsNoNodeThatWasNeverCutOff(int deafCount, int cutSeconds) {
+        for (int seed = 1; seed <= 3; seed++) {
+            MembershipCluster large = new MembershipCluster(seed, 60);
+
+            assertThat(PartitionScenarios.runInboundCut(large, deafCount, Duration.ofSeconds(cutSeconds)))
+                    .as("seed %d", seed)
+                    .allMatch(Measurement::isWithinLimit);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 6, 12, 20})
+    void fewSurvivorsMarkEveryDeadMemberDown(int survivorCount) {
+        MembershipCluster large = new MembershipCluster(4, 120);
+        List<MembershipNode> survivors = large.listRack(0).subList(0, survivorCount);
+        List<MembershipNode> victims = large.listOthers(survivors);
+
+        victims.forEach(MembershipNode::crash);
+        large.getSimulation().runFor(Duration.ofSeconds(20));
+
+        for (int second = 0; second < 20; second++) {
+            large.getSimulation().runFor(Duration.ofSeconds(1));
+            for (MembershipNode viewer : survivors) {
+                assertThat(victims).noneMatch(node -> viewer.getService().isUp(node.getId()));
+                assertThat(survivors).allMatch(node -> viewer.getService().isUp(node.getId()));
+            }
+        }
+        victims.forEach(MembershipNode::restart);
+        assertThat(large.waitUntilAllUp()).isLessThan(DETECTION_LIMIT);
     }
 }
