@@ -7,25 +7,39 @@ import dev.tessaline.server.admin.StatusDocument.NodeRow;
 import dev.tessaline.server.client.NodeClient;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Follows a leave. The node exits when it has left, so only its peers can tell a finished leave from a crash. */
 final class DepartureMonitor {
     /** How long gossip may take to tell a peer that the node has left. */
     private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(30);
 
-    private final AdminClient leavingNode;
-    private final Function<NodeAddress, NodeClient> clientFactory;
+    private final Supplier<Optional<StatusDocument>> nodeStatusSource;
+    private final Function<NodeAddress, Optional<StatusDocument>> peerStatusSource;
     private final String nodeName;
-    private Optional<String> nodeAddress = Optional.empty();
+    private Optional<String> rackName = Optional.empty();
     private StatusDocument lastStatus;
     private long lastReplyTimeNanos = System.nanoTime();
 
     DepartureMonitor(
             AdminClient leavingNode, StatusDocument initialStatus, Function<NodeAddress, NodeClient> clientFactory) {
-        this.leavingNode = leavingNode;
-        this.clientFactory = clientFactory;
+        this(initialStatus, leavingNode::tryFetchStatus, address -> {
+            try (NodeClient client = clientFactory.apply(address)) {
+                return new AdminClient(client).tryFetchStatus();
+            }
+        });
+    }
+
+    /** Each source returns empty if its node does not answer. */
+    DepartureMonitor(
+            StatusDocument initialStatus,
+            Supplier<Optional<StatusDocument>> nodeStatusSource,
+            Function<NodeAddress, Optional<StatusDocument>> peerStatusSource) {
+        this.nodeStatusSource = nodeStatusSource;
+        this.peerStatusSource = peerStatusSource;
         this.nodeName = initialStatus.name();
         this.lastStatus = initialStatus;
     }
@@ -35,8 +49,11 @@ final class DepartureMonitor {
         System.out.printf("%s has left the cluster and stopped. Its data directory can be deleted.%n", nodeName);
     }
 
-    private Optional<String> describeRemainingWork() {
-        Optional<StatusDocument> status = leavingNode.tryFetchStatus().filter(StatusDocument::initialized);
+    Optional<String> describeRemainingWork() {
+        Optional<StatusDocument> status = nodeStatusSource
+                .get()
+                .filter(this::isOfSameCluster)
+                .filter(reply -> reply.name().equals(nodeName));
         if (status.isEmpty()) {
             return describeMissingConfirmation();
         }
@@ -44,9 +61,9 @@ final class DepartureMonitor {
         lastReplyTimeNanos = System.nanoTime();
         List<NodeRow> rows =
                 lastStatus.nodes().stream().filter(this::isLeavingNode).toList();
-        nodeAddress = nodeAddress.or(() -> rows.stream()
+        rackName = rackName.or(() -> rows.stream()
                 .filter(node -> node.state() == NodeState.LEAVING)
-                .map(NodeRow::address)
+                .map(NodeRow::rack)
                 .findFirst());
         if (!rows.isEmpty() && rows.stream().noneMatch(node -> node.state() == NodeState.LEAVING)) {
             throw new CliException("the leave of %s was cancelled".formatted(nodeName));
@@ -58,10 +75,21 @@ final class DepartureMonitor {
     private Optional<String> describeMissingConfirmation() {
         Optional<StatusDocument> peerStatus = lastStatus.nodes().stream()
                 .filter(node -> node.isUp() && !node.name().equals(nodeName))
-                .flatMap(node -> fetchPeerStatus(node).stream())
+                .flatMap(node ->
+                        peerStatusSource
+                                .apply(NodeAddress.parse(node.address()))
+                                .filter(this::isOfSameCluster)
+                                .stream())
                 .findFirst();
         if (peerStatus.isPresent() && peerStatus.get().nodes().stream().noneMatch(this::isLeavingNode)) {
             return Optional.empty();
+        }
+        if (peerStatus.stream()
+                .flatMap(status -> status.nodes().stream())
+                .anyMatch(node ->
+                        isLeavingNode(node) && node.state() == NodeState.LEAVING && node.tokenMapDigest() != null)) {
+            // The node runs at another address now.
+            lastReplyTimeNanos = System.nanoTime();
         }
         if (System.nanoTime() - lastReplyTimeNanos > CONFIRMATION_TIMEOUT.toNanos()) {
             throw new CliException(
@@ -71,15 +99,12 @@ final class DepartureMonitor {
         return Optional.of("waiting for a peer to confirm that %s has left".formatted(nodeName));
     }
 
-    /** Until a name conflict is resolved, only the address tells its two members apart. */
+    /** Until a name conflict is resolved, only the rack tells its two members apart. The address may change at any start. */
     private boolean isLeavingNode(NodeRow node) {
-        return node.name().equals(nodeName)
-                && nodeAddress.map(node.address()::equals).orElse(true);
+        return node.name().equals(nodeName) && rackName.map(node.rack()::equals).orElse(true);
     }
 
-    private Optional<StatusDocument> fetchPeerStatus(NodeRow peer) {
-        try (NodeClient client = clientFactory.apply(NodeAddress.parse(peer.address()))) {
-            return new AdminClient(client).tryFetchStatus().filter(StatusDocument::initialized);
-        }
+    private boolean isOfSameCluster(StatusDocument status) {
+        return status.initialized() && Objects.equals(status.clusterId(), lastStatus.clusterId());
     }
 }

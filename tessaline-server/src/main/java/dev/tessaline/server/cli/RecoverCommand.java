@@ -3,7 +3,6 @@ package dev.tessaline.server.cli;
 import dev.tessaline.core.health.OperatorText;
 import dev.tessaline.server.admin.AdminOperation;
 import dev.tessaline.server.admin.StatusDocument;
-import dev.tessaline.server.admin.StatusDocument.NodeRow;
 import dev.tessaline.server.client.NodeClient;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -43,7 +42,9 @@ final class RecoverCommand extends ClientCommand {
                     "recovery may lose acknowledged writes in these ranges; add --accept-data-loss to proceed");
         }
         admin.executeOperation(AdminOperation.RECOVER);
-        waiter.waitUntilDone(() -> StatusFormatter.describeUnreadyNodes(admin.fetchStatus(), _ -> true));
+        RecoveryMonitor monitor =
+                new RecoveryMonitor(() -> admin.executeOperation(AdminOperation.RECOVER), waiter.getElapsedTime());
+        waiter.waitUntilDone(() -> monitor.describeRemainingWork(admin.fetchStatus(), waiter.getElapsedTime()));
         System.out.println("Every range is available again.");
     }
 
@@ -52,10 +53,7 @@ final class RecoverCommand extends ClientCommand {
         if (!status.initialized()) {
             throw new CliException("%s has not joined a cluster yet".formatted(status.name()));
         }
-        List<String> unreachableNames = status.nodes().stream()
-                .filter(node -> node.tokenMapDigest() == null)
-                .map(NodeRow::name)
-                .toList();
+        List<String> unreachableNames = RecoveryMonitor.listSilentNames(status);
         if (!unreachableNames.isEmpty()) {
             throw new CliException("no answer from %s; restart, replace or remove each such node first"
                     .formatted(OperatorText.formatNames(unreachableNames)));
