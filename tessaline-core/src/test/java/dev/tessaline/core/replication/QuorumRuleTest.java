@@ -105,7 +105,9 @@ class QuorumRuleTest {
     void majorityCountsPendingNodesUnlessTheyRefuseOrDeparted() {
         List<ReplicaReply> twoOfFour = List.of(createVote(B, HANDOFF), createVote(C, GENESIS));
         assertThat(QuorumRule.hasNodeMajority(twoOfFour, _ -> false)).isFalse();
-        assertThat(QuorumRule.hasNodeMajority(twoOfFour, A::equals)).isFalse();
+        assertThat(QuorumRule.hasNodeMajority(twoOfFour, A::equals)).isTrue();
+        assertThat(QuorumRule.hasNodeMajority(List.of(createVote(A, HANDOFF), createVote(B, HANDOFF)), A::equals))
+                .isFalse();
         assertThat(QuorumRule.hasNodeMajority(twoOfFour, J::equals)).isTrue();
         assertThat(hasMajority(createVote(B, HANDOFF), createVote(C, HANDOFF), createRefusal(J)))
                 .isTrue();

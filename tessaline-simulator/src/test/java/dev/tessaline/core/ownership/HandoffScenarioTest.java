@@ -34,6 +34,8 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One scenario for each rule of the handoff: the owner in rack a leaves, and its successor receives the key. */
 class HandoffScenarioTest {
@@ -319,6 +321,34 @@ class HandoffScenarioTest {
         cluster.runFor(OwnershipSettings.DEFAULT.compactionInterval().multipliedBy(3));
 
         assertThat(receiver.getStoredValue(Key.of(KEY))).isNotNull();
+    }
+
+    @Test
+    void writesSucceedWithoutTheReceiverOnceTheOwnerIsRemoved() {
+        stallTransfer();
+        cluster.runFor(Duration.ofSeconds(1));
+        owner.crash();
+        cluster.remove(scenario.ownerB.getName(), owner.getName());
+        cluster.runFor(Duration.ofSeconds(2));
+
+        receiver.crash();
+        scenario.writeKey(scenario.ownerB);
+
+        receiver.start();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void writesResumeAfterAFormerReceiverRebootsWhileTheOwnerIsDown(boolean receiverIsWiped) {
+        crashOwnerDuringTransfer();
+        cluster.leave(receiver.getName());
+        cluster.runFor(Duration.ofSeconds(2));
+
+        receiver.restartWithDisk(receiverIsWiped ? SimulatedDisk::wipe : SimulatedDisk::discardProof);
+        cluster.runFor(LONG_WAIT.multipliedBy(2));
+
+        scenario.writeKey(scenario.ownerB);
+        owner.start();
     }
 
     private void crashOwnerDuringTransfer() {

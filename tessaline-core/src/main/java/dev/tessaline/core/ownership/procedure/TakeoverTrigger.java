@@ -44,12 +44,14 @@ final class TakeoverTrigger implements RangeProcedure {
 
     @Override
     public void reconcileRange(LocalRange range) {
-        if (!range.isLocalTarget() || range.getWork().hasClaim()) {
+        if (range.getWork().hasClaim()) {
             return;
         }
-        if (range.isFenced()
-                || (range.getRole() == Role.NONE && pollForLostOwner(range))
-                || awaitOrphanedHandoff(range)) {
+        if (range.isLocalTarget()
+                ? range.isFenced()
+                        || (range.getRole() == Role.NONE && pollForLostOwner(range))
+                        || awaitOrphanedHandoff(range)
+                : awaitOwnFormerHandoff(range)) {
             boolean witnessesVote = awaitVotingWitnesses(range);
             if (predecessorDelay.awaitDelay(range, MoveKind.TAKEOVER) && witnessesVote && awaitPendingNode(range)) {
                 context.events()
@@ -93,14 +95,41 @@ final class TakeoverTrigger implements RangeProcedure {
         return range.getWork().awaitTimeout(RangeWork.Timeout.NON_VOTING_OWNER, NON_VOTING_OWNER_TIMEOUT);
     }
 
-    /** Writes lack a majority while the owner is silent and its pending process may be a clone of this one. */
-    private boolean awaitOrphanedHandoff(LocalRange range) {
+    /** Only the pending node can tell that its process has ended, so it makes the claim even if it is no longer the target. */
+    private boolean awaitOwnFormerHandoff(LocalRange range) {
         if (!range.mayOtherProcessReceive()
-                || !client.isSilent(range, range.getEntry().owner())) {
+                || range.isFenced()
+                || context.findPeer(range.getEntry().owner()) == null) {
+            return false;
+        }
+        if (locator.askOwner(range, context.rack(), new RangeRequest.Poll()) == null) {
+            range.getWork()
+                    .waitFor(MoveKind.CLEANUP, WaitCause.OWNER, range.getEntry().owner());
+        }
+        return awaitOrphanedHandoff(range);
+    }
+
+    /** Writes lack a majority while the owner is silent, and the pending node cannot vouch that its pending process has ended. */
+    private boolean awaitOrphanedHandoff(LocalRange range) {
+        if (!client.isSilent(range, range.getEntry().owner())
+                || !(range.mayOtherProcessReceive() || hasPendingNodeLostEntry(range))) {
             range.getWork().resetTimeout(RangeWork.Timeout.SILENT_OWNER);
             return false;
         }
         return range.getWork().awaitTimeout(RangeWork.Timeout.SILENT_OWNER, NON_VOTING_OWNER_TIMEOUT);
+    }
+
+    /** A pending node with a new disk does not know of its handoff. Then only the witnesses have the silent owner's entry. */
+    private boolean hasPendingNodeLostEntry(LocalRange range) {
+        if (range.getRole() != Role.NONE) {
+            return false;
+        }
+        context.getWitnessRacks().forEach(rack -> locator.askOwner(range, rack, new RangeRequest.Poll()));
+        ProcessRef pending = range.getEntry().pending();
+        RangeReport report = pending == null ? null : client.askPeer(range, pending.node(), new RangeRequest.Poll());
+        return report != null
+                && !report.process().equals(pending)
+                && !report.getEntry(context.rack()).equals(range.getEntry());
     }
 
     /**

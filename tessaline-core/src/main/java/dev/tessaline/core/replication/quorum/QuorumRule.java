@@ -40,15 +40,17 @@ public final class QuorumRule {
     /**
      * Returns whether a majority of the owners and pending nodes in the merged descriptor stored the version, which a
      * client's write needs besides {@link #hasStoreQuorum}. A pending node that {@linkplain ReplicaReply#refusesHandoff is not receiving}, or
-     * for which {@code isDeparted} holds, is not counted as a replica.
+     * for which {@code isDeparted} holds, is not counted as a replica. Neither is a departed owner beside a pending node, so that rack counts once.
      */
     public static boolean hasNodeMajority(List<ReplicaReply> replies, Predicate<NodeId> isDeparted) {
         int replicaCount = 0;
         int holderCount = 0;
         for (Entry entry : mergeDescriptors(replies).entries()) {
-            replicaCount++;
-            holderCount += isSuccess(findReply(replies, entry.owner())) ? 1 : 0;
             ProcessRef pending = entry.pending();
+            if (pending == null || !isDeparted.test(entry.owner())) {
+                replicaCount++;
+                holderCount += isSuccess(findReply(replies, entry.owner())) ? 1 : 0;
+            }
             if (pending != null && !isDeparted.test(pending.node())) {
                 ReplicaReply reply = findReply(replies, pending.node());
                 replicaCount += reply != null && reply.refusesHandoff(entry) ? 0 : 1;
