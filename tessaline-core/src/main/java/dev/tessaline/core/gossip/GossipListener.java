@@ -1,5 +1,6 @@
 package dev.tessaline.core.gossip;
 
+import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,9 @@ public interface GossipListener {
 
     /** Reports that another process of this node has published {@code generation}, which is not below the local one. */
     void onSuperseded(long generation);
+
+    /** Reports a peer's copy of the local member, while the local entry is withheld. */
+    void onPeerCopy(Member peerCopy);
 
     /** Reports the arrival of any gossip message. */
     void onContact();

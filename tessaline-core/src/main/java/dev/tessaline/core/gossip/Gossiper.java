@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -58,6 +59,7 @@ public final class Gossiper {
     private Cancellable roundTimer = () -> {};
     private int remainingActiveRounds;
     private long successiveActiveRounds;
+    private boolean withholding;
 
     public Gossiper(
             GossipSettings settings,
@@ -78,6 +80,14 @@ public final class Gossiper {
         this.roundCount = environment.metrics().registerCounter("gossip_rounds", "Gossip rounds started");
     }
 
+    /**
+     * Makes this process ask peers for their copy of the local entry, in place of any exchange, until one shows that the local entry
+     * replaces nothing later. It must precede {@link #start}.
+     */
+    public void withholdLocalEntry() {
+        withholding = true;
+    }
+
     /** Publishes {@code local} and starts sending and answering. Seeds need not be members' addresses. */
     public void start(Member local, Supplier<List<NodeAddress>> seedSource, MessageDispatcher dispatcher) {
         this.seedSource = seedSource;
@@ -85,7 +95,11 @@ public final class Gossiper {
         dispatcher.register(RootHash.TYPE, RootHash::decode, createHandler(reconciler::answerRootHash));
         dispatcher.register(BucketHashes.TYPE, BucketHashes::decode, createHandler(reconciler::answerBucketHashes));
         dispatcher.register(Digests.TYPE, Digests::decode, createHandler(reconciler::answerDigests));
-        dispatcher.register(Request.TYPE, Request::decode, createHandler(reconciler::answerRequest));
+        BiConsumer<Sender, Request> requestHandler = createHandler(reconciler::answerRequest);
+        dispatcher.register(
+                Request.TYPE,
+                Request::decode,
+                (sender, request) -> requestHandler.accept(sender, omitWithheldEntry(request)));
         dispatcher.register(Deltas.TYPE, Deltas::decode, this::applyDeltas);
         dispatcher.register(ReceiptRequest.TYPE, (sender, _) -> sendReceipt(sender));
         dispatcher.register(Receipt.TYPE, Receipt::decode, (_, receipt) -> handleReceipt(receipt));
@@ -169,6 +183,11 @@ public final class Gossiper {
         return (sender, message) -> {
             listener.onContact();
             reportReusedGeneration(sender);
+            // A Request is answered all the same, since its sender may withhold its own entry too.
+            if (withholding && !(message instanceof Request)) {
+                requestPeerCopy(request -> sender.reply(new CountedMessage(request, sentBytes)));
+                return;
+            }
             for (Message reply : computeReplies.apply(message)) {
                 sender.reply(new CountedMessage(reply, sentBytes));
                 if (reply instanceof Deltas) {
@@ -176,6 +195,28 @@ public final class Gossiper {
                 }
             }
         };
+    }
+
+    private Request omitWithheldEntry(Request request) {
+        return withholding
+                ? new Request(request.digests().stream()
+                        .filter(digest -> !digest.id().equals(localId))
+                        .toList())
+                : request;
+    }
+
+    /** A peer that has no copy ignores the request, but says so in its receipt. */
+    private void requestPeerCopy(Consumer<Message> sender) {
+        sender.accept(new Request(List.of(Digest.createUnknown(localId))));
+        sender.accept(new ReceiptRequest());
+    }
+
+    private void releaseLocalEntry() {
+        if (withholding) {
+            withholding = false;
+            pushEntryToPeers(localId, CHANGE_PUSH_COUNT);
+            activateRounds();
+        }
     }
 
     /** The entries of two processes with one generation may have equal digests, so that no delta reveals the conflict. */
@@ -222,9 +263,14 @@ public final class Gossiper {
         if (peerCopy.member().state().isDeparted()) {
             mergeEntry(peerCopy);
         }
+        if (withholding && !table.getEntry(localId).member().state().isDeparted()) {
+            listener.onPeerCopy(peerCopy.member());
+        }
         Member local = table.getEntry(localId).member();
         if (!local.state().isDeparted() && isSuperseded(local, peerCopy.member())) {
             listener.onSuperseded(peerCopy.member().generation());
+        } else {
+            releaseLocalEntry();
         }
     }
 
@@ -235,6 +281,9 @@ public final class Gossiper {
     }
 
     private void handleReceipt(Receipt receipt) {
+        if (receipt.digest().equals(Digest.createUnknown(localId))) {
+            releaseLocalEntry();
+        }
         if (receipt.digest().hasSameMember(table.getDigest(localId))) {
             List<Runnable> callbacks = List.copyOf(confirmationCallbacks);
             confirmationCallbacks.clear();
@@ -306,6 +355,10 @@ public final class Gossiper {
     }
 
     private void openExchange(NodeAddress peer) {
+        if (withholding) {
+            requestPeerCopy(request -> send(peer, request));
+            return;
+        }
         send(peer, new RootHash(table.getRootHash()));
         if (!confirmationCallbacks.isEmpty()) {
             send(peer, new ReceiptRequest());
@@ -326,7 +379,9 @@ public final class Gossiper {
     }
 
     private void pushEntry(NodeId id, Member peer) {
-        send(peer.address(), Deltas.of(table.getEntry(id)));
+        if (!withholding || !id.equals(localId)) {
+            send(peer.address(), Deltas.of(table.getEntry(id)));
+        }
     }
 
     private boolean isPeer(Member member) {

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -57,6 +58,8 @@ public final class MembershipService implements ClusterView, MembershipControl {
     private volatile ViewSnapshot view = new ViewSnapshot(MemberTable.EMPTY, TokenMap.EMPTY, Verdicts.ALL_UP);
     private LongConsumer supersededListener = _ -> {};
     private @Nullable Protocols protocols;
+    private @Nullable Member comparedMember;
+    private BiPredicate<Member, Member> isLater = (_, _) -> false;
 
     /** The parts that exist once the local member is known. */
     private record Protocols(NodeId localId, Gossiper gossiper, FailureDetector detector, LivenessTracker liveness) {}
@@ -107,6 +110,9 @@ public final class MembershipService implements ClusterView, MembershipControl {
                 new LivenessTracker(settings.liveness(), environment, table, detector, local.id()));
         dispatcher.register(Heartbeat.TYPE, Heartbeat::decode, detector::handleHeartbeat);
         reporter.reportTokenMap(view.tokenMap());
+        if (comparedMember != null) {
+            gossiper.withholdLocalEntry();
+        }
         gossiper.start(local, seedSource, dispatcher);
         publishView();
         // A random phase keeps nodes that start together from sending their heartbeats together.
@@ -121,6 +127,15 @@ public final class MembershipService implements ClusterView, MembershipControl {
      */
     public void setSupersededListener(LongConsumer listener) {
         supersededListener = listener;
+    }
+
+    /**
+     * Keeps the local member out of gossip until a peer has shown its own copy. If that copy {@code isLater} than {@code stored}, the local
+     * member takes its state and tokens. It must precede {@link #start}.
+     */
+    public void withholdLocalMember(Member stored, BiPredicate<Member, Member> isLater) {
+        this.comparedMember = stored;
+        this.isLater = isLater;
     }
 
     /** Publishes the local member again under a higher {@code generation}, which must be durable. */
@@ -156,11 +171,12 @@ public final class MembershipService implements ClusterView, MembershipControl {
 
     /** Publishes new tokens of the local node, which must not have departed, once they are durable. */
     public void publishTokens(NodeTokens tokens, Completion onDurable) {
-        saveAndPublish(
-                getProtocols().localId(),
-                member -> member.withTokens(tokens),
-                getProtocols().gossiper()::publishMember,
-                onDurable);
+        publishChange(member -> member.withTokens(tokens), onDurable);
+    }
+
+    /** Publishes the next version of the local member that {@code change} returns, once it is durable. The node must not have departed. */
+    public void publishChange(UnaryOperator<Member> change, Completion onDurable) {
+        saveAndPublish(getProtocols().localId(), change, getProtocols().gossiper()::publishMember, onDurable);
     }
 
     private void publishDurably(NodeId id, NodeState state, Consumer<Member> publisher, Completion onDurable) {
@@ -294,6 +310,15 @@ public final class MembershipService implements ClusterView, MembershipControl {
         @Override
         public void onSuperseded(long generation) {
             supersededListener.accept(generation);
+        }
+
+        @Override
+        public void onPeerCopy(Member peerCopy) {
+            if (comparedMember != null && isLater.test(peerCopy, comparedMember)) {
+                comparedMember = peerCopy;
+                getProtocols().gossiper().publishMember(getLocalEntry().member().withPlacementOf(peerCopy));
+                publishView();
+            }
         }
 
         @Override

@@ -209,12 +209,15 @@ public final class OwnershipService {
                 && !getStatus().ready();
     }
 
-    /** Returns whether this node owns a range of which it is known to have every store that it acknowledged. */
-    public boolean ownsProvedRange() {
-        return components != null
-                && components.table().getRanges().stream()
-                        .anyMatch(range -> range.getRole() == Role.OWNER
-                                && !range.getRecord().isUnproved());
+    /** Returns the ranges that this node owns, and of which it is known to have every store that it acknowledged. */
+    public RangeSet findProvedRanges() {
+        return components == null
+                ? RangeSet.EMPTY
+                : RangeSet.of(components.table().getRanges().stream()
+                        .filter(range -> range.getRole() == Role.OWNER
+                                && !range.getRecord().isUnproved())
+                        .map(LocalRange::getTokens)
+                        .toList());
     }
 
     /**

@@ -78,6 +78,7 @@ final class StatusReporter {
         NodeId local = context.process().node();
         boolean ready = context.clusterView().getMember(local) != null
                 && !context.isDeparted(local)
+                && ownsOnlyVotingRanges()
                 && votingRanges.containsAll(context.clusterView().getTokenMap().getTargetRanges(local));
         return new OwnershipStatus(ready, votingRanges, table.getRanges().size(), listMoves());
     }
@@ -96,7 +97,9 @@ final class StatusReporter {
         }
         OwnershipStatus status = createStatus();
         if (local == null || local.state() != NodeState.NORMAL) {
-            return status.ready() && ownsOnlyVotingRanges();
+            // A LEAVING node has no target ranges, so it would otherwise be caught up without any data.
+            boolean leaving = local != null && local.state() == NodeState.LEAVING;
+            return status.ready() && !(leaving && status.votingRanges().isEmpty());
         }
         RangeSet incomingRanges = RangeSet.of(table.getActiveRanges().stream()
                 .filter(StatusReporter::isAwaitingHandoff)

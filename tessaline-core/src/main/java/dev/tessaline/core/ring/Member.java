@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
  *
  * @param rack the index of the node's rack in {@link ClusterIdentity#rackNames}
  * @param generation rises with each start of the node
- * @param version rises with each change within a generation
+ * @param version rises with each change. A start keeps it, but releases before 0.6.0 reset it to 0.
  * @param processId the random id of the process that published this state
  */
 public record Member(
@@ -67,9 +67,23 @@ public record Member(
         return new Member(id, name, rack, address, state, newTokens, generation, version + 1, processId);
     }
 
-    /** Returns the first version of this member in {@code newGeneration}. */
+    /** Returns this version of the member in {@code newGeneration}. */
     public Member withProcess(NodeAddress newAddress, long newGeneration, long newProcessId) {
-        return new Member(id, name, rack, newAddress, state, tokens, newGeneration, 0, newProcessId);
+        return new Member(id, name, rack, newAddress, state, tokens, newGeneration, version, newProcessId);
+    }
+
+    /** Returns this process with the state and tokens of {@code other}, in a version that is below neither. */
+    public Member withPlacementOf(Member other) {
+        return new Member(
+                id,
+                name,
+                rack,
+                address,
+                other.state,
+                other.tokens,
+                generation,
+                Math.max(version + 1, other.version),
+                processId);
     }
 
     @Override

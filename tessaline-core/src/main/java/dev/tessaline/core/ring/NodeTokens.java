@@ -5,16 +5,23 @@ import dev.tessaline.core.wire.WireReader;
 
 /**
  * The gossiped description of a node's tokens. The encoding starts with a varint: the token count of {@link
- * TokenChoices}, or {@link TokenSets#FORMAT_TAG}.
+ * TokenChoices}, or a format tag of {@link TokenSets}.
  */
 public sealed interface NodeTokens extends Encodable permits TokenChoices, TokenSets {
     static NodeTokens decode(WireReader reader) {
-        int header = reader.readVarInt(TokenSets.FORMAT_TAG);
-        return header == TokenSets.FORMAT_TAG ? TokenSets.decodeBody(reader) : TokenChoices.decodeBody(reader, header);
+        int header = reader.readVarInt(TokenSets.PRECEDENCE_FORMAT_TAG);
+        return header >= TokenSets.FORMAT_TAG
+                ? TokenSets.decodeBody(reader, header)
+                : TokenChoices.decodeBody(reader, header);
     }
 
     /** Returns the size of the node's fair share, relative to the other nodes of its rack. */
     int getWeight();
+
+    /** See {@link TokenSets#precedence}. */
+    default int getPrecedence() {
+        return 0;
+    }
 
     /** Returns the tokens of node {@code id}, in any order. */
     long[] computeTokens(NodeId id);

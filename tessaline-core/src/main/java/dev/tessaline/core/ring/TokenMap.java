@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The <b>target</b> of a token in a rack is the first JOINING or NORMAL node at or after the token, clockwise. If
  * the whole rack is LEAVING, it is the first LEAVING node. Departed members are not in the map. Of the nodes
- * with equal tokens, a NORMAL one precedes a JOINING one, and then the lowest id is first.
+ * with equal tokens, a NORMAL one precedes a JOINING one, and then the highest {@link TokenSets#precedence} and the lowest id are first.
  */
 public final class TokenMap {
     public static final TokenMap EMPTY = new TokenMap(new RackRing[] {RackRing.EMPTY, RackRing.EMPTY, RackRing.EMPTY});

@@ -54,7 +54,8 @@ public final class TokenSetAllocator {
 
     /** Returns the sets of {@code predecessor}, and further free ones if {@code weight} is higher than its weight. */
     public TokenSets inheritSets(Member predecessor, int weight) {
-        return extendSets(listIndexes(predecessor), weight);
+        return extendSets(listIndexes(predecessor), weight)
+                .withPrecedence(predecessor.tokens().getPrecedence());
     }
 
     /** Returns whether {@code member} has a set that the rack would not use if it had no vacancy. */

@@ -13,14 +13,18 @@ import java.util.List;
  *
  * @param tokenLimit the cluster's {@code --tokens}. A set has at most that many tokens, and never more than {@link
  *     #MAX_TOKENS_PER_SET}.
+ * @param precedence rises with each cancelled leave, so that the node wins its sets back. It is 0 for a new selection, and below level 4.
  */
-public record TokenSets(int tokenLimit, List<Integer> indexes) implements NodeTokens {
+public record TokenSets(int tokenLimit, List<Integer> indexes, int precedence) implements NodeTokens {
     public static final int MAX_WEIGHT = 16;
 
     /** Bounds the successors of a vacant set. Fewer would each get more data, and more would add peers to its group. */
     public static final int MAX_TOKENS_PER_SET = 80;
 
     static final int FORMAT_TAG = TokenChoices.MAX_TOKEN_COUNT + 1;
+
+    /** Replaces {@link #FORMAT_TAG} if a precedence follows the indexes. */
+    static final int PRECEDENCE_FORMAT_TAG = FORMAT_TAG + 1;
 
     public TokenSets {
         Arguments.checkRange("tokenLimit", tokenLimit, 1, TokenChoices.MAX_TOKEN_COUNT);
@@ -29,8 +33,24 @@ public record TokenSets(int tokenLimit, List<Integer> indexes) implements NodeTo
         indexes = indexes.stream().distinct().sorted().toList();
     }
 
-    static TokenSets decodeBody(WireReader reader) {
-        return new TokenSets(reader.readVarInt(), reader.readList(WireReader::readVarInt));
+    public TokenSets(int tokenLimit, List<Integer> indexes) {
+        this(tokenLimit, indexes, 0);
+    }
+
+    static TokenSets decodeBody(WireReader reader, int formatTag) {
+        return new TokenSets(
+                reader.readVarInt(),
+                reader.readList(WireReader::readVarInt),
+                formatTag == PRECEDENCE_FORMAT_TAG ? reader.readVarInt() : 0);
+    }
+
+    public TokenSets withPrecedence(int newPrecedence) {
+        return new TokenSets(tokenLimit, indexes, newPrecedence);
+    }
+
+    @Override
+    public int getPrecedence() {
+        return precedence;
     }
 
     TokenSets replaceIndex(int oldIndex, int newIndex) {
@@ -60,10 +80,13 @@ public record TokenSets(int tokenLimit, List<Integer> indexes) implements NodeTo
 
     @Override
     public void encode(WireWriter writer) {
-        writer.writeVarInt(FORMAT_TAG);
+        writer.writeVarInt(precedence == 0 ? FORMAT_TAG : PRECEDENCE_FORMAT_TAG);
         writer.writeVarInt(tokenLimit);
         writer.writeVarInt(indexes.size());
         indexes.forEach(writer::writeVarInt);
+        if (precedence != 0) {
+            writer.writeVarInt(precedence);
+        }
     }
 
     @Override

@@ -104,6 +104,62 @@ class CloneScenarioTest {
         scenario.assertReadable(original, valueIds);
     }
 
+    @Test
+    void restartedOriginalDisplacesACloneThatCannotVote() {
+        SimulatedNode clone = addClone();
+        scenario.ownerC.crash();
+        Map<String, Integer> valueIds = scenario.writeKeys(original);
+        original.crash();
+        clone.start();
+        scenario.cluster.runUntil("the clone has started", clone::isMember);
+        scenario.cluster.runFor(Duration.ofSeconds(2));
+
+        original.start();
+        scenario.cluster.runFor(LONG_WAIT);
+
+        assertThat(clone.getStopReason()).isEqualTo(StopReason.REJECTED);
+        scenario.assertReadable(scenario.ownerB, valueIds);
+    }
+
+    @Test
+    void restartedOriginalGivesWayToACloneThatHasCaughtUp() {
+        SimulatedNode clone = addClone();
+        original.crash();
+        clone.start();
+        scenario.cluster.runUntil("the clone is ready", clone::isReady);
+        Entry entry = OwnershipScenario.getEntry(clone);
+
+        original.start();
+        scenario.cluster.runFor(LONG_WAIT);
+
+        assertThat(original.getStopReason()).isEqualTo(StopReason.REJECTED);
+        assertThat(OwnershipScenario.getEntry(clone)).isEqualTo(entry);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cloneThatCaughtUpOnSomeRangesDoesNotEndTheOriginal(boolean originalRestarts) {
+        scenario.cluster.join("c2");
+        scenario.cluster.awaitSettled();
+        SimulatedNode clone = addClone();
+        scenario.cluster.getNode("c2").crash();
+        Map<String, Integer> valueIds = scenario.writeKeys(original);
+        scenario.cluster.partition(original.getName());
+        clone.start();
+        scenario.cluster.runFor(LONG_WAIT.multipliedBy(2));
+        assertThat(clone.getNode().getPublishedRanges().getVotingRanges().getRingFraction())
+                .isStrictlyBetween(0.0, 1.0);
+
+        scenario.network.heal();
+        if (originalRestarts) {
+            original.restart();
+        }
+        scenario.cluster.runFor(LONG_WAIT.multipliedBy(2));
+
+        assertThat(clone.getStopReason()).isEqualTo(StopReason.REJECTED);
+        scenario.assertReadable(scenario.ownerB, valueIds);
+    }
+
     private SimulatedNode addClone() {
         return scenario.cluster.getNodes().addClone(original, original.getDisk().getImage());
     }

@@ -154,6 +154,20 @@ class DiskConfirmationScenarioTest {
         scenario.assertReadable(scenario.ownerB, Map.of(OwnershipScenario.KEY, valueId));
     }
 
+    @Test
+    void leavingNodeIsNotReadyUntilItsConfirmationTakesEffect() {
+        OwnershipScenario scenario = new OwnershipScenario(6);
+        scenario.ownerA.crash();
+        scenario.ownerB.restartWithDisk(SimulatedDisk::discardProof);
+        scenario.cluster.runFor(Duration.ofSeconds(5));
+        scenario.cluster.leave(scenario.ownerB.getName());
+        confirmDisk(scenario, scenario.ownerB.getName());
+
+        scenario.cluster.runUntil("the owner is ready", scenario.ownerB::isReady);
+
+        assertThat(OwnershipScenario.isVoting(scenario.ownerB)).isTrue();
+    }
+
     /** Starts at an uptime of {@code LONG_WAIT}. */
     private static void assertServesOnlyAfterTheDelay(OwnershipScenario scenario, Map<String, Integer> valueIds) {
         scenario.cluster.runFor(REMAINING_DELAY);

@@ -13,11 +13,16 @@ import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenMap;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
+import dev.tessaline.simulator.disk.DiskImage;
 import dev.tessaline.simulator.disk.SimulatedDisk;
+import dev.tessaline.simulator.environment.NetworkRule;
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeLifecycleTest {
@@ -103,5 +108,89 @@ class NodeLifecycleTest {
                 .hasMessageContaining(blockedName.equals("a1") ? "a1 hears no other member" : "b1 is UP");
         assertThat(cluster.getNode("a1").isKnownDeparted(cluster.getNode("b1").getId()))
                 .isFalse();
+    }
+
+    @Test
+    void restartAfterACloneKeepsACancelledLeave() {
+        SimulatedNode node = cluster.getNode("a2");
+        NetworkRule blockedStreams = startBlockedLeave(node);
+        node.restart();
+        cluster.runUntil("a2 has started", node::isMember);
+        cancelLeave(node, blockedStreams);
+        SimulatedNode clone = cluster.getNodes().addClone(node, node.getDisk().getImage());
+        NetworkRule partition = cluster.partition("a2");
+        clone.start();
+        cluster.runUntil("the clone has started", clone::isMember);
+        cluster.runFor(Duration.ofSeconds(1));
+        clone.retire();
+        partition.remove();
+        cluster.awaitSettled();
+
+        node.restart();
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertNormalOnAllNodes(node);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "3, false", "2, true"})
+    void oldDiskThatStartsCutOffDoesNotReviveACancelledLeave(int startCount, boolean restartsAtTheHeal) {
+        SimulatedNode node = cluster.getNode("a2");
+        NetworkRule blockedStreams = startBlockedLeave(node);
+        DiskImage snapshot = node.getDisk().getImage().copy();
+        cancelLeave(node, blockedStreams);
+        NetworkRule partition = cluster.partition("a2");
+        node.crash();
+        node.getDisk().rollBack(snapshot);
+        for (int index = 0; index < startCount; index++) {
+            node.restart();
+            cluster.runFor(Duration.ofSeconds(3));
+        }
+
+        if (restartsAtTheHeal) {
+            node.restart();
+        }
+        partition.remove();
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertNormalOnAllNodes(node);
+    }
+
+    @Test
+    void leaveThatNoPeerHasSeenSurvivesARestart() {
+        SimulatedNode node = cluster.getNode("a2");
+        NetworkRule partition = cluster.partition("a2");
+        cluster.leave("a2");
+        node.restart();
+        cluster.runFor(Duration.ofSeconds(3));
+
+        partition.remove();
+        cluster.awaitSettled();
+
+        assertThat(node.getStopReason()).isEqualTo(StopReason.LEFT);
+    }
+
+    private Member getMemberAt(String viewerName, SimulatedNode node) {
+        return Objects.requireNonNull(cluster.getNode(viewerName).getView().getMember(node.getId()));
+    }
+
+    private NetworkRule startBlockedLeave(SimulatedNode node) {
+        NetworkRule blockedStreams = cluster.getNetwork().drop(packet -> packet.lane() == Lane.BULK);
+        cluster.leave(node.getName());
+        cluster.runFor(Duration.ofSeconds(1));
+        return blockedStreams;
+    }
+
+    private void cancelLeave(SimulatedNode node, NetworkRule blockedStreams) {
+        cluster.runCommand("cancel", callback -> node.getAdmin().cancelMove(_ -> callback.onSuccess(true)));
+        blockedStreams.remove();
+        cluster.awaitSettled();
+    }
+
+    private void assertNormalOnAllNodes(SimulatedNode node) {
+        assertThat(node.isRunning()).as("%s runs", node).isTrue();
+        assertThat(cluster.getNodes().getRunningMembers())
+                .map(viewer -> getMemberAt(viewer.getName(), node))
+                .allMatch(member -> member.state() == NodeState.NORMAL && member.processId() == node.getProcessId());
     }
 }

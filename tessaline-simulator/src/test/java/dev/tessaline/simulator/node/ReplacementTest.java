@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.node.context.AdminException;
+import dev.tessaline.core.node.context.NodeMessages;
+import dev.tessaline.core.node.status.PlannedMove;
+import dev.tessaline.core.ownership.message.OwnershipRpc;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenScheme;
@@ -153,8 +156,7 @@ class ReplacementTest {
                     "a3 selects set 1",
                     () -> joiner.isMember() && listSets("a3").contains(1));
 
-            cluster.runCommand(
-                    "cancel", callback -> cluster.getNode("a2").getAdmin().cancelMove(_ -> callback.onSuccess(true)));
+            cancelMove("a2");
             blockedStreams.remove();
             cluster.awaitSettled();
 
@@ -296,6 +298,112 @@ class ReplacementTest {
             cluster.leave("a1");
         }
         awaitState("a1", NodeState.LEFT);
+    }
+
+    @Test
+    void cancelledLeaveKeepsItsSetAgainstADeadHolder() {
+        for (int seed = 1; seed <= 6; seed++) {
+            cluster = SimulatedCluster.create(seed, 7);
+            List<Integer> expectedSets = listSets("a2");
+            cluster.getNetwork().drop(packet -> packet.lane() == Lane.BULK);
+            cluster.leave("a2");
+            cluster.runFor(Duration.ofSeconds(2));
+            assertThat(listSets("a3")).isEqualTo(expectedSets);
+            cluster.getNode("a3").crash();
+
+            cancelMove("a2");
+            cluster.runFor(Duration.ofSeconds(30));
+
+            assertThat(listSets("a2")).as("seed %d", seed).isEqualTo(expectedSets);
+            assertThat(getTargetRanges("a2")).as("seed %d", seed).isEqualTo(getTargetRanges("b2"));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void restartedReplacementRespectsTheCancel(boolean predecessorRuns) {
+        cluster.getNetwork().drop(packet -> packet.lane() == Lane.BULK);
+        SimulatedNode spare = startReplacement("a4", "a2");
+        awaitState("a2", NodeState.LEAVING);
+        spare.crash();
+        cancelMove("a2");
+        awaitState("a2", NodeState.NORMAL);
+        if (!predecessorRuns) {
+            cluster.getNode("a2").crash();
+        }
+
+        spare.start();
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(getState("a2")).isEqualTo(NodeState.NORMAL);
+    }
+
+    @Test
+    void lateLeaveRequestDoesNotUndoTheCancel() {
+        cluster.getNetwork().drop(packet -> packet.lane() == Lane.BULK);
+        NetworkRule requests =
+                cluster.getNetwork().hold(packet -> packet.requestType() == NodeMessages.REQUEST_LEAVE.type());
+        startReplacement("a4", "a2");
+        cluster.runUntil("a4 has sent its request", () -> requests.getMatchCount() > 0);
+        requests.deliverCopies();
+        awaitState("a2", NodeState.LEAVING);
+        cancelMove("a2");
+
+        requests.release();
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(getState("a2")).isEqualTo(NodeState.NORMAL);
+    }
+
+    @Test
+    void secondCancelOfAReplacementLeavesThePredecessorItsSet() {
+        SimulatedNode spare = startReplacement("a4", "a2");
+        cluster.runUntil(
+                "a4 votes on a range",
+                () -> !spare.getNode().getPublishedRanges().getVotingRanges().isEmpty());
+        cluster.getNetwork().drop(packet -> packet.requestType() == OwnershipRpc.REQUEST_RANGES.type());
+
+        for (String name : List.of("a4", "a2", "a4")) {
+            cancelMove(name);
+            cluster.runFor(Duration.ofSeconds(2));
+        }
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(listSets("a2")).containsExactly(1);
+    }
+
+    @Test
+    void replacementThatIsCancelledWhileItWaitsIsNeverReady() {
+        cluster.getNetwork().drop(packet -> packet.requestType() == NodeMessages.REQUEST_LEAVE.type());
+        SimulatedNode spare = startReplacement("a4", "a2");
+        cluster.runFor(Duration.ofSeconds(10));
+        // The leave cannot end until the predecessor has answered as the voting owner.
+        cluster.getNetwork().drop(packet -> packet.requestType() == OwnershipRpc.REQUEST_RANGES.type());
+
+        cancelMove("a4");
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(spare.getNode().getReadiness().findProblem()).isPresent();
+    }
+
+    @Test
+    void dryRunOfALeaveIncludesAVacancyMoveInAnotherRack() throws AdminException {
+        cluster = SimulatedCluster.create(1, 8);
+        cluster.leave("b2");
+        cluster.awaitSettled();
+        assertThat(listSets("b3")).containsExactly(2);
+
+        List<PlannedMove> moves = cluster.getNode("a3").getAdmin().planLeave();
+        cluster.leave("a3");
+        cluster.awaitSettled();
+
+        assertThat(listSets("b3")).containsExactly(1);
+        assertThat(moves).map(PlannedMove::sourceName).contains("a3", "b3");
+    }
+
+    private void cancelMove(String name) {
+        cluster.runCommand(
+                "cancel", callback -> cluster.getNode(name).getAdmin().cancelMove(_ -> callback.onSuccess(true)));
     }
 
     private SimulatedNode startReplacement(String name, String replacedName) {

@@ -12,9 +12,11 @@ import dev.tessaline.core.ring.TokenSets;
 import dev.tessaline.core.ring.VacancyPlanner;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -27,10 +29,21 @@ final class DeparturePlanner {
         view.getMembers().forEach(member -> membersById.put(member.id(), member));
         membersById.put(
                 departing.id(), departing.withState(view.isUp(departing.id()) ? NodeState.LEAVING : NodeState.REMOVED));
-        Map<NodeId, TokenSets> newSets = VacancyPlanner.planMoves(membersById.values(), departing.rack());
-        newSets.forEach((id, sets) -> membersById.computeIfPresent(id, (_, member) -> member.withTokens(sets)));
+        Set<NodeId> sourceIds = new LinkedHashSet<>(List.of(departing.id()));
+        // Whether a move completes a group depends on the other racks, so one rack's change can start another's.
+        boolean changed = true;
+        while (changed) {
+            changed = false;
+            for (int offset = 0; offset < Member.RACK_COUNT; offset++) {
+                Map<NodeId, TokenSets> newSets =
+                        VacancyPlanner.planMoves(membersById.values(), (departing.rack() + offset) % Member.RACK_COUNT);
+                newSets.forEach((id, sets) -> membersById.computeIfPresent(id, (_, member) -> member.withTokens(sets)));
+                sourceIds.addAll(newSets.keySet());
+                changed |= !newSets.isEmpty();
+            }
+        }
         TokenMap nextMap = view.getTokenMap().withMembers(membersById.values());
-        return Stream.concat(Stream.of(departing.id()), newSets.keySet().stream())
+        return sourceIds.stream()
                 .flatMap(id -> listMovesFrom(id, view, nextMap))
                 .toList();
     }

@@ -1,6 +1,7 @@
 package dev.tessaline.core.node.admin;
 
 import dev.tessaline.core.liveness.MembershipService;
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.node.context.AdminException;
 import dev.tessaline.core.node.context.ControlContext;
 import dev.tessaline.core.node.context.NodeMessages;
@@ -26,6 +27,7 @@ import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenMap;
 import dev.tessaline.core.ring.TokenScheme;
+import dev.tessaline.core.ring.TokenSets;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.Key;
@@ -172,7 +174,7 @@ public final class NodeAdmin {
         }
         if (local.state() == NodeState.LEAVING) {
             // As a JOINING node it could lose its token sets to a joiner that has none of their data.
-            publishState(NodeState.NORMAL, onDurable);
+            membership.publishChange(member -> raisePrecedence(member.withState(NodeState.NORMAL)), onDurable);
             return NodeState.NORMAL;
         }
         throw new AdminException(
@@ -221,6 +223,19 @@ public final class NodeAdmin {
                             replies -> onStarted.accept(
                                     replies.values().stream().reduce(RangeSet.EMPTY, RangeSet::union)));
         });
+    }
+
+    /** Lets {@code local} win its sets back and ends its replacement, unless another holder of them has cancelled its own leave meanwhile. */
+    private Member raisePrecedence(Member local) {
+        if (!(local.tokens() instanceof TokenSets sets)
+                || !context.localProcess().isActive(FeatureLevel.LEVEL_4)
+                || membership.getMembers().stream()
+                        .anyMatch(other -> other.rack() == local.rack()
+                                && sets.overlapsWith(other.tokens())
+                                && other.tokens().getPrecedence() > sets.precedence())) {
+            return local;
+        }
+        return local.withTokens(sets.withPrecedence(sets.precedence() + 1));
     }
 
     private void publishState(NodeState state, Completion onDurable) throws AdminException {

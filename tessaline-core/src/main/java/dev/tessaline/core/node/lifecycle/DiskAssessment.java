@@ -22,6 +22,14 @@ record DiskAssessment(@Nullable IdentityRecord identity, long durablePosition, D
         return identity == null ? Progress.NONE : new Progress(identity.member().generation(), durablePosition);
     }
 
+    /** Returns whether the directory has everything that its last process made durable. */
+    boolean isProved() {
+        return identity != null
+                && identity.startMode() != StartMode.STALE
+                && disk.condition() != DiskCondition.CORRUPT
+                && disk.freshness() == DiskFreshness.PROVED;
+    }
+
     /** Returns the start mode, given the highest progress that reachable peers have {@code seen} from this node. */
     StartMode chooseStartMode(Progress seen, LocalProcess process) {
         if (identity == null || identity.startMode() == StartMode.STALE || disk.condition() == DiskCondition.CORRUPT) {

@@ -1,11 +1,14 @@
 package dev.tessaline.core.node.lifecycle;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.RpcMethod;
 import dev.tessaline.core.node.context.ControlContext;
+import dev.tessaline.core.node.context.NodeServices;
 import dev.tessaline.core.node.identity.ProcessRank;
 import dev.tessaline.core.node.identity.ProcessRank.Authority;
 import dev.tessaline.core.ownership.OwnershipService;
+import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeAddress;
 import java.time.Duration;
@@ -23,18 +26,24 @@ final class DuplicateResolver {
 
     private final ControlContext context;
     private final OwnershipService ownership;
+    private final ClusterView view;
     private final Member local;
     private final Consumer<String> onOutranked;
+
+    /** Whether this process has had all ranges of its tokens. It stays true when a clone supersedes it on some. */
+    private boolean complete;
 
     /**
      * @param local the state with which this process started
      * @param onOutranked stops this process with a message for the operator
      */
-    DuplicateResolver(ControlContext context, OwnershipService ownership, Member local, Consumer<String> onOutranked) {
+    DuplicateResolver(ControlContext context, NodeServices services, Member local, Consumer<String> onOutranked) {
         this.context = context;
-        this.ownership = ownership;
+        this.ownership = services.getOwnership();
+        this.view = services.getMembership();
         this.local = local;
         this.onOutranked = onOutranked;
+        services.getPublishedRanges().addListener(this::updateCompleteness);
         context.rpc().register(COMPARE_RANKS, (_, otherRank, reply) -> {
             ProcessRank localRank = createRank();
             reply.accept(localRank);
@@ -42,6 +51,24 @@ final class DuplicateResolver {
                 compareRanks(otherRank.address(), () -> {});
             }
         });
+    }
+
+    /** Asks for the rank of the process at {@code address}, on behalf of a process that has not started. Silence counts as incomplete. */
+    static void checkOtherProcess(
+            ControlContext context, NodeAddress address, Runnable onComplete, Runnable onIncomplete) {
+        ProcessRank lowestRank = new ProcessRank(
+                Authority.NONE,
+                0,
+                context.localProcess().getProcessId(),
+                context.settings().address());
+        context.rpc()
+                .call(
+                        COMPARE_RANKS,
+                        address,
+                        lowestRank,
+                        CALL_TIMEOUT,
+                        (_, rank) -> (rank.authority().isComplete() ? onComplete : onIncomplete).run(),
+                        onIncomplete);
     }
 
     /** Stops this process if the one at {@code address} outranks it, and otherwise runs {@code onStaying}. */
@@ -57,7 +84,7 @@ final class DuplicateResolver {
                                     stamp.nodeId().equals(local.id()) && stamp.processId() != local.processId();
                             if (duplicate && otherRank.isAbove(createRank())) {
                                 onOutranked.accept(
-                                        "node %s also runs at %s, and that process stays; do not start this copy of its data directory again"
+                                        "node %s also runs at %s, and that process stays; do not start this copy of its data directory again, and keep it until every range has three replicas"
                                                 .formatted(local.name(), address));
                             } else {
                                 onStaying.run();
@@ -70,10 +97,20 @@ final class DuplicateResolver {
         return new ProcessRank(getAuthority(), local.generation(), local.processId(), local.address());
     }
 
+    private void updateCompleteness() {
+        complete = complete
+                || ownership.findProvedRanges().containsAll(view.getTokenMap().getTokenRanges(local.id()));
+    }
+
     private Authority getAuthority() {
-        if (!ownership.getStatus().votingRanges().isEmpty()) {
-            return Authority.VOTING_OWNER;
+        boolean voting = !ownership.getStatus().votingRanges().isEmpty();
+        if (!voting && ownership.findProvedRanges().isEmpty()) {
+            return Authority.NONE;
         }
-        return ownership.ownsProvedRange() ? Authority.PROVED_OWNER : Authority.NONE;
+        updateCompleteness();
+        if (!complete && context.localProcess().isActive(FeatureLevel.LEVEL_4)) {
+            return Authority.PARTIAL_OWNER;
+        }
+        return voting ? Authority.VOTING_OWNER : Authority.PROVED_OWNER;
     }
 }

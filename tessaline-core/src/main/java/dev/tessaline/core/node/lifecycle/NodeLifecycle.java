@@ -26,6 +26,7 @@ import dev.tessaline.core.store.MetadataBatch;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -86,8 +87,12 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
         if (identity == null) {
             join.start();
         } else if (identity.member().name().equals(settings.name())) {
-            Member known = PredecessorCheck.selectLatest(
-                    identity.member(), membership.getMember(identity.member().id()));
+            // The table's member wins a tie, because releases before 0.6.0 could store an earlier state with a raised
+            // generation.
+            Member known = predecessorCheck.selectLatest(
+                    Objects.requireNonNullElse(
+                            membership.getMember(identity.member().id()), identity.member()),
+                    identity.member());
             ClusterRoster roster = new ClusterRoster(identity.cluster(), membership.getMembers(), false);
             OldClusterCheck.checkMembers(
                     context, roster.members(), () -> continueMember(roster, known), this::rejectSettings);
@@ -146,14 +151,30 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
                 roster.members(),
                 known,
                 findings -> startAfterPredecessors(roster, findings),
-                address -> rejectSettings(
-                        "name %s belongs to a live member at %s; choose another --name, or stop that node first"
-                                .formatted(known.name(), address)));
+                (address, findings) -> startOrGiveWay(roster, findings, address));
+    }
+
+    /** A proved directory has the node's acknowledged writes, so it gives way only to a process that has them all too. */
+    private void startOrGiveWay(ClusterRoster roster, PredecessorCheck.Findings findings, NodeAddress otherAddress) {
+        Runnable reject = () ->
+                rejectSettings("name %s belongs to a live member at %s; choose another --name, or stop that node first"
+                        .formatted(findings.member().name(), otherAddress));
+        if (assessment.isProved() && !findings.member().state().isDeparted()) {
+            DuplicateResolver.checkOtherProcess(
+                    context, otherAddress, reject, () -> startAfterPredecessors(roster, findings));
+        } else {
+            reject.run();
+        }
     }
 
     private void startAfterPredecessors(ClusterRoster roster, PredecessorCheck.Findings findings) {
         if (checkRack(roster, findings.member())) {
             long generation = findings.progress().max(assessment.getProgress()).generation() + 1;
+            if (identity != null && !findings.answered()) {
+                // The directory may be an old one. Under the new generation, its state would replace a later one at the
+                // peers.
+                membership.withholdLocalMember(findings.member(), predecessorCheck::isLater);
+            }
             persistAndStart(
                     roster,
                     createLocalState(findings.member(), generation),
@@ -181,7 +202,7 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
             List<Member> members,
             Member known,
             Consumer<PredecessorCheck.Findings> action,
-            Consumer<NodeAddress> onRunningElsewhere) {
+            BiConsumer<NodeAddress, PredecessorCheck.Findings> onRunningElsewhere) {
         predecessorCheck.run(
                 members,
                 known,
@@ -226,8 +247,7 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
                                     local.state(),
                                     local.generation(),
                                     mode));
-            DuplicateResolver duplicates =
-                    new DuplicateResolver(context, services.getOwnership(), local, this::rejectSettings);
+            DuplicateResolver duplicates = new DuplicateResolver(context, services, local, this::rejectSettings);
             services.start(
                     local,
                     mode,
@@ -260,13 +280,16 @@ public final class NodeLifecycle implements ClusterJoin.Lifecycle {
                     Objects.requireNonNull(identity).member(),
                     findings -> raiseGeneration(
                             Math.max(otherGeneration, findings.progress().generation()), duplicates),
-                    address -> duplicates.compareRanks(address, () -> raiseGeneration(otherGeneration, duplicates)));
+                    (address, _) ->
+                            duplicates.compareRanks(address, () -> raiseGeneration(otherGeneration, duplicates)));
         });
     }
 
     private void raiseGeneration(long otherGeneration, DuplicateResolver duplicates) {
         long generation = otherGeneration + 1;
-        persistIntactIdentity(createLocalState(Objects.requireNonNull(identity).member(), generation), () -> {
+        Member current = Objects.requireNonNull(
+                membership.getMember(context.localProcess().getNodeId()));
+        persistIntactIdentity(createLocalState(current, generation), () -> {
             context.getLog()
                     .warn("another process of this node used generation %d; continuing as generation %d"
                             .formatted(otherGeneration, generation));

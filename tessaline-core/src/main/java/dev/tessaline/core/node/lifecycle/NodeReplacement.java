@@ -134,9 +134,15 @@ final class NodeReplacement {
     }
 
     private boolean isAwaited(NodeId predecessorId) {
-        NodeState state = getMember(predecessorId).state();
-        return (state.isStaying() || (state == NodeState.LEAVING && silentLeaver))
-                && getMember(context.localProcess().getNodeId()).state() == NodeState.JOINING;
+        Member predecessor = getMember(predecessorId);
+        return (predecessor.state().isStaying() || (predecessor.state() == NodeState.LEAVING && silentLeaver))
+                && mayReplace(getMember(context.localProcess().getNodeId()), predecessor);
+    }
+
+    /** A successor inherits the precedence of the predecessor's sets, and a cancel of the predecessor's leave raises it. */
+    private static boolean mayReplace(Member successor, Member predecessor) {
+        return successor.state() == NodeState.JOINING
+                && successor.tokens().getPrecedence() >= predecessor.tokens().getPrecedence();
     }
 
     /** A removal discards a copy for good, so both sources of the rebuild must vote. A node that is merely UP may have no data. */
@@ -166,9 +172,7 @@ final class NodeReplacement {
     private void handleLeaveRequest(Sender sender, NodeId predecessorId, Consumer<Empty> reply) {
         Member local = getMember(context.localProcess().getNodeId());
         Member successor = membership.getMember(sender.getNodeId());
-        if (!predecessorId.equals(local.id())
-                || successor == null
-                || !successor.state().isStaying()) {
+        if (!predecessorId.equals(local.id()) || successor == null || !mayReplace(successor, local)) {
             return;
         }
         if (local.state().isStaying() && !publishingLeave) {

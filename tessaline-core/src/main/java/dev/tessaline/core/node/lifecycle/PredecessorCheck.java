@@ -1,5 +1,6 @@
 package dev.tessaline.core.node.lifecycle;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.node.context.ControlContext;
 import dev.tessaline.core.node.context.NodeMessages;
@@ -19,11 +20,11 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Asks members what they have seen of this node's other processes, and answers that question for them, even while
@@ -35,10 +36,8 @@ final class PredecessorCheck {
     private static final int HELLO_ATTEMPT_COUNT = 8;
     private static final int MAX_REPLICA_COUNT = 8;
     private static final int MAX_PEER_COUNT = 20;
-    private static final Comparator<Member> RECENCY = Comparator.comparing(
-                    (Member member) -> member.state().isDeparted())
-            .thenComparingLong(Member::generation)
-            .thenComparingLong(Member::version);
+    private static final Comparator<Member> BY_DEPARTURE =
+            Comparator.comparing(member -> member.state().isDeparted());
 
     private final ControlContext context;
     private final ClusterView view;
@@ -50,8 +49,14 @@ final class PredecessorCheck {
      * @param progress the highest progress of any of its processes
      * @param departureKnown whether a peer knows that the node has departed
      * @param formerAddresses the addresses, other than the local one, that this node or a peer holds for the node
+     * @param answered whether any member has answered
      */
-    record Findings(Member member, Progress progress, boolean departureKnown, List<NodeAddress> formerAddresses) {}
+    record Findings(
+            Member member,
+            Progress progress,
+            boolean departureKnown,
+            List<NodeAddress> formerAddresses,
+            boolean answered) {}
 
     PredecessorCheck(ControlContext context, PeerProgressTable peerProgress, ClusterView view) {
         this.context = context;
@@ -63,19 +68,31 @@ final class PredecessorCheck {
                                 peerProgress.getProgress(sender.getNodeId()), view.getMember(sender.getNodeId()))));
     }
 
-    static Member selectLatest(Member member, @Nullable Member other) {
-        return other != null && RECENCY.compare(other, member) > 0 ? other : member;
+    /**
+     * Returns whether {@code member} has a later state than {@code other}. A start from an old disk gives an old state a high generation, so
+     * the version decides once every start keeps it.
+     */
+    boolean isLater(Member member, Member other) {
+        Comparator<Member> recency = context.localProcess().isActive(FeatureLevel.LEVEL_4)
+                ? BY_DEPARTURE.thenComparingLong(Member::version).thenComparingLong(Member::generation)
+                : BY_DEPARTURE.thenComparingLong(Member::generation).thenComparingLong(Member::version);
+        return recency.compare(member, other) > 0;
+    }
+
+    /** Returns {@code first} unless {@code second} is later. */
+    Member selectLatest(Member first, Member second) {
+        return isLater(second, first) ? second : first;
     }
 
     /**
      * Asks {@code members} about this node, whose latest known state is {@code known}. If another process answers as the
-     * node, its address goes to {@code onRunningElsewhere}; otherwise the findings go to {@code onComplete}.
+     * node, its address and the findings go to {@code onRunningElsewhere}; otherwise the findings go to {@code onComplete}.
      */
     void run(
             List<Member> members,
             Member known,
             Consumer<Findings> onComplete,
-            Consumer<NodeAddress> onRunningElsewhere) {
+            BiConsumer<NodeAddress, Findings> onRunningElsewhere) {
         List<Member> peers = selectPeers(members, known);
         // Seeds are the only way to reach members whose addresses have changed.
         List<ProgressReply> reports = new ArrayList<>();
@@ -89,7 +106,10 @@ final class PredecessorCheck {
         context.createPoll(NodeMessages.GET_PROGRESS, POLL_TIMEOUT).collectReplies(peers, Empty.INSTANCE, replies -> {
             reports.addAll(replies.values());
             Findings findings = combineReports(known, reports);
-            probeAddresses(findings.formerAddresses(), () -> onComplete.accept(findings), onRunningElsewhere);
+            probeAddresses(
+                    findings.formerAddresses(),
+                    () -> onComplete.accept(findings),
+                    address -> onRunningElsewhere.accept(address, findings));
         });
     }
 
@@ -119,18 +139,18 @@ final class PredecessorCheck {
         List<Member> reported = reports.stream()
                 .flatMap(report -> Stream.ofNullable(report.member()))
                 .toList();
-        Member latest = reported.stream().reduce(known, PredecessorCheck::selectLatest);
+        Member latest = reported.stream().reduce(known, this::selectLatest);
+        long generation = reported.stream().mapToLong(Member::generation).reduce(known.generation(), Math::max);
         return new Findings(
                 latest,
-                reports.stream()
-                        .map(ProgressReply::progress)
-                        .reduce(new Progress(latest.generation(), 0), Progress::max),
+                reports.stream().map(ProgressReply::progress).reduce(new Progress(generation, 0), Progress::max),
                 reported.stream().anyMatch(member -> member.state().isDeparted()),
                 Stream.concat(Stream.of(latest), reported.stream())
                         .map(Member::address)
                         .filter(address -> !address.equals(context.settings().address()))
                         .distinct()
-                        .toList());
+                        .toList(),
+                !reports.isEmpty());
     }
 
     private void probeAddresses(List<NodeAddress> addresses, Runnable onAbsent, Consumer<NodeAddress> onRunning) {

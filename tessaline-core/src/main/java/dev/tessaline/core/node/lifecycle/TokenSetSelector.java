@@ -1,6 +1,7 @@
 package dev.tessaline.core.node.lifecycle;
 
 import dev.tessaline.core.liveness.MembershipService;
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.node.context.ControlContext;
 import dev.tessaline.core.node.context.NodeMessages;
 import dev.tessaline.core.ring.Member;
@@ -34,7 +35,7 @@ final class TokenSetSelector {
     private final NodeReplacement replacement;
     private final Set<NodeId> leavingIds = new HashSet<>();
 
-    /** The members that have just cancelled a leave. They still have most of their data, so they get their sets back. */
+    /** The members that have just cancelled a leave. They still have most of their data, so they get their sets back. From level 4, {@link TokenSets#precedence} does that. */
     private final Set<NodeId> returnedIds = new HashSet<>();
 
     private long checkedMapDigest;
@@ -86,7 +87,9 @@ final class TokenSetSelector {
     private void trackLeave(Member member) {
         if (member.state() == NodeState.LEAVING) {
             leavingIds.add(member.id());
-        } else if (leavingIds.remove(member.id()) && member.state().isStaying()) {
+        } else if (leavingIds.remove(member.id())
+                && member.state().isStaying()
+                && !context.localProcess().isActive(FeatureLevel.LEVEL_4)) {
             returnedIds.add(member.id());
             context.getLoop().schedule(CANCELLED_LEAVE_PREFERENCE, () -> {
                 returnedIds.remove(member.id());

@@ -9,7 +9,7 @@ import java.util.List;
 /**
  * The ownership state of one node, for operators.
  *
- * @param ready whether the node votes on every range that it is the target of
+ * @param ready whether the node votes on every range that it owns or is the target of
  * @param votingRanges the ranges whose quorums it counts in: it votes, and it knows of no claim that fences it
  * @param intervalCount the number of intervals for which it holds a descriptor
  */
