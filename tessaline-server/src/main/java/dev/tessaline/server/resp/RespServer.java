@@ -19,6 +19,7 @@ import dev.tessaline.server.resp.limits.HandshakeExecutor;
 import dev.tessaline.server.resp.protocol.Reply;
 import dev.tessaline.server.resp.session.RespSettings;
 import dev.tessaline.server.resp.slots.SlotHints;
+import dev.tessaline.server.system.TcpSockets;
 import dev.tessaline.server.transport.EventLoops;
 import dev.tessaline.server.transport.NettyEventLoop;
 import dev.tessaline.server.transport.PeerReachability;
@@ -29,7 +30,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.ChannelGroupFuture;
 import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.GlobalEventExecutor;
@@ -39,6 +42,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +68,11 @@ public final class RespServer implements AutoCloseable {
 
     private static final int KEEPALIVE_INTERVAL_SECONDS = 10;
     private static final int KEEPALIVE_PROBE_COUNT = 6;
+
+    /** TCP sends no keepalive while a reply is unacknowledged, and would retransmit that for 15 minutes. */
+    private static final Duration UNACKNOWLEDGED_TIMEOUT = Duration.ofSeconds(110);
+
+    private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(20);
 
     private final RespSettings settings;
     private final EventLoops loops;
@@ -108,7 +117,9 @@ public final class RespServer implements AutoCloseable {
                 .bind(address);
         Channel listener = Sockets.awaitBind(binding, "clients", address);
         listeners.add(listener);
-        return (InetSocketAddress) listener.localAddress();
+        var boundAddress = (InetSocketAddress) listener.localAddress();
+        TcpSockets.setUserTimeout(boundAddress.getPort(), UNACKNOWLEDGED_TIMEOUT);
+        return boundAddress;
     }
 
     /**
@@ -173,7 +184,22 @@ public final class RespServer implements AutoCloseable {
                 channel.eventLoop().execute(socket::drain);
             }
         }
-        clientChannels.newCloseFuture().awaitUninterruptibly(timeout.toMillis());
+        long endNanos = System.nanoTime() + timeout.toNanos();
+        ChannelGroupFuture allClosed = clientChannels.newCloseFuture();
+        boolean drained = false;
+        while (!drained && System.nanoTime() - endNanos < 0) {
+            drained = allClosed.awaitUninterruptibly(DRAIN_POLL_INTERVAL.toMillis()) || haveClientsReceivedAll();
+        }
+    }
+
+    /** An idle client does not close its connection, so the drain ends as soon as the clients' machines have every reply. */
+    private boolean haveClientsReceivedAll() {
+        return clientChannels.stream().allMatch(channel -> ((DuplexChannel) channel).isOutputShutdown())
+                && clientChannels.stream()
+                        .flatMap(channel -> Stream.ofNullable((InetSocketAddress) channel.localAddress()))
+                        .map(InetSocketAddress::getPort)
+                        .distinct()
+                        .noneMatch(TcpSockets::hasUnacknowledgedOutput);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.tessaline.server.transport;
 
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Bounds the memory of large frames in one direction, over all connections of a node. A connection must accept one frame
@@ -11,9 +12,12 @@ final class LargeFrameBudget {
     static final int MIN_FRAME_BYTES = 256 << 10;
 
     private final Semaphore freeBytes;
+    private final int limitBytes;
+    private final AtomicLong starvationCount = new AtomicLong();
 
     LargeFrameBudget(long maxBytes) {
-        freeBytes = new Semaphore(Math.clamp(maxBytes, FrameCodec.MAX_FRAME_BYTES, Integer.MAX_VALUE));
+        limitBytes = Math.clamp(maxBytes, FrameCodec.MAX_FRAME_BYTES, Integer.MAX_VALUE);
+        freeBytes = new Semaphore(limitBytes);
     }
 
     static boolean isLargeFrame(int frameBytes) {
@@ -24,6 +28,20 @@ final class LargeFrameBudget {
     boolean tryReserve(int frameBytes, long heldBytes) {
         return !isLargeFrame(frameBytes)
                 || (heldBytes + frameBytes <= freeBytes.availablePermits() && freeBytes.tryAcquire(frameBytes));
+    }
+
+    /** Like {@link #tryReserve}, for a connection whose peer does not answer. All of those together leave half of the budget free. */
+    boolean tryReserveForSilentPeer(int frameBytes, long heldBytes) {
+        return tryReserve(frameBytes, Math.max(heldBytes, Math.min(limitBytes / 2, limitBytes - frameBytes)));
+    }
+
+    /** Records that a connection that holds nothing, and whose peer answers, got no room. Silent ones then give up theirs. */
+    void recordStarvation() {
+        starvationCount.incrementAndGet();
+    }
+
+    long getStarvationCount() {
+        return starvationCount.get();
     }
 
     void release(int frameBytes) {

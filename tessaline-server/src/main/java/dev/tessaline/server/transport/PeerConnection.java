@@ -33,6 +33,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
 
     private static final int MAX_UNANSWERED_CHECKS = 8;
+    private static final long MIN_SILENCE_NANOS = Duration.ofMillis(300).toNanos();
     private static final int MAX_IDLE_CHECKS = 240;
     private static final int MAX_READ_BYTES = 256 << 10;
 
@@ -60,6 +61,11 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private int peerMaxVersion;
     private int unansweredChecks;
     private int idleChecks;
+    private long silentSinceNanos;
+    /** When {@code queuedLargeFrameBytes} last became positive. */
+    private long holdingSinceNanos;
+
+    private long observedStarvationCount;
     private long queuedSmallFrameBytes;
     private long queuedLargeFrameBytes;
     private int queuedFrameCount;
@@ -73,6 +79,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         this.network = network;
         this.lane = lane;
         this.onClosed = onClosed;
+        this.observedStarvationCount = network.sendBudget().getStarvationCount();
         this.decoder = new FrameDecoder(network.receiveBudget(), network.monitor()::recordDrop);
     }
 
@@ -108,6 +115,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     /** Starts exchanging frames on the attached channel, whose handshake has succeeded. */
     void startFrames() {
+        if (closed) {
+            return;
+        }
         Channel attachedChannel = Objects.requireNonNull(channel);
         attachedChannel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(1024, 4096, MAX_READ_BYTES));
         attachedChannel.pipeline().addLast(decoder, this);
@@ -131,7 +141,10 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
             frame = beginFrame();
         }
         FrameCodec.appendMessage(frame, message);
-        awaitingAnswer = true;
+        if (!awaitingAnswer) {
+            awaitingAnswer = true;
+            silentSinceNanos = System.nanoTime();
+        }
         idleChecks = 0;
         if (frame.size() >= FrameCodec.TARGET_FRAME_BYTES) {
             finishFrame(frame);
@@ -148,13 +161,43 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private void finishFrame(WireWriter frame) {
         FrameCodec.finishFrame(frame);
-        if (network.sendBudget().tryReserve(frame.size(), queuedLargeFrameBytes)) {
+        if (tryReserveFrame(frame.size())) {
             queueFrame(ByteBufAllocator.DEFAULT.ioBuffer(frame.size()).writeBytes(frame.getBuffer(), 0, frame.size()));
         } else {
             network.monitor().recordDrop();
         }
         pool.releaseFrame(frame);
         openFrame = null;
+    }
+
+    private boolean tryReserveFrame(int sizeBytes) {
+        LargeFrameBudget budget = network.sendBudget();
+        if (!LargeFrameBudget.isLargeFrame(sizeBytes)) {
+            return true;
+        }
+        if (!established || isSilent()) {
+            return budget.tryReserveForSilentPeer(sizeBytes, queuedLargeFrameBytes);
+        }
+        boolean reserved = budget.tryReserve(sizeBytes, queuedLargeFrameBytes);
+        if (!reserved && queuedLargeFrameBytes == 0) {
+            budget.recordStarvation();
+        }
+        return reserved;
+    }
+
+    private boolean isSilent() {
+        return awaitingAnswer && System.nanoTime() - silentSinceNanos >= MIN_SILENCE_NANOS;
+    }
+
+    /** Returns whether this connection holds large frames for a silent peer, while a connection to another one has found no room. */
+    private boolean isStarvingOthers() {
+        long starvationCount = network.sendBudget().getStarvationCount();
+        boolean starved = starvationCount != observedStarvationCount;
+        observedStarvationCount = starvationCount;
+        return starved
+                && queuedLargeFrameBytes > 0
+                && isSilent()
+                && System.nanoTime() - holdingSinceNanos >= MIN_SILENCE_NANOS;
     }
 
     void flush() {
@@ -182,6 +225,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         unsentFrames.add(frame);
         queuedFrameCount++;
         if (LargeFrameBudget.isLargeFrame(sizeBytes)) {
+            if (queuedLargeFrameBytes == 0) {
+                holdingSinceNanos = System.nanoTime();
+            }
             queuedLargeFrameBytes += sizeBytes;
         } else {
             queuedSmallFrameBytes += sizeBytes;
@@ -202,7 +248,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     /** Runs once per {@link #CHECK_INTERVAL}. */
     void checkActivity() {
-        if ((awaitingAnswer && ++unansweredChecks > MAX_UNANSWERED_CHECKS) || ++idleChecks > MAX_IDLE_CHECKS) {
+        if (isStarvingOthers()
+                || (awaitingAnswer && ++unansweredChecks > MAX_UNANSWERED_CHECKS)
+                || ++idleChecks > MAX_IDLE_CHECKS) {
             close();
         } else if (acknowledgementDue && openFrame == null && queuedFrameCount == 0) {
             beginFrame();
@@ -249,6 +297,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         // A peer that stalls within a large frame must not keep its share of the receive budget.
         awaitingAnswer = decoder.isAssemblingLargeFrame();
         unansweredChecks = 0;
+        if (awaitingAnswer) {
+            silentSinceNanos = System.nanoTime();
+        }
     }
 
     @Override

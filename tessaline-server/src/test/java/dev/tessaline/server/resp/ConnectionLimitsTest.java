@@ -7,6 +7,7 @@ import dev.tessaline.core.health.Problem;
 import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.ring.TestClusterView;
 import dev.tessaline.server.resp.TestServer.Client;
+import dev.tessaline.server.system.TcpSockets;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -14,9 +15,12 @@ import io.netty.handler.ssl.SslProvider;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +30,7 @@ import java.util.concurrent.Future;
 import javax.net.ssl.X509TrustManager;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -127,6 +132,65 @@ class ConnectionLimitsTest {
 
         assertThat(timer).startsWith("02:");
         assertThat(Long.parseLong(timer.substring(3), 16)).isLessThan(30_000);
+    }
+
+    @Test
+    void givesUpAnUnacknowledgedReplyWithinTwoMinutes() {
+        assertThat(TcpSockets.getUserTimeouts(server.address.getPort()))
+                .as("the listener and the accepted socket")
+                .hasSize(2)
+                .allMatch(timeout -> timeout.isPositive() && timeout.toSeconds() <= 120);
+    }
+
+    @Test
+    void stopDeliversTheRepliesOfAClientThatKeepsSending() throws Exception {
+        Client reader = connectWithSmallReceiveBuffer();
+        reader.send("GET large\r\nSET small new\r\n");
+        server.service.awaitRequests(4);
+
+        CompletableFuture<Void> drain = CompletableFuture.runAsync(() -> server.server.drain(Duration.ofSeconds(30)));
+        assertThat(client.isClosedByServer()).isTrue();
+        Thread.sleep(200);
+        reader.send("PING\r\n");
+
+        assertThat(reader.readReply().length()).isEqualTo(LARGE_VALUE.length());
+        assertThat(reader.readReply()).isEqualTo("+OK");
+        assertThat(drain).as("although the client stays connected").succeedsWithin(Duration.ofSeconds(20));
+        reader.socket.close();
+    }
+
+    @Test
+    @Tag("slow")
+    void slowReaderIsNotClosedAndOnlyDelaysOthers() throws Exception {
+        try (TestServer node = new TestServer(TestServer.createSettings(MAX_CONNECTION_COUNT, 16 << 20))) {
+            node.startServing(new TestClusterView(3));
+            Client reader = node.connect();
+            String value = "x".repeat(7 << 20);
+            reader.send(encodeCommand("SET", "large", value));
+            assertThat(reader.readReply()).isEqualTo("+OK");
+            reader.send("MGET large large\r\n");
+            InputStream input = reader.socket.getInputStream();
+            input.skipNBytes(1);
+            Client other = node.connect();
+            other.send("GET large\r\n");
+
+            int readBytes = 1;
+            for (int step = 0; step < 80; step++) {
+                input.skipNBytes(16 << 10);
+                readBytes += 16 << 10;
+                Thread.sleep(100);
+            }
+
+            input.skipNBytes(2L * value.length() - readBytes);
+            assertThat(other.readReply().length()).isEqualTo(value.length());
+        }
+    }
+
+    private Client connectWithSmallReceiveBuffer() throws IOException {
+        var socket = new Socket();
+        socket.setReceiveBufferSize(16 << 10);
+        socket.connect(server.address);
+        return new Client(socket);
     }
 
     @Test

@@ -170,6 +170,31 @@ class RedirectTest {
     }
 
     @Test
+    void redirectsJedisOnlyOnceItHasMissedItsPeriodicReload() throws IOException {
+        assertThat(client.runInline("CLIENT SETINFO LIB-NAME jedis")).isEqualTo("+OK");
+
+        assertThat(client.runInline("EXISTS " + movedKey)).startsWith(":");
+        server.advanceClock(Duration.ofSeconds(6));
+        assertThat(client.runInline("EXISTS " + movedKey)).startsWith(":");
+
+        server.advanceClock(Duration.ofSeconds(6));
+        assertThat(client.runInline("EXISTS " + movedKey)).startsWith("-MOVED ");
+    }
+
+    @Test
+    void neverRedirectsAnExplicitPipelineOfNodeRedis() throws IOException {
+        assertThat(client.runInline("CLIENT SETINFO LIB-NAME node-redis")).isEqualTo("+OK");
+
+        assertThat(client.runInline("EXISTS {%s}1\r\nEXISTS {%s}2".formatted(movedKey, movedKey)))
+                .startsWith(":");
+        assertThat(client.readReply()).startsWith(":");
+
+        assertThat(client.runInline("EXISTS %s\r\nEXISTS %s".formatted(keptKeys.getFirst(), movedKey)))
+                .startsWith(":");
+        assertThat(client.readReply()).startsWith("-MOVED ");
+    }
+
+    @Test
     void doesNotRedirectAConnectionWhileItReliesOnPipelineOrder() throws IOException {
         String key = keptKeys.getFirst();
         assertThat(client.runInline("SET " + key + " 1\r\nSET " + key + " 2") + client.readReply())

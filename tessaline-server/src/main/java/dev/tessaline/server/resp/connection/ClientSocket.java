@@ -1,15 +1,17 @@
 package dev.tessaline.server.resp.connection;
 
+import dev.tessaline.core.runtime.Cancellable;
 import dev.tessaline.server.resp.limits.TurnScheduler;
 import dev.tessaline.server.resp.protocol.ReplyWriter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.time.Duration;
 import org.slf4j.Logger;
@@ -22,6 +24,10 @@ import org.slf4j.LoggerFactory;
 public final class ClientSocket extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(ClientSocket.class);
     private static final Duration DRAIN_READ_DURATION = Duration.ofMillis(20);
+    private static final Duration MAX_LINGER_DURATION = Duration.ofSeconds(5);
+
+    /** The kernel sends this much at once, without waiting for the client. */
+    private static final int MAX_IMMEDIATE_OUTPUT_BYTES = 4 << 10;
 
     private final ServerState server;
     private final ClientConnection connection;
@@ -30,6 +36,7 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
     private final RequestReader reader;
     private final ReplyWriter writer;
     private boolean closing;
+    private boolean outputEnded;
     private boolean receivedInput;
     private int stalledCheckCount;
 
@@ -55,8 +62,32 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
     /** Resumes or suspends reading, and closes a closing connection that has answered everything. */
     void finishSlice() {
         updateAutoRead();
-        if (closing && !reader.hasInput() && connection.isOldest(null)) {
-            var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+        if (closing && !outputEnded && !reader.hasInput() && connection.isOldest(null)) {
+            outputEnded = true;
+            SslHandler tls = channel.pipeline().get(SslHandler.class);
+            var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> {
+                if (tls == null || !needsLinger()) {
+                    closeOrLinger();
+                } else {
+                    var _ = tls.closeOutbound().addListener(_ -> closeOrLinger());
+                }
+            });
+        }
+    }
+
+    /** The kernel answers input on a closed socket with a reset, and discards the replies that it has not sent yet. */
+    private boolean needsLinger() {
+        return writer.getWrittenBytes() > MAX_IMMEDIATE_OUTPUT_BYTES && !((DuplexChannel) channel).isInputShutdown();
+    }
+
+    /** Ends the output, and goes on discarding input until the client closes too. */
+    private void closeOrLinger() {
+        if (needsLinger()) {
+            var _ = ((DuplexChannel) channel).shutdownOutput();
+            Cancellable timer = connection.getLoop().schedule(MAX_LINGER_DURATION, this::closeImmediately);
+            var _ = channel.closeFuture().addListener(_ -> timer.cancel());
+        } else {
+            var _ = channel.close();
         }
     }
 
@@ -90,6 +121,9 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
 
     /** Closes the connection if this is the {@code maxCheckCount}th call in a row that finds it stalled. */
     public void checkStall(int maxCheckCount) {
+        if (((DuplexChannel) channel).isOutputShutdown()) {
+            return;
+        }
         boolean sentOutput = writer.pollProgress();
         boolean stalled = writer.isBlocked() ? !sentOutput : reader.isAwaitingClient() && !receivedInput;
         receivedInput = false;
@@ -124,7 +158,9 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof ChannelInputShutdownEvent) {
+        if (event instanceof ChannelInputShutdownEvent && ((DuplexChannel) channel).isOutputShutdown()) {
+            var _ = channel.close();
+        } else if (event instanceof ChannelInputShutdownEvent) {
             closeAfterInput();
         }
     }

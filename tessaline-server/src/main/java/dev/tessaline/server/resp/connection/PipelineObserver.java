@@ -1,5 +1,6 @@
 package dev.tessaline.server.resp.connection;
 
+import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.server.resp.connection.Redirector.Effect;
 import java.time.Duration;
 
@@ -10,6 +11,7 @@ import java.time.Duration;
  * most chance collisions between the callers of a shared connection, which expect no order.
  */
 final class PipelineObserver {
+    private static final int NO_SLOT = -1;
     private static final int TABLE_SIZE = 64;
     private static final int PIPELINING_WINDOW_COMMANDS = 16;
     private static final int DEPENDENCY_WINDOW_COMMANDS = 1024;
@@ -18,6 +20,10 @@ final class PipelineObserver {
     private final int[] keyHashes = new int[TABLE_SIZE];
     private final long[] commandNumbers = new long[TABLE_SIZE];
     private final Effect[] effects = new Effect[TABLE_SIZE];
+    /** The slot of the last command if further input had arrived with it. */
+    private int precedingSlot = NO_SLOT;
+
+    private boolean inBatchOfOneSlot;
     private long commandCount;
     private long pipeliningEndCount;
     private long dependencyEndCount;
@@ -26,6 +32,9 @@ final class PipelineObserver {
     /** Takes the arguments of {@link Redirector#findRedirect}. */
     void observeCommand(long token, Effect effect, int earlierCount, boolean hasLaterInput, long nowNanos) {
         commandCount++;
+        int slot = KeyTokens.getSlot(token);
+        inBatchOfOneSlot = hasLaterInput || slot == precedingSlot;
+        precedingSlot = hasLaterInput ? slot : NO_SLOT;
         if (earlierCount > 0 || hasLaterInput) {
             pipeliningEndCount = commandCount + PIPELINING_WINDOW_COMMANDS;
         }
@@ -40,6 +49,11 @@ final class PipelineObserver {
         keyHashes[index] = (int) token;
         commandNumbers[index] = commandCount;
         effects[index] = effect;
+    }
+
+    /** Returns whether the last command may have arrived together with another one of its slot. */
+    boolean mayBeInBatchOfOneSlot() {
+        return inBatchOfOneSlot;
     }
 
     boolean isPipelining() {

@@ -200,6 +200,12 @@ public final class Redirector {
             boolean hasLaterInput,
             long nowNanos) {
         SlotHints hints = server.getBackend().slotHints();
+        // A command that an unfit node serves is likely to fail too.
+        if (!hints.isUnfit()
+                && (policy.isAwaitingReload(history, slot, nowNanos)
+                        || (observer.mayBeInBatchOfOneSlot() && !policy.canRedirectBatchOfOneSlot()))) {
+            return false;
+        }
         boolean reliesOnOrder = observer.reliesOnOrder(nowNanos);
         boolean urgent = !history.hasLocalSlots() || !history.wasLocal(slot);
         long selectionTimeoutNanos = (effect.isRead() || reliesOnOrder ? 0 : SELECTION_TIMEOUT_NANOS)

@@ -66,7 +66,7 @@ public final class BufferBudget {
         readAheadBytes.addAndGet(byteCount);
     }
 
-    /** Returns how often the first waiter has got its memory. */
+    /** Returns how often the first waiter has got its memory, or has come closer to it. */
     public long getQueueAdvanceCount() {
         return queueAdvanceCount.get();
     }
@@ -183,6 +183,13 @@ public final class BufferBudget {
             if (surplusBytes > 0) {
                 addDrawnBytes(-surplusBytes);
                 notifyFirstWaiter();
+            }
+        }
+
+        /** Records that the client has read a part of a reply. If this account holds much, that is progress for the waiters. */
+        void recordOutput() {
+            if (firstWaiter != null && drawnBytes >= maxBytes / PIPELINED_HEADROOM_FACTOR) {
+                queueAdvanceCount.incrementAndGet();
             }
         }
 

@@ -3,7 +3,9 @@ package dev.tessaline.server.resp.protocol;
 import dev.tessaline.core.store.RecordBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.nio.AbstractNioChannel;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.Objects;
@@ -26,6 +28,7 @@ public final class ReplyWriter {
     private Queue<byte[]> backlog = new ArrayDeque<>(0);
     private final int chunkBytes;
     private long backlogBytes;
+    private long writtenBytes;
     /** The bytes of the backlog's first array that the channel already has. */
     private int backlogOffset;
 
@@ -85,11 +88,11 @@ public final class ReplyWriter {
     /** Appends about one more chunk of the partial reply. */
     public void continueReply() {
         Iterator<Reply> elements = Objects.requireNonNull(unwrittenElements);
-        long writtenBytes = 0;
-        while (elements.hasNext() && writtenBytes < chunkBytes) {
+        long appendedBytes = 0;
+        while (elements.hasNext() && appendedBytes < chunkBytes) {
             Reply element = elements.next();
             writeWholeReply(element);
-            writtenBytes += ReplyEncoder.getMaxSizeBytes(element);
+            appendedBytes += ReplyEncoder.getMaxSizeBytes(element);
         }
         if (!elements.hasNext()) {
             unwrittenElements = null;
@@ -159,11 +162,32 @@ public final class ReplyWriter {
         return hasBacklog() || !channel.isWritable();
     }
 
-    /** Returns whether the channel has accepted any bytes since the last call. */
+    /** Returns all the bytes that were passed to the channel. */
+    public long getWrittenBytes() {
+        return writtenBytes;
+    }
+
+    /** Returns whether the channel or the kernel has accepted any bytes since the last call. */
     public boolean pollProgress() {
-        boolean result = progressed;
+        boolean result = progressed || tryWriteToKernel();
         progressed = false;
         return result;
+    }
+
+    /** Linux reports a socket as writable only once a third of its buffer is free, which takes a slow reader many seconds. */
+    private boolean tryWriteToKernel() {
+        ChannelOutboundBuffer buffer = channel.unsafe().outboundBuffer();
+        if (buffer == null || buffer.isEmpty() || !(channel.unsafe() instanceof AbstractNioChannel.NioUnsafe socket)) {
+            return false;
+        }
+        long pendingBytes = buffer.totalPendingWriteBytes() - buffer.currentProgress();
+        socket.forceFlush();
+        boolean accepted =
+                buffer.isEmpty() || buffer.totalPendingWriteBytes() - buffer.currentProgress() < pendingBytes;
+        if (accepted) {
+            account.recordOutput();
+        }
+        return accepted;
     }
 
     private void submitOutputIfFull() {
@@ -204,6 +228,7 @@ public final class ReplyWriter {
         int length = (int) Math.min(backlogBytes, chunkBytes);
         ByteBuf chunk = channel.alloc().directBuffer(length, length);
         backlogBytes -= length;
+        account.recordOutput();
         while (chunk.isWritable()) {
             byte[] first = backlog.element();
             int byteCount = Math.min(first.length - backlogOffset, chunk.writableBytes());
@@ -219,6 +244,7 @@ public final class ReplyWriter {
 
     private void writeToChannel(ByteBuf bytes) {
         progressed = true;
+        writtenBytes += bytes.readableBytes();
         var _ = channel.writeAndFlush(bytes, channel.voidPromise());
     }
 }

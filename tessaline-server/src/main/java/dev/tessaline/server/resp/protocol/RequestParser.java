@@ -1,6 +1,5 @@
 package dev.tessaline.server.resp.protocol;
 
-import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.resp.protocol.BufferBudget.Priority;
 import io.netty.buffer.ByteBuf;
@@ -28,7 +27,9 @@ public final class RequestParser {
     private static final int MAX_UNRESERVED_BYTES = 4 << 10;
     /** A request that holds more memory than this does not wait for that of other connections, because they could deadlock. */
     private static final int MAX_WAITING_REQUEST_BYTES = 16 << 10;
-    /** The estimate for the unread arguments claims at most this part of the budget. */
+    /** The later pairs of an MSET may exceed the earlier ones by this part. */
+    private static final int PAIR_VARIATION_DIVISOR = 16;
+    /** The estimate for the unread arguments of any other command claims at most this part of the budget. */
     private static final int MAX_ESTIMATE_DIVISOR = 8;
     /** The value of a SET can be followed by this many short arguments. */
     private static final int MAX_OPTION_ARGUMENTS = 4;
@@ -40,11 +41,15 @@ public final class RequestParser {
     private byte[] line = new byte[SHORT_LINE_BYTES];
     private int lineLength;
     private boolean discarding;
+    private boolean discardingLine;
     private int remainingArgumentCount;
     /** The unread bytes of the current argument, including its terminator. */
     private int remainingArgumentBytes;
     /** The length of an argument that is announced but not allocated. */
     private int awaitedLength = NO_ARGUMENT;
+
+    /** The values of the present MSET so far, including an awaited one, or -1 for another command. */
+    private int msetValueCount = -1;
 
     private long sizeBytes;
     private long reservedBytes;
@@ -54,7 +59,7 @@ public final class RequestParser {
     }
 
     public boolean hasPartialRequest() {
-        return remainingArgumentCount > 0 || lineLength > 0;
+        return remainingArgumentCount > 0 || lineLength > 0 || discardingLine;
     }
 
     /** Releases the reservation of an incomplete request. No input may follow. */
@@ -77,10 +82,7 @@ public final class RequestParser {
      */
     public boolean tryResume(boolean oldest) {
         long argumentBytes = (long) awaitedLength + Arguments.OVERHEAD_BYTES;
-        int laterCount = Math.max(0, remainingArgumentCount - 1 - MAX_OPTION_ARGUMENTS);
-        // Long arguments are values, which alternate with keys.
-        long laterBytes = argumentBytes * (awaitedLength > Key.MAX_BYTES ? laterCount / 2 : laterCount);
-        long byteCount = sizeBytes - reservedBytes + Math.min(laterBytes, account.getMaxBytes() / MAX_ESTIMATE_DIVISOR);
+        long byteCount = sizeBytes - reservedBytes + estimateLaterBytes(argumentBytes);
         boolean holdsMemory = sizeBytes - argumentBytes > MAX_WAITING_REQUEST_BYTES;
         Priority priority = !oldest ? Priority.PIPELINED : holdsMemory ? Priority.RUNNING : Priority.OLDEST;
         if (account.tryReserve(byteCount, priority)) {
@@ -89,6 +91,17 @@ public final class RequestParser {
             throw refuseForLackOfMemory();
         }
         return !isAwaitingMemory();
+    }
+
+    /** A request that has begun cannot wait for more memory, so an MSET of equal pairs reserves them all, however large they are. */
+    private long estimateLaterBytes(long argumentBytes) {
+        if (msetValueCount > 0) {
+            long laterBytes = sizeBytes / msetValueCount * (remainingArgumentCount / 2);
+            long maxBytes = Math.min(MAX_REQUEST_BYTES, account.getMaxBytes());
+            return Math.min(laterBytes + laterBytes / PAIR_VARIATION_DIVISOR, maxBytes - sizeBytes);
+        }
+        int laterCount = Math.max(0, remainingArgumentCount - 1 - MAX_OPTION_ARGUMENTS);
+        return Math.min(argumentBytes * laterCount, account.getMaxBytes() / MAX_ESTIMATE_DIVISOR);
     }
 
     /** Starts to discard the request that awaits memory, and returns its error. */
@@ -114,12 +127,15 @@ public final class RequestParser {
                 return true;
             }
         }
+        if (isAwaitingMemory()) {
+            msetValueCount = arguments.getCount() > 0 && arguments.isKeyword(0, "mset") ? arguments.getCount() / 2 : -1;
+        }
         return false;
     }
 
     /** Reads a well-formed count or length that lies within the next eight bytes with one load. Returns false for all other input. */
     private boolean tryReadShortHeader(ByteBuf input, boolean authenticated) throws ProtocolException {
-        if (lineLength > 0 || input.readableBytes() < Long.BYTES) {
+        if (lineLength > 0 || discardingLine || input.readableBytes() < Long.BYTES) {
             return false;
         }
         long word = input.getLongLE(input.readerIndex());
@@ -151,6 +167,10 @@ public final class RequestParser {
             if (lineLength == 0 && remainingArgumentCount > 0 && next != '$') {
                 throw new ProtocolException("expected '$', got '%c'".formatted((char) (next & 0xff)));
             }
+            if (discardingLine) {
+                discardingLine = next != '\n';
+                return false;
+            }
             if (next == '\n') {
                 return true;
             }
@@ -167,8 +187,14 @@ public final class RequestParser {
             throw new ProtocolException(
                     remainingArgumentCount > 0 ? "invalid bulk length" : "invalid multibulk length");
         }
-        if (line.length >= MAX_LINE_BYTES || !account.tryReserve(line.length, Priority.RUNNING)) {
+        if (line.length >= MAX_LINE_BYTES) {
             throw new ProtocolException("too big inline request");
+        }
+        if (!account.tryReserve(line.length, Priority.RUNNING)) {
+            line = new byte[SHORT_LINE_BYTES];
+            lineLength = 0;
+            discardingLine = true;
+            throw refuseForLackOfMemory();
         }
         reservedBytes += line.length;
         line = Arrays.copyOf(line, line.length * 2);

@@ -22,7 +22,14 @@ final class NodeSubsetDetector {
     private int slotCount;
     private int previousSlot;
 
+    /**
+     * Starts again for a new map, unless the connection has shown that it avoids no node. The keys of such a plain client can still
+     * depend on placement, as when it repeats those that have failed.
+     */
     void reset() {
+        if (hasRefutation()) {
+            return;
+        }
         nodes.clear();
         visitedBlocks.clear();
         slotCount = 0;
@@ -30,7 +37,7 @@ final class NodeSubsetDetector {
 
     /** Returns whether chance would produce the slots since the last reset with a probability below 2^-40. */
     boolean observeSlot(SlotMap slotMap, int slot) {
-        if (nodes.size() > MAX_NODE_COUNT || slotCount > MAX_SLOT_COUNT) {
+        if (hasRefutation()) {
             return false;
         }
         NodeId node = slotMap.getNode(slot).id();
@@ -44,5 +51,9 @@ final class NodeSubsetDetector {
         double subsetCount = Math.pow(slotMap.getNodeCount(), nodes.size());
         double probability = Math.pow((double) slotCount / KeyTokens.SLOT_COUNT, visitedBlocks.cardinality());
         return subsetCount * probability < Math.scalb(1.0, -REQUIRED_EVIDENCE_BITS);
+    }
+
+    private boolean hasRefutation() {
+        return nodes.size() > MAX_NODE_COUNT || slotCount > MAX_SLOT_COUNT;
     }
 }

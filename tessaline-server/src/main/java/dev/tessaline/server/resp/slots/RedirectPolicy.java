@@ -1,5 +1,6 @@
 package dev.tessaline.server.resp.slots;
 
+import java.time.Duration;
 import java.util.BitSet;
 
 /**
@@ -18,11 +19,19 @@ public final class RedirectPolicy {
     static final int SLOTS_PER_BLOCK = 64;
     private static final long ALL_MAPS = -1;
 
+    /** Outlasts the 5 s between reloads of the slot map that docs/clients.md recommends, and the spread of a new map. */
+    private static final long JEDIS_RELOAD_NANOS = Duration.ofSeconds(8).toNanos();
+
     private final BitSet visitedBlocks = new BitSet();
     private final NodeSubsetDetector subsetDetector = new NodeSubsetDetector();
     private boolean enabled = true;
     private boolean followsSlotMap;
     private boolean jedis;
+    private boolean nodeRedis;
+    /** The map that was newest at {@code outdatedSinceNanos}, when Jedis sent a slot of another node. It is 0 before that. */
+    private int outdatedVersion;
+
+    private long outdatedSinceNanos;
     private int requiredEvidenceBits = FIRST_RUN_EVIDENCE_BITS;
     private int historyVersion;
     /** The maps that are consistent with every key of the current run. */
@@ -50,11 +59,34 @@ public final class RedirectPolicy {
     /** Records the library that {@code CLIENT SETINFO} names. */
     public void setLibraryName(String name) {
         jedis = name.startsWith("jedis");
+        nodeRedis = name.startsWith("node-redis");
     }
 
     /** A pipeline of Jedis throws on MOVED, and does not reload its map. */
     public boolean canRedirectPipeline() {
         return !jedis;
+    }
+
+    /** An explicit pipeline of node-redis, whose commands share a slot, throws on MOVED. Its other commands follow one. */
+    public boolean canRedirectBatchOfOneSlot() {
+        return !nodeRedis;
+    }
+
+    /**
+     * Returns whether the library may still learn by itself that {@code slot} is not local. A pipeline of Jedis with one command for
+     * this node looks like a plain call, so Jedis is redirected only once it has missed its periodic reload, and evidently has none.
+     */
+    public boolean isAwaitingReload(HintHistory history, int slot, long nowNanos) {
+        if (!jedis) {
+            return false;
+        }
+        boolean waited = nowNanos - outdatedSinceNanos >= JEDIS_RELOAD_NANOS;
+        if (outdatedVersion == 0 || (waited && history.wasLocalSince(slot, outdatedVersion))) {
+            outdatedVersion = history.getVersion();
+            outdatedSinceNanos = nowNanos;
+            return true;
+        }
+        return !waited;
     }
 
     private void adoptHistory(HintHistory history) {

@@ -91,6 +91,34 @@ class RequestParserTest {
     }
 
     @Test
+    void msetOfEqualValuesWaitsInsteadOfBeingRefused() throws ProtocolException {
+        String value = "x".repeat(200 << 10);
+        ByteBuf input = Unpooled.copiedBuffer(
+                TestServer.encodeCommand("MSET", "a", value, "b", value, "c", value), StandardCharsets.US_ASCII);
+        RequestParser parser = new RequestParser(budget.openAccount());
+        Arguments arguments = new Arguments();
+        BufferBudget.Account other = budget.openAccount();
+        other.reserve(600 << 10);
+
+        assertThat(parser.readRequest(input, arguments, true)).isFalse();
+        assertThat(parser.tryResume(true)).isFalse();
+
+        other.close();
+        assertThat(parser.tryResume(true)).isTrue();
+        budget.openAccount().reserve(1 << 20);
+        assertThat(parser.readRequest(input, arguments, true)).isTrue();
+    }
+
+    @Test
+    void inlineCommandWithoutRoomIsNoProtocolError() throws ProtocolException {
+        BufferBudget crowdedBudget = new BufferBudget(1 << 20, 1000);
+        crowdedBudget.openAccount().reserve(2 << 20);
+
+        assertThat(parseInPieces("SET key " + "*1".repeat(10_000) + "\r\nECHO next\r\n", crowdedBudget.openAccount()))
+                .containsExactly(List.of("OVERLOADED"), List.of("ECHO", "next"));
+    }
+
+    @Test
     void rejectsMalformedInput() {
         Map<String, String> errorByInput = Map.of(
                 "*1048577\r\n",

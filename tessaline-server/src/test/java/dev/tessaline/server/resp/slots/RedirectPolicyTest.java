@@ -94,6 +94,18 @@ class RedirectPolicyTest {
     }
 
     @Test
+    void neverRedirectsAPlainClientThatRepeatsTheKeysOfSomeNodes() {
+        findRedirectedSlots(policy, BEFORE_JOIN, random.ints(300, 0, KeyTokens.SLOT_COUNT));
+        IntStream failedSlots = random.ints(0, KeyTokens.SLOT_COUNT)
+                .filter(slot -> NEW_MAP.getNode(slot)
+                        .id()
+                        .equals(CLUSTER.getMembers().getLast().id()))
+                .limit(200);
+
+        assertThat(findRedirectedSlots(policy, AFTER_JOIN, failedSlots)).isEmpty();
+    }
+
+    @Test
     void neverRedirectsRandomKeys() {
         assertThat(findRedirectedSlots(policy, AFTER_JOIN, random.ints(2_000_000, 0, KeyTokens.SLOT_COUNT)))
                 .isEmpty();

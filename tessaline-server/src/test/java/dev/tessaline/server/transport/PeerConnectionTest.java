@@ -1,0 +1,93 @@
+package dev.tessaline.server.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tessaline.core.messaging.Lane;
+import dev.tessaline.core.messaging.LocalProcess;
+import dev.tessaline.core.runtime.Metrics;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PeerConnectionTest {
+    /** Three such frames fit in the budget of a {@link TestPeer}, and none fits in the kernel's buffers. */
+    private static final String LARGE_TEXT = "x".repeat(10_000_000);
+
+    private final List<TestPeer> peers = new ArrayList<>();
+    private final Semaphore resume = new Semaphore(0);
+
+    @AfterEach
+    void stopPeers() {
+        resume.release(peers.size());
+        peers.forEach(TestPeer::close);
+    }
+
+    /** Without the eviction, a silent connection keeps its frame for eight checks of the same loop, and a repetition is refused at each. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void silentPeersLeaveRoomForALargeFrameToAHealthyOne(boolean connected) throws Exception {
+        TestPeer client = startPeer();
+        TestPeer healthy = startPeer();
+        List<TestPeer> silentPeers = List.of(startPeer(), startPeer(), startPeer());
+        for (TestPeer peer : connected ? peers.subList(1, peers.size()) : List.of(healthy)) {
+            client.send(Lane.DATA, peer.address, "request");
+            assertThat(peer.takeText() + client.takeText()).isEqualTo("requestreply to 7");
+        }
+        for (TestPeer peer : silentPeers) {
+            var frozen = new CompletableFuture<Void>();
+            peer.getLoop(Lane.DATA).execute(() -> {
+                frozen.complete(null);
+                resume.acquireUninterruptibly();
+            });
+            frozen.join();
+        }
+        silentPeers.forEach(peer -> client.send(Lane.DATA, peer.address, LARGE_TEXT));
+
+        for (int attempt = 0; attempt < 4; attempt++) {
+            client.getLoop(Lane.DATA)
+                    .schedule(
+                            PeerConnection.CHECK_INTERVAL.multipliedBy(attempt),
+                            () -> client.send(Lane.DATA, healthy.address, "request" + LARGE_TEXT));
+        }
+
+        assertThat(client.takeText()).isEqualTo("reply to 10000007");
+    }
+
+    @Test
+    void acceptsAChannelThatHasClosedSinceItsHandshake() {
+        var settings = new PeerNetworkSettings(new InetSocketAddress(0), List::of, () -> null, 1 << 20, 32 << 20);
+        var budget = new LargeFrameBudget(settings.largeFrameLimitBytes());
+        var network = new NetworkContext(
+                settings,
+                new LocalProcess(1, () -> 0),
+                new HostResolver(InetAddress::getAllByName, _ -> {}),
+                new TransportMonitor(Metrics.NONE),
+                new DisconnectedPeers(),
+                budget,
+                budget);
+        var channel = new EmbeddedChannel();
+        var _ = channel.close();
+        try (EventLoops loops = new EventLoops(1, _ -> {})) {
+            var pool = new ConnectionPool(network, loops.getControlLoop(), 0, settings.queueLimitBytes());
+
+            assertThat(CompletableFuture.runAsync(
+                            () -> pool.acceptChannel(channel, Lane.DATA, new byte[1]), pool.getLoop()))
+                    .succeedsWithin(Duration.ofSeconds(30));
+        }
+    }
+
+    private TestPeer startPeer() throws IOException {
+        peers.add(new TestPeer(TestPeer.findFreePort(), 1, "secret"));
+        return peers.getLast();
+    }
+}
