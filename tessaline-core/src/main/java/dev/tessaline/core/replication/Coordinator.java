@@ -84,6 +84,21 @@ public final class Coordinator implements KeyValueService {
     }
 
     @Override
+    public long getCountedWaitNanos(long token, boolean write, long sinceNanos, long nowNanos, long pipelineWaitNanos) {
+        return operations.rounds().getCountedWaitNanos(token, write, sinceNanos, nowNanos, pipelineWaitNanos);
+    }
+
+    @Override
+    public long getCountedWaitNanos(long sinceNanos, long nowNanos) {
+        return operations.rounds().getCountedWaitNanos(sinceNanos, nowNanos);
+    }
+
+    @Override
+    public boolean hasBacklog(RecordBuffer key) {
+        return queue.hasBacklog(key);
+    }
+
+    @Override
     public void restoreReport(Key key, EventTimeWrite report, ClientCall<Boolean> call) {
         var request = new CallRequest<Boolean>(key, call);
         request.prepareReport(report);

@@ -1,6 +1,7 @@
 package dev.tessaline.core.replication;
 
 import dev.tessaline.core.store.RecordBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -14,11 +15,19 @@ import org.jspecify.annotations.Nullable;
  * however many requests it holds. So a hot key is not limited to one request per round trip. A request never joins a
  * batch that has started, because that batch's query may predate a write that the client has seen acknowledged.
  *
+ * <p>The wait behind a batch that succeeds does not count towards a request's deadlines.
+ *
  * <p>The hash table and the lists are linked through their elements, and batches are reused, so nothing is allocated.
  */
 final class KeyQueue {
     private static final int INDEX_BITS = 13;
     private static final int MAX_SPARE_BATCH_COUNT = 8192;
+
+    /** Another client's request waits behind this many batches of a pipeline, and one for each further client. */
+    private static final int BACKLOG_BATCH_COUNT = 32;
+
+    /** A request whose deadline is out of order fails at most about this late. */
+    private static final Duration DEADLINE_TOLERANCE = Duration.ofMillis(50);
 
     private final RequestException noQuorum = new RequestException(RequestException.Kind.NOQUORUM);
     private final RequestException uncertain = new RequestException(RequestException.Kind.UNCERTAIN);
@@ -27,6 +36,8 @@ final class KeyQueue {
     private final @Nullable Batch[] buckets = new Batch[1 << INDEX_BITS];
     private final ObjectPool<Batch> spareBatches =
             new ObjectPool<>(Batch::new, batch -> batch.registerOperation.prefetchStart(), MAX_SPARE_BATCH_COUNT);
+
+    private int backloggedKeyCount;
 
     KeyQueue(Operation.Context context, long hashSeed) {
         this.context = context;
@@ -40,18 +51,42 @@ final class KeyQueue {
         }
         request.next = null;
         request.keyExisted = false;
-        int bucket = (int) ((request.getRecord().getToken() * hashMultiplier) >>> (Long.SIZE - INDEX_BITS));
-        for (Batch batch = buckets[bucket]; batch != null; batch = batch.nextInBucket) {
-            if (batch.getKey().hasSameKey(request.getRecord())) {
-                batch.addSuccessor(request);
-                return;
-            }
+        request.queuedNanos = context.rounds().getTimeNanos();
+        int bucket = getBucket(request.getRecord());
+        Batch batch = findBatch(bucket, request.getRecord());
+        if (batch != null) {
+            batch.observeArrival(request);
+            batch.addSuccessor(request);
+            return;
         }
-        Batch batch = spareBatches.acquire();
+        batch = spareBatches.acquire();
+        batch.lastSuccessNanos = request.queuedNanos;
+        batch.latestDeadlineNanos = request.getDeadlineNanos();
         batch.bucket = bucket;
         batch.nextInBucket = buckets[bucket];
         buckets[bucket] = batch;
         batch.start(request);
+    }
+
+    boolean hasBacklog(RecordBuffer key) {
+        Batch batch = backloggedKeyCount == 0 ? null : findBatch(getBucket(key), key);
+        return batch != null && batch.waitingBatchCount >= BACKLOG_BATCH_COUNT;
+    }
+
+    private int getBucket(RecordBuffer key) {
+        return (int) ((key.getToken() * hashMultiplier) >>> (Long.SIZE - INDEX_BITS));
+    }
+
+    private @Nullable Batch findBatch(int bucket, RecordBuffer key) {
+        Batch batch = buckets[bucket];
+        while (batch != null && !batch.getKey().hasSameKey(key)) {
+            batch = batch.nextInBucket;
+        }
+        return batch;
+    }
+
+    private static boolean isDueBefore(KeyRequest request, long deadlineNanos) {
+        return deadlineNanos - request.getDeadlineNanos() > DEADLINE_TOLERANCE.toNanos();
     }
 
     private boolean isExpired(KeyRequest request) {
@@ -96,6 +131,12 @@ final class KeyQueue {
         private @Nullable Batch nextInBucket;
         private int bucket;
         private boolean hadLargeValue;
+        private long lastSuccessNanos;
+        private long latestDeadlineNanos;
+        private boolean expiryScheduled;
+        /** An estimate of the batches that the successors will form. */
+        private int waitingBatchCount;
+
         private final Operation registerOperation = new RegisterOperation(context, this);
         private final Operation setNewerOperation = new SetNewerOperation(context, this);
 
@@ -127,6 +168,7 @@ final class KeyQueue {
             if (firstSuccessor == null) {
                 removeBatch(this);
             } else {
+                lastSuccessNanos = context.rounds().getTimeNanos();
                 startSuccessors(List.of());
             }
             while (request != null) {
@@ -188,6 +230,65 @@ final class KeyQueue {
             setNewerOperation.releaseRequests();
         }
 
+        /** Must precede the addition of a new request. Nothing else would notice a deadline before those of the requests ahead. */
+        private void observeArrival(KeyRequest request) {
+            if (firstSuccessor != null && lastSuccessor != null && !canShareBatch(lastSuccessor, request)) {
+                setWaitingBatchCount(waitingBatchCount + 1);
+            }
+            if (isDueBefore(request, latestDeadlineNanos)) {
+                scheduleExpiry();
+            } else {
+                latestDeadlineNanos = request.getDeadlineNanos();
+            }
+        }
+
+        private void setWaitingBatchCount(int count) {
+            backloggedKeyCount +=
+                    (count >= BACKLOG_BATCH_COUNT ? 1 : 0) - (waitingBatchCount >= BACKLOG_BATCH_COUNT ? 1 : 0);
+            waitingBatchCount = count;
+        }
+
+        private void scheduleExpiry() {
+            if (!expiryScheduled) {
+                expiryScheduled = true;
+                context.rounds().getLoop().schedule(DEADLINE_TOLERANCE, this::failExpiredSuccessors);
+            }
+        }
+
+        private void failExpiredSuccessors() {
+            expiryScheduled = false;
+            List<KeyRequest> expired = new ArrayList<>();
+            KeyRequest next = firstSuccessor;
+            firstSuccessor = null;
+            while (next != null) {
+                KeyRequest request = next;
+                next = request.next;
+                request.next = null;
+                if (isExpired(postponeDeadlines(request))) {
+                    expired.add(request);
+                } else {
+                    addSuccessor(request);
+                }
+            }
+            if (firstSuccessor == null) {
+                setWaitingBatchCount(0);
+            } else {
+                scheduleExpiry();
+            }
+            expired.forEach(request -> request.onFailure(noQuorum));
+        }
+
+        /** Returns {@code request}. The steps of a job keep their deadlines, which their caller shares. */
+        private KeyRequest postponeDeadlines(KeyRequest request) {
+            long freeNanos = lastSuccessNanos - request.queuedNanos;
+            if (freeNanos > 0 && (request.exclusiveOperation == null || request.isReport())) {
+                request.queuedNanos = lastSuccessNanos;
+                request.queryDeadlineNanos += freeNanos;
+                request.setDeadlineNanos(request.getDeadlineNanos() + freeNanos);
+            }
+            return request;
+        }
+
         private void addSuccessor(KeyRequest request) {
             recordValue(request.getRecord());
             if (firstSuccessor == null || lastSuccessor == null) {
@@ -202,19 +303,23 @@ final class KeyQueue {
         private void startSuccessors(List<Runnable> failures) {
             KeyRequest expired = firstSuccessor;
             KeyRequest next = expired;
-            while (next != null && isExpired(next)) {
+            while (next != null && isExpired(postponeDeadlines(next))) {
                 next = next.next;
             }
             firstSuccessor = null;
             if (next == null) {
+                setWaitingBatchCount(0);
                 removeBatch(this);
             } else {
                 KeyRequest last = next;
-                while (last.next != null && canShareBatch(last, last.next)) {
+                while (last.next != null
+                        && canShareBatch(last, last.next)
+                        && !isDueBefore(postponeDeadlines(last.next), next.getDeadlineNanos())) {
                     last = last.next;
                 }
                 firstSuccessor = last.next;
                 last.next = null;
+                setWaitingBatchCount(firstSuccessor == null ? 0 : Math.max(0, waitingBatchCount - 1));
                 start(next);
             }
             failures.forEach(Runnable::run);

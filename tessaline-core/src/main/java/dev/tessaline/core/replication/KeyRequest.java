@@ -36,6 +36,9 @@ public abstract class KeyRequest {
     /** When the query phase must end, so that a store still fits before the deadline. */
     long queryDeadlineNanos;
 
+    /** Since when the wait for its key has counted towards the deadlines. */
+    long queuedNanos;
+
     /** The following request of the same batch, or of those that wait for the key. */
     @Nullable
     KeyRequest next;
@@ -70,7 +73,7 @@ public abstract class KeyRequest {
         expiryRelative = relative;
     }
 
-    /** Sets the time, on the loop's monotonic clock, by which the request must have its result. */
+    /** Sets the time, on the loop's monotonic clock, by which the request must have its result. Waiting behind requests on its key that succeed postpones it. */
     public final void setDeadlineNanos(long newDeadlineNanos) {
         deadlineNanos = newDeadlineNanos;
     }

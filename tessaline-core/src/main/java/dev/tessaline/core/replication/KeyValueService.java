@@ -2,6 +2,7 @@ package dev.tessaline.core.replication;
 
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.VersionedValue;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,27 @@ public interface KeyValueService {
 
     /** Starts {@code request}, which the caller must not use until one of its callbacks runs. */
     void submit(KeyRequest request);
+
+    /**
+     * Returns how much of its wait since {@code sinceNanos} counts towards the timeout of a request on {@code token}: the time in which
+     * its replicas have formed no quorum.
+     *
+     * @param pipelineWaitNanos the wait until the last timeout of an earlier request of the same client, which counts if the cause is unknown
+     */
+    default long getCountedWaitNanos(
+            long token, boolean write, long sinceNanos, long nowNanos, long pipelineWaitNanos) {
+        return pipelineWaitNanos;
+    }
+
+    /** Like the other method, for a request whose key is still unknown. */
+    default long getCountedWaitNanos(long sinceNanos, long nowNanos) {
+        return 0;
+    }
+
+    /** Returns whether many round trips are queued for {@code key}. A client that has running requests should then add none. */
+    default boolean hasBacklog(RecordBuffer key) {
+        return false;
+    }
 
     /** Reads a key. The result is null if the key is absent, deleted or expired, so it is never a tombstone. */
     default void get(Key key, ClientCall<@Nullable VersionedValue> call) {

@@ -80,6 +80,11 @@ final class ConditionalWrite<T> extends ServiceCall<T> {
     }
 
     @Override
+    protected long getFirstToken() {
+        return key.getToken();
+    }
+
+    @Override
     protected void startCall(KeyValueService service) {
         operation.start(service, key, this);
     }

@@ -75,6 +75,11 @@ final class ScanCommand extends ServiceCall<ScanPage> {
     }
 
     @Override
+    protected long getFirstToken() {
+        return range.first();
+    }
+
+    @Override
     protected void startCall(KeyValueService service) {
         service.scan(range, recordCount, this);
     }

@@ -46,6 +46,12 @@ final class MemoryService implements KeyValueService {
     /** Every request so far. Like pooled objects of a coordinator, it keeps alive whatever a finished request refers to. */
     private final Set<KeyRequest> submittedRequests = new HashSet<>();
 
+    /** If set, no replica has formed a quorum since this time. */
+    volatile Long outageStartNanos;
+
+    /** If set, every key has a backlog. */
+    volatile boolean backlogged;
+
     private final EventLoop loop;
     private final NavigableMap<Key, VersionedValue> values = new TreeMap<>();
     private final List<Runnable> pendingResults = new ArrayList<>();
@@ -70,6 +76,22 @@ final class MemoryService implements KeyValueService {
     @Override
     public Duration getMaxEventTimeLead() {
         return Duration.ofSeconds(7);
+    }
+
+    @Override
+    public long getCountedWaitNanos(long token, boolean write, long sinceNanos, long nowNanos, long pipelineWaitNanos) {
+        return outageStartNanos == null ? pipelineWaitNanos : getCountedWaitNanos(sinceNanos, nowNanos);
+    }
+
+    @Override
+    public long getCountedWaitNanos(long sinceNanos, long nowNanos) {
+        Long startNanos = outageStartNanos;
+        return startNanos == null ? 0 : Math.min(nowNanos - sinceNanos, nowNanos - startNanos);
+    }
+
+    @Override
+    public boolean hasBacklog(RecordBuffer key) {
+        return backlogged;
     }
 
     @Override

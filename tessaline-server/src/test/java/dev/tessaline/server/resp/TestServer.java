@@ -88,6 +88,18 @@ public final class TestServer implements AutoCloseable, Clock, PeerReachability 
         CompletableFuture.runAsync(task, loops.getControlLoop()).join();
     }
 
+    /** Keeps the data loop from running until the result is completed. */
+    CompletableFuture<Void> pauseDataLoop() {
+        var paused = new CompletableFuture<Void>();
+        var resumed = new CompletableFuture<Void>();
+        loops.getDataLoops().getFirst().execute(() -> {
+            paused.complete(null);
+            resumed.join();
+        });
+        paused.join();
+        return resumed;
+    }
+
     Client connect() throws IOException {
         clients.add(new Client(new Socket(address.getAddress(), address.getPort())));
         return clients.getLast();

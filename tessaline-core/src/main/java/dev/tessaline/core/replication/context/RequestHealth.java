@@ -39,6 +39,8 @@ public final class RequestHealth {
 
     private final Map<Stage, Adders> totals = new EnumMap<>(Stage.class);
 
+    private final TimeoutHistory timeouts = new TimeoutHistory();
+
     public RequestHealth() {
         for (Stage stage : Stage.values()) {
             totals.put(stage, new Adders(new LongAdder(), new LongAdder(), new LongAdder()));
@@ -56,6 +58,10 @@ public final class RequestHealth {
     /** Returns the sum of the squares of the events' durations in microseconds. Only differences have a meaning. */
     public long getSquaredMicros(Stage stage) {
         return Objects.requireNonNull(totals.get(stage)).squaredMicros.sum();
+    }
+
+    public TimeoutHistory getTimeouts() {
+        return timeouts;
     }
 
     public Total getTotal(Stage stage) {

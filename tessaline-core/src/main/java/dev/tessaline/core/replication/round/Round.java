@@ -118,6 +118,7 @@ public abstract class Round {
 
     protected final void finishWithQuorum() {
         table.recordQuorum(table.getTimeNanos() - startNanos);
+        table.recordAvailableOwners(request);
         end(request.getKind() == RequestKind.STORE);
         if (widened) {
             router.recordOwners(request.getToken(), replies.getMergedDescriptor());
@@ -185,6 +186,9 @@ public abstract class Round {
         if (!router.isLocalRack(contact.peer.getRack())) {
             peerTimeMillis = Math.max(peerTimeMillis, reply.getTimeMillis());
         }
+        if (request.getKind() == RequestKind.SCAN && updated.getQueryQuorum() != null) {
+            table.recordAvailableOwners(request);
+        }
         if (evaluateReplies(updated)) {
             return;
         }
@@ -196,6 +200,13 @@ public abstract class Round {
     }
 
     final void handleTimer(long nowNanos) {
+        // The outage is recorded at the last retry, before the timeout makes room for requests that wait. A timer that
+        // is
+        // late shows only that this node has stalled.
+        if (Math.abs(nowNanos - deadlineNanos) <= 2 * MAX_RETRY_DELAY_NANOS
+                && nowNanos - startNanos >= MIN_SILENCE_NANOS) {
+            table.recordUnavailableOwners(request, startNanos, replies);
+        }
         if (nowNanos - deadlineNanos >= 0) {
             table.recordTimeout(nowNanos - startNanos);
             finish();

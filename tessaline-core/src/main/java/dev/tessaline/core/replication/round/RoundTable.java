@@ -7,6 +7,7 @@ import dev.tessaline.core.messaging.Transport;
 import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.replication.context.ReplicationContext;
 import dev.tessaline.core.replication.context.RequestHealth;
+import dev.tessaline.core.replication.context.TimeoutHistory;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.replication.protocol.Reply;
 import dev.tessaline.core.replication.protocol.ReplyBatch;
@@ -15,6 +16,7 @@ import dev.tessaline.core.replication.protocol.ReplyStatus;
 import dev.tessaline.core.replication.protocol.RequestBatch;
 import dev.tessaline.core.replication.protocol.RequestKind;
 import dev.tessaline.core.replication.protocol.StateCache;
+import dev.tessaline.core.replication.quorum.ReplySet;
 import dev.tessaline.core.replication.quorum.ReplySetCache;
 import dev.tessaline.core.replication.replica.Replica;
 import dev.tessaline.core.replication.routing.HedgePolicy;
@@ -22,6 +24,7 @@ import dev.tessaline.core.replication.routing.Outbox;
 import dev.tessaline.core.replication.routing.Peer;
 import dev.tessaline.core.replication.routing.Router;
 import dev.tessaline.core.ring.ClusterView;
+import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.runtime.EventLoop;
@@ -29,6 +32,7 @@ import dev.tessaline.core.store.RecordBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +46,7 @@ public final class RoundTable {
 
     private final EventLoop loop;
     private final ReplicationContext context;
+    private final TimeoutHistory timeouts;
     private final Replica localReplica;
     private final Outbox outbox;
     private final Router router;
@@ -71,6 +76,7 @@ public final class RoundTable {
             Replica localReplica) {
         this.loop = environment.loop();
         this.context = context;
+        this.timeouts = context.health().getTimeouts();
         this.localReplica = localReplica;
         StateCache states = localReplica.getStateCache();
         statistics = new RoundStatistics(environment.metrics(), context.health());
@@ -180,6 +186,48 @@ public final class RoundTable {
 
     void countResend() {
         statistics.countResend();
+    }
+
+    /** See {@link TimeoutHistory}. */
+    public long getCountedWaitNanos(long token, boolean write, long sinceNanos, long nowNanos, long pipelineWaitNanos) {
+        if (!timeouts.isActive(nowNanos)) {
+            return pipelineWaitNanos;
+        }
+        List<NodeId> owners = listOwners(token);
+        return timeouts.getCountedWaitNanos(
+                owners, lacksUpMajority(owners), write, sinceNanos, nowNanos, pipelineWaitNanos);
+    }
+
+    /** See {@link TimeoutHistory}. */
+    public long getCountedWaitNanos(long sinceNanos, long nowNanos) {
+        return timeouts.isActive(nowNanos) ? timeouts.getCountedWaitNanos(sinceNanos, nowNanos) : 0;
+    }
+
+    void recordAvailableOwners(ReplicaRequest request) {
+        if (timeouts.isActive(getTimeNanos())) {
+            timeouts.recordQuorum(request.getKind() == RequestKind.STORE, listOwners(request.getToken()));
+        }
+    }
+
+    void recordUnavailableOwners(ReplicaRequest request, long startNanos, ReplySet replies) {
+        List<NodeId> owners = listOwners(request.getToken());
+        timeouts.recordTimeout(
+                new TimeoutHistory.Timeout(
+                        request.getKind() == RequestKind.STORE,
+                        owners,
+                        startNanos,
+                        owners.stream().anyMatch(replies::hasUnusableReply),
+                        lacksUpMajority(owners)),
+                getTimeNanos(),
+                context.settings().requestTimeout().toNanos());
+    }
+
+    private List<NodeId> listOwners(long token) {
+        return Stream.of(router.guessRoute(token).owners()).map(Peer::getNode).toList();
+    }
+
+    private boolean lacksUpMajority(List<NodeId> owners) {
+        return owners.stream().filter(context.cluster()::isUp).count() <= Member.RACK_COUNT / 2;
     }
 
     void recordQuorum(long durationNanos) {

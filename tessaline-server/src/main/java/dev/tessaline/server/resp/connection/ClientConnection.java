@@ -73,7 +73,7 @@ public final class ClientConnection {
         this.reader = new RequestReader(this, server.getBudget(), account);
         this.writer = new ReplyWriter(channel, account, loop.encoder(), chunkBytes);
         this.socket = new ClientSocket(server, this, channel, task, reader, writer);
-        this.admission = new CommandAdmission(server, loop, account, task::runSoon);
+        this.admission = new CommandAdmission(server, loop, socket, account, task::runSoon);
         this.redirector = new Redirector(server, session, account);
     }
 

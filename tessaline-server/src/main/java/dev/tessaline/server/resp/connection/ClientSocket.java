@@ -24,6 +24,10 @@ import org.slf4j.LoggerFactory;
 public final class ClientSocket extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(ClientSocket.class);
     private static final Duration DRAIN_READ_DURATION = Duration.ofMillis(20);
+    private static final long MIN_SUSPENSION_NANOS = Duration.ofMillis(100).toNanos();
+    /** The time to read and refuse the input that a long suspension has left in the socket. */
+    private static final long BACKLOG_READ_NANOS = Duration.ofMillis(300).toNanos();
+
     private static final Duration MAX_LINGER_DURATION = Duration.ofSeconds(5);
 
     /** The kernel sends this much at once, without waiting for the client. */
@@ -35,6 +39,12 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
     private final TurnScheduler.Registration task;
     private final RequestReader reader;
     private final ReplyWriter writer;
+    private final ClientProbe probe;
+    private long suspensionStartNanos;
+    /** Input that is read before the end may have waited in the socket since the start. */
+    private long backlogStartNanos;
+
+    private long backlogEndNanos;
     private boolean closing;
     private boolean outputEnded;
     private boolean receivedInput;
@@ -53,10 +63,27 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
         this.task = task;
         this.reader = reader;
         this.writer = writer;
+        this.probe = new ClientProbe(
+                connection, server.getClock(), server.getRequestTimeout().dividedBy(2));
+        this.backlogEndNanos = server.getClock().getTimeNanos();
+        this.backlogStartNanos = backlogEndNanos;
     }
 
     boolean isOpen() {
         return channel.isActive();
+    }
+
+    /** Returns the earliest time at which input that was read at {@code readNanos} may have arrived while reading was suspended. */
+    long getEarliestArrivalNanos(long readNanos) {
+        return readNanos - backlogEndNanos < 0 && backlogStartNanos - readNanos < 0 ? backlogStartNanos : readNanos;
+    }
+
+    ClientProbe getProbe() {
+        return probe;
+    }
+
+    boolean hasEndOfInput() {
+        return ((DuplexChannel) channel).isInputShutdown();
     }
 
     /** Resumes or suspends reading, and closes a closing connection that has answered everything. */
@@ -77,7 +104,7 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
 
     /** The kernel answers input on a closed socket with a reset, and discards the replies that it has not sent yet. */
     private boolean needsLinger() {
-        return writer.getWrittenBytes() > MAX_IMMEDIATE_OUTPUT_BYTES && !((DuplexChannel) channel).isInputShutdown();
+        return writer.getWrittenBytes() > MAX_IMMEDIATE_OUTPUT_BYTES && !hasEndOfInput();
     }
 
     /** Ends the output, and goes on discarding input until the client closes too. */
@@ -142,10 +169,12 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
             return;
         }
         receivedInput = true;
+        probe.recordInput();
         if (connection.getUnansweredCount() == 0) {
             connection.getAdmission().getLoop().eventLoop().getPacer().recordUnpipelinedInput();
         }
         long arrivalNanos = server.getClock().getTimeNanos();
+        connection.getAdmission().getLoop().pauses().recordRun(arrivalNanos);
         reader.addInput(input, arrivalNanos);
         task.runNow(arrivalNanos);
         updateAutoRead();
@@ -181,10 +210,20 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
 
     private void updateAutoRead() {
         // A closing connection discards its input, since unread bytes would turn the close into a reset.
-        boolean autoRead =
-                closing || !reader.hasInput() || (connection.getSession().isAuthenticated() && reader.canReadAhead());
+        boolean autoRead = closing
+                || !reader.hasInput()
+                || (connection.getSession().isAuthenticated() && reader.canReadAhead(probe.isRunning()));
         if (autoRead != channel.config().isAutoRead()) {
             channel.config().setAutoRead(autoRead);
+            long nowNanos = server.getClock().getTimeNanos();
+            if (!autoRead) {
+                suspensionStartNanos = nowNanos;
+            } else if (nowNanos - suspensionStartNanos >= MIN_SUSPENSION_NANOS) {
+                if (suspensionStartNanos - backlogEndNanos >= 0) {
+                    backlogStartNanos = suspensionStartNanos;
+                }
+                backlogEndNanos = nowNanos + BACKLOG_READ_NANOS;
+            }
         }
     }
 }

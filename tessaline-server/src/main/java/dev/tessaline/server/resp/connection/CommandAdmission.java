@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * finds no room releases everything and starts again with what it has learned, together with the later reads of its connection. That
  * would reorder it with a later write, so in that case it waits within its deadline instead.
  *
- * <p>An operation gets its deadline when it starts. Waiting behind operations that are served does not count. Once one of them
- * times out, the wait until then does count, so a pipeline fails within one timeout of its arrival instead of one per command.
+ * <p>An operation gets its deadline when it starts. Waiting behind operations that are served does not count. Waiting while its
+ * replicas form no quorum does, here or in the socket, so a pipeline fails within one timeout of its arrival instead of one per command.
  */
 public final class CommandAdmission {
     /** The oldest command of a connection is refused once no waiter has been admitted for this long. */
@@ -35,6 +35,7 @@ public final class CommandAdmission {
 
     private final ServerState server;
     private final DataLoop loop;
+    private final ClientSocket socket;
     private final BufferBudget.Account account;
     private final OperationWindow.Share share;
     private final Runnable onProgress;
@@ -50,7 +51,9 @@ public final class CommandAdmission {
     private long lastRefusalNanos;
 
     /** {@code onProgress} runs when an operation has finished or a wait may have ended. */
-    CommandAdmission(ServerState server, DataLoop loop, BufferBudget.Account account, Runnable onProgress) {
+    CommandAdmission(
+            ServerState server, DataLoop loop, ClientSocket socket, BufferBudget.Account account, Runnable onProgress) {
+        this.socket = socket;
         this.server = server;
         this.loop = loop;
         this.account = account;
@@ -137,6 +140,15 @@ public final class CommandAdmission {
         if (command == null) {
             return false;
         }
+        if (mayBeAbandoned(command, nowNanos)) {
+            if (socket.hasEndOfInput()) {
+                refuseCommand(command, RequestException.Kind.OVERLOADED);
+                return true;
+            }
+            if (!socket.getProbe().tryFinish(nowNanos)) {
+                return false;
+            }
+        }
         Progress progress = command.startNextPart(nowNanos);
         if (progress == Progress.STARTED) {
             waiting = false;
@@ -145,10 +157,23 @@ public final class CommandAdmission {
         return progress != Progress.AWAITING_OPERATION && refuseOrPoll(command, progress, nowNanos);
     }
 
-    /** Counts an operation that has acquired its part of the window, and returns its deadline. */
-    long beginOperation(long arrivalNanos, long nowNanos) {
+    private boolean mayBeAbandoned(PendingCommand command, long nowNanos) {
+        long arrivalNanos =
+                loop.pauses().getEarliestArrivalNanos(socket.getEarliestArrivalNanos(command.getArrivalNanos()));
+        return nowNanos - arrivalNanos > timeoutNanos && command.canUndoLaterWrite();
+    }
+
+    /** Counts an operation of {@code command} that has acquired its part of the window, and returns its deadline. */
+    long beginOperation(PendingCommand command, KeyValueService service, long nowNanos) {
         runningCount++;
-        return nowNanos + timeoutNanos - Math.max(0, lastTimeoutNanos - arrivalNanos);
+        return nowNanos + timeoutNanos - command.getCountedWaitNanos(service, nowNanos);
+    }
+
+    /** Implements {@link PendingCommand#getCountedWaitNanos} for a command whose next operation is on {@code token}. */
+    long getCountedWaitNanos(KeyValueService service, long token, boolean write, long arrivalNanos, long nowNanos) {
+        long sinceNanos = socket.getEarliestArrivalNanos(arrivalNanos);
+        return service.getCountedWaitNanos(
+                token, write, sinceNanos, nowNanos, Math.max(0, lastTimeoutNanos - arrivalNanos));
     }
 
     void finishOperation(boolean write, int costBytes, long startNanos, @Nullable RequestException failure) {
@@ -187,6 +212,12 @@ public final class CommandAdmission {
     /** Returns true if {@code command} was refused. One that was already waiting behind a refused one is refused at once. */
     private boolean refuseOrPoll(PendingCommand command, Progress progress, long nowNanos) {
         boolean needsCluster = progress == Progress.AWAITING_CLUSTER;
+        KeyValueService service = findService();
+        if (service != null
+                && command.getCountedWaitNanos(service, nowNanos) >= timeoutNanos - OLDEST_POLL_INTERVAL.toNanos()) {
+            refuseCommand(command, RequestException.Kind.NOQUORUM);
+            return true;
+        }
         if (!needsCluster && !command.isOldest()) {
             schedulePoll(PIPELINED_POLL_INTERVAL);
             return false;
@@ -198,15 +229,18 @@ public final class CommandAdmission {
             observedAdvanceCount = advanceCount;
         }
         if (nowNanos - waitStartNanos < (needsCluster ? timeoutNanos : MAX_STANDSTILL_NANOS)
-                && lastRefusalNanos - command.getArrivalNanos() <= 0) {
+                && lastRefusalNanos - socket.getEarliestArrivalNanos(command.getArrivalNanos()) <= 0) {
             schedulePoll(OLDEST_POLL_INTERVAL);
             return false;
         }
         lastRefusalNanos = nowNanos;
-        removeCommand(command);
-        command.refuse(
-                new RequestException(needsCluster ? RequestException.Kind.NOTREADY : RequestException.Kind.OVERLOADED));
+        refuseCommand(command, needsCluster ? RequestException.Kind.NOTREADY : RequestException.Kind.OVERLOADED);
         return true;
+    }
+
+    private void refuseCommand(PendingCommand command, RequestException.Kind kind) {
+        removeCommand(command);
+        command.refuse(new RequestException(kind));
     }
 
     private long getQueueAdvanceCount() {

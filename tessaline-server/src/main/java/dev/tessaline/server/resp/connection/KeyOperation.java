@@ -20,12 +20,12 @@ final class KeyOperation extends KeyRequest {
     private int attemptId;
     private long startNanos;
 
-    void attach(MultiKeyCommand newCommand, CommandAdmission newAdmission, long nowNanos) {
+    void attach(MultiKeyCommand newCommand, CommandAdmission newAdmission, long nowNanos, long newDeadlineNanos) {
         command = newCommand;
         admission = newAdmission;
         attemptId = newCommand.getAttemptId();
         startNanos = nowNanos;
-        setDeadlineNanos(newAdmission.beginOperation(newCommand.getArrivalNanos(), nowNanos));
+        setDeadlineNanos(newDeadlineNanos);
     }
 
     /** Returns the operation to the pool of {@code loop}. */

@@ -90,9 +90,9 @@ abstract sealed class MultiKeyCommand implements PendingCommand permits MultiKey
         if (operation.costBytes == 0) {
             return admission.getWindowWait();
         }
+        operation.attach(this, admission, nowNanos, admission.beginOperation(this, service, nowNanos));
         nextOperation = null;
         operation.keyIndex = startedCount;
-        operation.attach(this, admission, nowNanos);
         prepareOperation(operation, argumentIndex);
         runningCount++;
         if (++startedCount == keyCount) {
@@ -101,6 +101,12 @@ abstract sealed class MultiKeyCommand implements PendingCommand permits MultiKey
         admission.getLoop().hotKeys().countOperation(operation.getRecord(), operation.getKind() != KeyRequest.Kind.GET);
         service.submit(operation);
         return Progress.STARTED;
+    }
+
+    @Override
+    public final long getCountedWaitNanos(KeyValueService service, long nowNanos) {
+        long token = loadNextOperation().getRecord().getToken();
+        return getAdmission().getCountedWaitNanos(service, token, canUndoLaterWrite(), getArrivalNanos(), nowNanos);
     }
 
     @Override

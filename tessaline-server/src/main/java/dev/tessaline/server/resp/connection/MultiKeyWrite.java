@@ -30,6 +30,11 @@ final class MultiKeyWrite extends MultiKeyCommand {
         submit(Redirector.Effect.MULTI_KEY_WRITE);
     }
 
+    @Override
+    public boolean canUndoLaterWrite() {
+        return true;
+    }
+
     /** The reply to a write is smaller than its arguments. */
     @Override
     Progress reserveMemory() {

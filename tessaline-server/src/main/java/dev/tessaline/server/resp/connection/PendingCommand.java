@@ -1,5 +1,6 @@
 package dev.tessaline.server.resp.connection;
 
+import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.RequestException;
 
 /** A command that needs room before it can start. It stays in its {@link CommandAdmission} until it removes itself. */
@@ -21,6 +22,16 @@ interface PendingCommand {
     void refuse(RequestException cause);
 
     long getArrivalNanos();
+
+    /** Returns how much of its wait so far counts towards the timeout of the command. */
+    default long getCountedWaitNanos(KeyValueService service, long nowNanos) {
+        return 0;
+    }
+
+    /** Returns whether the command could undo a later write if it ran late. A report cannot. */
+    default boolean canUndoLaterWrite() {
+        return false;
+    }
 
     /** Returns whether its connection has written all earlier replies. */
     boolean isOldest();

@@ -1,5 +1,6 @@
 package dev.tessaline.server.resp.connection;
 
+import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.server.resp.limits.InputQueue;
 import dev.tessaline.server.resp.protocol.BufferBudget;
@@ -54,8 +55,9 @@ final class RequestReader implements PendingCommand {
         inputs.enableReadAhead();
     }
 
-    boolean canReadAhead() {
-        return !parser.isAwaitingMemory() && inputs.canReadAhead();
+    /** With {@code probing}, input is read ahead although the parser may not stand still. */
+    boolean canReadAhead(boolean probing) {
+        return !parser.isAwaitingMemory() && (probing ? inputs.hasRoomForReadAhead() : inputs.canReadAhead());
     }
 
     /**
@@ -108,6 +110,11 @@ final class RequestReader implements PendingCommand {
     @Override
     public void refuse(RequestException cause) {
         refuseRequest(parser.refuseForLackOfMemory());
+    }
+
+    @Override
+    public long getCountedWaitNanos(KeyValueService service, long nowNanos) {
+        return service.getCountedWaitNanos(connection.getSocket().getEarliestArrivalNanos(arrivalNanos), nowNanos);
     }
 
     /** Returns when the input that was parsed last arrived. */

@@ -36,6 +36,9 @@ public abstract class ServiceCall<T> implements PendingCommand, ClientCall<T> {
     /** Returns whether the call starts only once the earlier operations of its connection have finished. */
     protected abstract boolean isAfterEarlierOperations();
 
+    /** Returns the token of the first key that the call reads or writes. */
+    protected abstract long getFirstToken();
+
     protected abstract void startCall(KeyValueService service);
 
     protected abstract Reply formatResult(T result);
@@ -56,9 +59,20 @@ public abstract class ServiceCall<T> implements PendingCommand, ClientCall<T> {
         }
         admission.removeCommand(this);
         startNanos = nowNanos;
-        deadlineNanos = admission.beginOperation(getArrivalNanos(), nowNanos);
+        deadlineNanos = admission.beginOperation(this, service, nowNanos);
         startCall(service);
         return Progress.STARTED;
+    }
+
+    @Override
+    public final long getCountedWaitNanos(KeyValueService service, long nowNanos) {
+        return admission.getCountedWaitNanos(
+                service, getFirstToken(), canUndoLaterWrite(), getArrivalNanos(), nowNanos);
+    }
+
+    @Override
+    public final boolean canUndoLaterWrite() {
+        return request.getCommand().category() == Command.Category.WRITE;
     }
 
     @Override

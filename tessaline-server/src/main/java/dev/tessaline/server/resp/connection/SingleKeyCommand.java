@@ -103,6 +103,9 @@ public final class SingleKeyCommand extends KeyRequest implements UnansweredComm
         if (service == null) {
             return Progress.AWAITING_CLUSTER;
         }
+        if (admission.getRunningCount() > 0 && service.hasBacklog(getRecord())) {
+            return Progress.AWAITING_OPERATION;
+        }
         int valueBytes = getValueLength();
         if (isRead()) {
             ValueSizeEstimator sizes = connection.getSession().valueSizes;
@@ -119,11 +122,23 @@ public final class SingleKeyCommand extends KeyRequest implements UnansweredComm
             return admission.getWindowWait();
         }
         startNanos = nowNanos;
-        setDeadlineNanos(admission.beginOperation(arrivalNanos, nowNanos));
+        setDeadlineNanos(admission.beginOperation(this, service, nowNanos));
         admission.removeCommand(this);
         admission.getLoop().hotKeys().countOperation(getRecord(), !isRead());
         service.submit(this);
         return Progress.STARTED;
+    }
+
+    @Override
+    public long getCountedWaitNanos(KeyValueService service, long nowNanos) {
+        return connection
+                .getAdmission()
+                .getCountedWaitNanos(service, getRecord().getToken(), !isRead(), arrivalNanos, nowNanos);
+    }
+
+    @Override
+    public boolean canUndoLaterWrite() {
+        return getKind() == Kind.SET || getKind() == Kind.DELETE;
     }
 
     @Override

@@ -64,9 +64,13 @@ public final class InputQueue {
         readAheadEnabled = true;
     }
 
+    public boolean hasRoomForReadAhead() {
+        return account.getUsedBytes() < MAX_READ_AHEAD_BYTES && budget.hasRoomForReadAhead();
+    }
+
     public boolean canReadAhead() {
         if (standingStill || readAheadEnabled) {
-            return account.getUsedBytes() < MAX_READ_AHEAD_BYTES && budget.hasRoomForReadAhead();
+            return hasRoomForReadAhead();
         }
         // The client of a single short command sends nothing more, so it is not worth suspending the socket.
         if (inputs.size() == 1 && getFirstBytes().writerIndex() < MIN_PIPELINE_BYTES) {
