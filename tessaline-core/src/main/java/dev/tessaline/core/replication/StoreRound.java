@@ -45,6 +45,13 @@ final class StoreRound extends Round {
 
     /** Stores {@code record} on the replicas that {@code query} found. The record must not change until the round ends. */
     void startAfterQuery(Kind newKind, RecordBuffer record, QueryResult query) {
+        if (newKind == Kind.WRITE
+                && table.getTimeNanos() - operation.batch.getFirst().getDeadlineNanos() >= 0) {
+            // After a pause of this process, the new version would exceed those of the writes that the client has made
+            // since.
+            operation.handleQueryTimeout();
+            return;
+        }
         long sourceReplicatedRound = newKind == Kind.WRITE ? 0 : query.getSourceReplicatedRound();
         start(
                 newKind,

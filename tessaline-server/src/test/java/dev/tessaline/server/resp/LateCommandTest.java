@@ -61,6 +61,28 @@ class LateCommandTest {
     }
 
     @Test
+    void runsNoWriteThatAPartitionHasHeldUntilItsClientGaveUp() throws Exception {
+        // The loop runs throughout, and only this connection is silent.
+        server.stopClock();
+        Client other = server.connect();
+        for (int step = 0; step < 10; step++) {
+            server.advanceClock(Duration.ofMillis(400));
+            assertThat(other.runInline("PING")).isEqualTo("+PONG");
+        }
+
+        CompletableFuture<Void> pause = server.pauseDataLoop();
+        client.send("SET key old\r\n");
+        client.socket.shutdownOutput();
+        other.send("SET prompt value\r\n");
+        other.socket.shutdownOutput();
+        pause.complete(null);
+
+        assertThat(client.readReply()).startsWith("-OVERLOADED ");
+        assertThat(other.readReply()).isEqualTo("+OK");
+        assertThat(server.connect().runInline("GET key")).isEqualTo("new");
+    }
+
+    @Test
     void waitForMemoryCountsWithoutAQuorumAlsoForInputInTheSocket() throws Exception {
         server.stopClock();
         server.connect().send(encodeCommand("SET", "blocked", "x".repeat(1_900_000)));

@@ -30,7 +30,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
 /**
- * A map behind the interface of the coordinator. Results arrive out of order. A key that is the name of a {@link
+ * A map behind the interface of the coordinator. Results arrive out of order. A key that starts with the name of a {@link
  * RequestException.Kind} fails with it, and the results for keys that start with {@code blocked} wait for {@link #releaseBlocked}.
  */
 final class MemoryService implements KeyValueService {
@@ -182,7 +182,7 @@ final class MemoryService implements KeyValueService {
         requestCount.incrementAndGet();
         deadlinesByKey.put(key.toString(), deadlineNanos);
         for (RequestException.Kind kind : RequestException.Kind.values()) {
-            if (key.toString().equals(kind.name())) {
+            if (key.toString().startsWith(kind.name())) {
                 call.onFailure(new RequestException(kind));
                 return;
             }

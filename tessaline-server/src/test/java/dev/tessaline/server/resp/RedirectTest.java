@@ -1,9 +1,11 @@
 package dev.tessaline.server.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.NodeState;
+import dev.tessaline.core.ring.SlotReport;
 import dev.tessaline.core.ring.TestClusterView;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.server.resp.TestServer.Client;
@@ -161,6 +163,17 @@ class RedirectTest {
     }
 
     @Test
+    void redirectsEveryMisroutedCommandOfAClientThatRetriesAtTheSameNode() throws IOException {
+        assertThat(client.runInline("EXISTS %s\r\nEXISTS %s".formatted(keptKeys.getFirst(), movedKey)))
+                .startsWith(":");
+        assertThat(client.readReply()).startsWith("-MOVED ");
+
+        assertThat(client.runInline("EXISTS " + movedKey)).startsWith("-MOVED ");
+
+        assertThat(client.runInline("EXISTS " + foreignKey)).startsWith("-MOVED ");
+    }
+
+    @Test
     void neverRedirectsAPipelineOfJedis() throws IOException {
         assertThat(client.runInline("CLIENT SETINFO LIB-NAME jedis")).isEqualTo("+OK");
 
@@ -282,6 +295,24 @@ class RedirectTest {
             assertThat(node.connect().runInline("CLUSTER NODES"))
                     .contains(":7002@")
                     .doesNotContain(":7001@");
+        }
+    }
+
+    @Test
+    void cutOffNodeClosesAFailingConnectionThatItCannotRedirect() throws Exception {
+        try (TestServer node = new TestServer(RespSettings.DEFAULT)) {
+            TestClusterView cluster = new TestClusterView(3);
+            node.startServing(cluster);
+            String tag = findLocalKeys(node).getFirst();
+            Client stranded = connectClusterClient(node, List.of(tag, tag, tag));
+            node.runOnControlLoop(() -> cluster.setSlotReport(0, new SlotReport(0, List.of())));
+
+            assertThatIOException().isThrownBy(() -> {
+                for (int count = 0; count < 300; count++) {
+                    assertThat(stranded.runInline("GET NOQUORUM{" + tag + "}")).startsWith("-NOQUORUM ");
+                    Thread.sleep(50);
+                }
+            });
         }
     }
 

@@ -7,7 +7,9 @@ import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.replication.RequestException.Kind;
+import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.replication.context.ReplicationSettings;
+import dev.tessaline.core.replication.protocol.ReplyBatch;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.VersionedValue;
@@ -113,6 +115,24 @@ class WaitingRequestTest extends CoordinatorFixture {
         assertThat(getCountedWait(KEY.getToken(), sinceNanos, TIMEOUT)).isPositive();
         assertThat(getCountedWait(OTHER_RANGE.first(), sinceNanos, TIMEOUT).isZero())
                 .isEqualTo(down);
+    }
+
+    /** The pause begins at several phases of the round's timer, so that in some the replies are handled before it. */
+    @ParameterizedTest
+    @ValueSource(ints = {70, 90, 110, 140})
+    void writeTakesNoVersionAfterItsDeadline(int delayMillis) {
+        NetworkRule heldReplies = network.hold(packet ->
+                packet.type() == ReplyBatch.TYPE && packet.destination().equals(first.host));
+        CompletableFuture<WriteResult> write = first.set(KEY, "old");
+        cluster.simulation.runFor(Duration.ofMillis(delayMillis));
+        first.host.pause(TIMEOUT.multipliedBy(2));
+        heldReplies.release();
+        cluster.awaitResult(second.set(KEY, "new"));
+
+        cluster.simulation.runFor(TIMEOUT.multipliedBy(3));
+
+        assertThat(cluster.awaitFailure(write)).isEqualTo(Kind.NOQUORUM);
+        assertThat(cluster.awaitResult(second.get(KEY))).isEqualTo("new");
     }
 
     private Duration getCountedWait(long token, long sinceNanos, Duration pipelineWait) {

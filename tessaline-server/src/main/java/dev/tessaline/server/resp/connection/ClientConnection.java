@@ -36,6 +36,7 @@ public final class ClientConnection {
     private static final int SHORT_STEPS_PER_CLOCK_READ = 32;
 
     private static final int PREFETCH_REPLY_COUNT = 32;
+    private static final int MAX_STRANDED_CHECKS = 2;
 
     private final ServerState server;
     private final Consumer<Request> executor;
@@ -55,6 +56,7 @@ public final class ClientConnection {
     private long firstRestartableNumber;
 
     private boolean ranSinceTrim;
+    private int strandedCheckCount;
     private long nowNanos;
     private int stepsUntilClockRead;
 
@@ -165,6 +167,18 @@ public final class ClientConnection {
             admission.trimQueue();
             reader.trimQueue();
             writer.trimQueue();
+        }
+    }
+
+    /**
+     * Closes a connection whose commands keep failing on a node that has given up its slots, if it may be a cluster client's that has
+     * sent too few keys to be redirected. No library reloads its map after an error, but each does after a close. Call it periodically.
+     */
+    public void checkFailures() {
+        boolean timedOut = admission.pollTimeout();
+        strandedCheckCount = redirector.isStranded() ? strandedCheckCount + (timedOut ? 1 : 0) : 0;
+        if (strandedCheckCount >= MAX_STRANDED_CHECKS) {
+            socket.closeAfterReplies();
         }
     }
 

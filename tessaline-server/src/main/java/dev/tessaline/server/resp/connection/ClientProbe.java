@@ -4,12 +4,13 @@ import dev.tessaline.core.runtime.Clock;
 import java.time.Duration;
 
 /**
- * Finds out whether a client still awaits a write that has waited for longer than the request timeout. If it has closed its
+ * Finds out whether a client still awaits a write that may be older than the request timeout, having waited in the
+ * node, in its socket or in a partitioned network. If it has closed its
  * connection, it may have repeated the write elsewhere and made later ones, which this one would undo. The end of the stream lies behind
  * the unread input, so the probe reads ahead until the socket is quiet. Confined to the connection's loop.
  */
 final class ClientProbe {
-    private static final Duration QUIET_INTERVAL = Duration.ofMillis(10);
+    private static final Duration QUIET_INTERVAL = Duration.ofMillis(2);
     private static final int MAX_INTERVAL_COUNT = 10;
 
     private final ClientConnection connection;

@@ -25,7 +25,7 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(ClientSocket.class);
     private static final Duration DRAIN_READ_DURATION = Duration.ofMillis(20);
     private static final long MIN_SUSPENSION_NANOS = Duration.ofMillis(100).toNanos();
-    /** The time to read and refuse the input that a long suspension has left in the socket. */
+    /** The time to read the input that has piled up during a long suspension or silence. */
     private static final long BACKLOG_READ_NANOS = Duration.ofMillis(300).toNanos();
 
     private static final Duration MAX_LINGER_DURATION = Duration.ofSeconds(5);
@@ -45,6 +45,11 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
     private long backlogStartNanos;
 
     private long backlogEndNanos;
+    private long lastInputNanos;
+    /** Input that is read before the end follows a long silence, during all of which the network may have held it. */
+    private long silenceStartNanos;
+
+    private long retransmissionEndNanos;
     private boolean closing;
     private boolean outputEnded;
     private boolean receivedInput;
@@ -67,6 +72,9 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
                 connection, server.getClock(), server.getRequestTimeout().dividedBy(2));
         this.backlogEndNanos = server.getClock().getTimeNanos();
         this.backlogStartNanos = backlogEndNanos;
+        this.lastInputNanos = backlogEndNanos;
+        this.silenceStartNanos = backlogEndNanos;
+        this.retransmissionEndNanos = backlogEndNanos;
     }
 
     boolean isOpen() {
@@ -76,6 +84,14 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
     /** Returns the earliest time at which input that was read at {@code readNanos} may have arrived while reading was suspended. */
     long getEarliestArrivalNanos(long readNanos) {
         return readNanos - backlogEndNanos < 0 && backlogStartNanos - readNanos < 0 ? backlogStartNanos : readNanos;
+    }
+
+    /** Returns the earliest time at which the client may have sent input that was read at {@code readNanos}. */
+    long getEarliestSendNanos(long readNanos) {
+        long arrivalNanos = getEarliestArrivalNanos(readNanos);
+        return readNanos - retransmissionEndNanos < 0 && silenceStartNanos - arrivalNanos < 0
+                ? silenceStartNanos
+                : arrivalNanos;
     }
 
     ClientProbe getProbe() {
@@ -175,6 +191,11 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
         }
         long arrivalNanos = server.getClock().getTimeNanos();
         connection.getAdmission().getLoop().pauses().recordRun(arrivalNanos);
+        if (arrivalNanos - lastInputNanos > server.getRequestTimeout().toNanos()) {
+            silenceStartNanos = lastInputNanos;
+            retransmissionEndNanos = arrivalNanos + BACKLOG_READ_NANOS;
+        }
+        lastInputNanos = arrivalNanos;
         reader.addInput(input, arrivalNanos);
         task.runNow(arrivalNanos);
         updateAutoRead();

@@ -43,6 +43,7 @@ public final class CommandAdmission {
     private ArrayDeque<PendingCommand> commands = new ArrayDeque<>(1);
     private int runningCount;
     private boolean closed;
+    private boolean timedOut;
     private boolean waiting;
     private boolean pollScheduled;
     private long waitStartNanos;
@@ -85,6 +86,13 @@ public final class CommandAdmission {
     /** Returns what an operation that the window has not admitted waits for. */
     Progress getWindowWait() {
         return share.isWaiting() ? Progress.AWAITING_ROOM : Progress.AWAITING_OPERATION;
+    }
+
+    /** Returns whether an operation has timed out since the last call. */
+    boolean pollTimeout() {
+        boolean result = timedOut;
+        timedOut = false;
+        return result;
     }
 
     int getRunningCount() {
@@ -158,9 +166,10 @@ public final class CommandAdmission {
     }
 
     private boolean mayBeAbandoned(PendingCommand command, long nowNanos) {
-        long arrivalNanos =
-                loop.pauses().getEarliestArrivalNanos(socket.getEarliestArrivalNanos(command.getArrivalNanos()));
-        return nowNanos - arrivalNanos > timeoutNanos && command.canUndoLaterWrite();
+        long readNanos = command.getArrivalNanos();
+        return (nowNanos - socket.getEarliestSendNanos(readNanos) > timeoutNanos
+                        || nowNanos - loop.pauses().getEarliestArrivalNanos(readNanos) > timeoutNanos)
+                && command.canUndoLaterWrite();
     }
 
     /** Counts an operation of {@code command} that has acquired its part of the window, and returns its deadline. */
@@ -182,6 +191,7 @@ public final class CommandAdmission {
             long endNanos = loop.scheduler().getRecentNanos();
             share.recordLatency(write, costBytes, startNanos, endNanos - startNanos > 0 ? endNanos : startNanos);
         } else if (failure.getKind().isTimeout()) {
+            timedOut = true;
             lastTimeoutNanos = loop.scheduler().getRecentNanos();
         }
         runningCount--;

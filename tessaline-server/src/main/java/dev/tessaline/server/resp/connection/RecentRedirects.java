@@ -137,6 +137,12 @@ final class RecentRedirects {
                 && isRepetition(redirects.onlyChecksum);
     }
 
+    /** Returns whether {@code request} repeats by itself a command of {@code slot} that was redirected within a pipeline. */
+    boolean isRetryOfPipelinedCommand(int slot, Request request) {
+        SlotRedirects redirects = redirectsBySlot.get(slot);
+        return redirects != null && unpipelined && !redirects.lastUnpipelined && isRepetition(request);
+    }
+
     /** A command that arrived together with its identical predecessor was sent before the redirect of that one. */
     private boolean isRepetition(long checksum) {
         Long sequenceNumber = sequenceNumbersByChecksum.get(checksum);

@@ -63,6 +63,9 @@ public final class Redirector {
     private @Nullable RecentRedirects recent;
     private int historyVersion;
     private boolean redirecting;
+    /** A pipeline of redis-py learns one slot per redirect, and reloads its map only if it gets about ten. */
+    private boolean learnsSingleSlots;
+
     private long firstRedirectNanos;
     private long nextRedirectNanos;
 
@@ -106,6 +109,7 @@ public final class Redirector {
         if (historyVersion != history.getVersion()) {
             historyVersion = history.getVersion();
             redirecting = false;
+            learnsSingleSlots = false;
             forgetLocalSlots(history);
         }
         NodeAddress recentTarget = recent == null ? null : findRecentTarget(recent, slot, request);
@@ -124,6 +128,7 @@ public final class Redirector {
         if (!redirects || canEndRedirectLoop(history, slot, request, effect)) {
             return null;
         }
+        learnsSingleSlots |= recent != null && recent.isRetryOfPipelinedCommand(slot, request);
         if (recent == null) {
             recent = new RecentRedirects(account);
             recent.recordCommand(request.getSequenceNumber(), earlierCount, hasLaterInput);
@@ -152,6 +157,15 @@ public final class Redirector {
             slotsWithRedirectedRead = new BitSet(0);
             redirectedKeys = new BitSet(0);
         }
+    }
+
+    /** Returns whether the client may follow a map that names this node, though other nodes have taken all its slots for its unfitness. */
+    boolean isStranded() {
+        if (!policy.isUndecided() || !server.getBackend().slotHints().isUnfit()) {
+            return false;
+        }
+        HintHistory history = server.getBackend().slotHints().findHistory();
+        return history != null && !history.hasLocalSlots();
     }
 
     /** Must follow the writing of each reply that may be a redirect. */
@@ -211,7 +225,8 @@ public final class Redirector {
         long selectionTimeoutNanos = (effect.isRead() || reliesOnOrder ? 0 : SELECTION_TIMEOUT_NANOS)
                 + (hasLaterInput ? SELECTION_TIMEOUT_NANOS : 0);
         boolean unlimited = !history.hasLocalSlots() && (hints.isUnfit() || !observer.isPipelining());
-        return (urgent || !reliesOnOrder) && (unlimited || tryAcquireRedirect(selectionTimeoutNanos, nowNanos));
+        return (urgent || !reliesOnOrder)
+                && (unlimited || learnsSingleSlots || tryAcquireRedirect(selectionTimeoutNanos, nowNanos));
     }
 
     private void recordRedirect(int slot, int keyHash, Effect effect) {

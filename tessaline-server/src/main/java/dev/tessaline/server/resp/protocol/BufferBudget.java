@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The more a connection holds, the more of the budget it must leave free (Choudhury and Hahne, "Dynamic queue length
  * thresholds for shared-memory packet switches"). So heavy clients converge on equal shares and never exclude a light one.
- * Connections whose oldest command does not fit wait in arrival order, and only much smaller demands overtake them.
+ * Connections whose oldest command does not fit wait in arrival order, and only much smaller demands overtake them. Their
+ * arguments could keep each of them from ever fitting. So once the waiters hold nearly all that is drawn, the first one with large
+ * arguments may exceed the budget: it then runs alone, and frees them.
  */
 public final class BufferBudget {
     private static final int MIN_UNIT_BYTES = 4 << 10;
@@ -33,10 +35,15 @@ public final class BufferBudget {
 
     private final long maxBytes;
     private final AtomicLong totalDrawnBytes = new AtomicLong();
+    /** The part of {@code totalDrawnBytes} that the accounts in the wait queue hold. */
+    private final AtomicLong waitingDrawnBytes = new AtomicLong();
+
     private final AtomicLong readAheadBytes = new AtomicLong();
     private final AtomicLong queueAdvanceCount = new AtomicLong();
     private final SequencedSet<Account> waiters = new LinkedHashSet<>();
+    private final SequencedSet<Account> waitersWithArguments = new LinkedHashSet<>();
     private volatile @Nullable Account firstWaiter;
+    private volatile @Nullable Account firstWaiterWithArguments;
 
     /** The more connections there may be, the less each may hold without drawing on {@code maxBytes}. */
     public BufferBudget(long maxBytes, int maxConnectionCount) {
@@ -84,9 +91,14 @@ public final class BufferBudget {
     private synchronized void setWaiting(Account account, boolean waiting) {
         if (waiting) {
             waiters.add(account);
+            if (account.drawnBytes > MAX_UNIT_BYTES) {
+                waitersWithArguments.add(account);
+            }
         } else {
             waiters.remove(account);
+            waitersWithArguments.remove(account);
         }
+        firstWaiterWithArguments = waitersWithArguments.isEmpty() ? null : waitersWithArguments.getFirst();
         firstWaiter = waiters.isEmpty() ? null : waiters.getFirst();
     }
 
@@ -95,6 +107,16 @@ public final class BufferBudget {
         if (waiter != null && totalDrawnBytes.get() + waiter.missingBytes <= maxBytes + maxBytes / 8) {
             waiter.onRoom.run();
         }
+        Account deadlocked = findDeadlockedWaiter();
+        if (deadlocked != null) {
+            deadlocked.onRoom.run();
+        }
+    }
+
+    /** Returns the waiter that may exceed the budget, if nothing that runs could free enough for it. */
+    private @Nullable Account findDeadlockedWaiter() {
+        Account waiter = firstWaiterWithArguments;
+        return waiter != null && totalDrawnBytes.get() - waitingDrawnBytes.get() <= maxBytes / 8 ? waiter : null;
     }
 
     /** The share of one connection. Confined to that connection's loop. */
@@ -133,6 +155,7 @@ public final class BufferBudget {
             long deficitBytes = usedBytes + byteCount - unitBytes - drawnBytes;
             if (deficitBytes > 0 && !tryDraw(Math.max(deficitBytes, unitBytes), priority)) {
                 if (priority == Priority.OLDEST && !closed) {
+                    waitingDrawnBytes.addAndGet(isWaiting() ? 0 : drawnBytes);
                     missingBytes = deficitBytes;
                     setWaiting(this, true);
                 }
@@ -196,6 +219,7 @@ public final class BufferBudget {
         public void cancelWait() {
             if (isWaiting()) {
                 missingBytes = 0;
+                waitingDrawnBytes.addAndGet(-drawnBytes);
                 setWaiting(this, false);
                 notifyFirstWaiter();
             }
@@ -210,9 +234,17 @@ public final class BufferBudget {
         private void addDrawnBytes(long byteCount) {
             drawnBytes += byteCount;
             totalDrawnBytes.addAndGet(byteCount);
+            if (isWaiting()) {
+                waitingDrawnBytes.addAndGet(byteCount);
+            }
         }
 
         private boolean tryDraw(long byteCount, Priority priority) {
+            if (priority == Priority.OLDEST && equals(findDeadlockedWaiter())) {
+                addDrawnBytes(byteCount);
+                queueAdvanceCount.incrementAndGet();
+                return true;
+            }
             long ownBytes = drawnBytes + byteCount;
             if (closed || (priority != Priority.RUNNING && mustYieldToWaiter(ownBytes))) {
                 return false;
@@ -225,6 +257,9 @@ public final class BufferBudget {
                     total = totalDrawnBytes.get()) {
                 if (totalDrawnBytes.compareAndSet(total, total + byteCount)) {
                     drawnBytes = ownBytes;
+                    if (isWaiting()) {
+                        waitingDrawnBytes.addAndGet(byteCount);
+                    }
                     return true;
                 }
             }

@@ -56,6 +56,11 @@ public final class RedirectPolicy {
         return followsSlotMap || (requiredEvidenceBits == FIRST_RUN_EVIDENCE_BITS && !visitedBlocks.isEmpty());
     }
 
+    /** Returns whether the connection has sent only keys that a cluster client could have sent, but too few to be redirected. */
+    public boolean isUndecided() {
+        return enabled && !followsSlotMap && mayFollowSlotMap();
+    }
+
     /** Records the library that {@code CLIENT SETINFO} names. */
     public void setLibraryName(String name) {
         jedis = name.startsWith("jedis");

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.server.resp.protocol.BufferBudget.Account;
 import dev.tessaline.server.resp.protocol.BufferBudget.Priority;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +43,27 @@ class BufferBudgetTest {
         }
 
         assertThat(account.getUsedBytes()).isBetween(600L, MAX_BYTES / 10_000 + 600);
+    }
+
+    @Test
+    void waitersWhoseArgumentsFillTheBudgetRunOneAtATime() {
+        long replyBytes = MAX_BYTES * 3 / 4;
+        List<Account> waiters = new ArrayList<>();
+        for (int count = 0; count < 12; count++) {
+            waiters.add(budget.openAccount());
+            waiters.getLast().reserve(MAX_BYTES / 16);
+        }
+        waiters.forEach(waiter ->
+                assertThat(waiter.tryReserve(replyBytes, Priority.OLDEST)).isFalse());
+
+        while (!waiters.isEmpty()) {
+            List<Account> admitted = waiters.stream()
+                    .filter(waiter -> waiter.tryReserve(replyBytes, Priority.OLDEST))
+                    .toList();
+
+            assertThat(admitted).containsExactly(waiters.getFirst());
+            waiters.removeFirst().close();
+        }
     }
 
     @Test
