@@ -17,6 +17,7 @@ import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.store.WriteKind;
+import dev.tessaline.simulator.disk.SimulatedDisk;
 import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.repair.RepairOnlyCluster.Replica;
 import java.time.Duration;
@@ -52,6 +53,32 @@ class PurgeRoundTest {
         assertThat(first.getRecords()).hasSize(300);
 
         third.restart();
+        waitForPurge();
+    }
+
+    @Test
+    void aReplicaWithAHungDiskStopsQueueingSteps() {
+        deleteKeys();
+        SimulatedDisk disk = third.host.getDisk();
+        disk.setLatency(Duration.ofDays(1));
+        cluster.simulation.runFor(Duration.ofMinutes(3));
+        int queuedCount = disk.getQueuedMutationCount();
+
+        cluster.simulation.runFor(Duration.ofMinutes(5));
+
+        assertThat(queuedCount).isPositive();
+        assertThat(disk.getQueuedMutationCount()).isEqualTo(queuedCount);
+    }
+
+    @Test
+    void purgingResumesAfterStepsThatOutlastedTheirTimeout() {
+        deleteKeys();
+        third.host.getDisk().setLatency(Duration.ofSeconds(30));
+        cluster.simulation.runFor(Duration.ofMinutes(3));
+
+        third.host.getDisk().setLatency(SimulatedDisk.DEFAULT_LATENCY);
+        cluster.simulation.runFor(Duration.ofMinutes(3));
+
         waitForPurge();
     }
 

@@ -16,6 +16,8 @@ import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.DataPlaneBarrier;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.RecordHeader;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -34,6 +36,9 @@ public final class PurgeParticipant {
     private final RestoreMarker restoreMarker;
     private final Metrics.Counter purgedTombstones;
 
+    /** When each running step began, oldest first. */
+    private final Deque<Long> stepStartNanos = new ArrayDeque<>();
+
     public PurgeParticipant(PurgeContext context, DataPlaneBarrier barrier, RestoreMarker restoreMarker) {
         this.context = context;
         this.barrier = barrier;
@@ -49,7 +54,23 @@ public final class PurgeParticipant {
                 .register(
                         PurgeProtocol.RUN_STEP,
                         (_, request, reply) ->
-                                runStep(request, failure -> reply.accept(createReply(request, failure == null))));
+                                admitStep(request, failure -> reply.accept(createReply(request, failure == null))));
+    }
+
+    /** A running step holds its tombstones, and sweepers retry forever. So none is admitted behind one that has timed out. */
+    private void admitStep(Request request, Completion outcome) {
+        long nowNanos = context.environment().clock().getTimeNanos();
+        if (!stepStartNanos.isEmpty()
+                && nowNanos - stepStartNanos.getFirst()
+                        > PurgeRound.getStepTimeout(context).toNanos()) {
+            refuseStep(request, outcome);
+            return;
+        }
+        stepStartNanos.addLast(nowNanos);
+        runStep(request, failure -> {
+            stepStartNanos.removeFirstOccurrence(nowNanos);
+            outcome.onComplete(failure);
+        });
     }
 
     private void runStep(Request request, Completion outcome) {

@@ -128,6 +128,10 @@ final class PurgeRound {
         return RecordBatch.createPurgeBatch(pendingErasure, context.bounds().getSnapshot());
     }
 
+    static Duration getStepTimeout(PurgeContext context) {
+        return context.settings().streaming().requestTimeout().multipliedBy(TIMEOUT_FACTOR);
+    }
+
     private static KeyedValue createTombstone(Key key, Version version) {
         return new KeyedValue(key, VersionedValue.createTombstone(version));
     }
@@ -158,7 +162,7 @@ final class PurgeRound {
             }
         });
         Request request = new Request(step, round, ranges, descriptorsHash, batch);
-        Duration timeout = context.settings().streaming().requestTimeout().multipliedBy(TIMEOUT_FACTOR);
+        Duration timeout = getStepTimeout(context);
         for (NodeId owner : owners) {
             BiConsumer<ProcessStamp, Reply> onReply = (_, reply) -> {
                 replies.add(reply);
