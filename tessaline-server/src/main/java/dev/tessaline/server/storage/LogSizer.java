@@ -157,7 +157,7 @@ final class LogSizer {
     }
 
     /**
-     * Samples the entries that the next two checkpoints would pass; a concurrent checkpoint at worst distorts the sample. Large
+     * Samples the bytes that the next two checkpoints would pass; a concurrent checkpoint at worst distorts the sample. Large
      * values count as overwritten: the cold store rarely rewrites them, and a log full of them would slow all later writes.
      */
     private boolean isHeadLive() {
@@ -165,8 +165,8 @@ final class LogSizer {
         long end = headers.findAddress(log.getHead() + 2 * settings.getCheckpointBytes(), headers.getTail());
         long strideBytes = (end - head) / SAMPLE_RUN_COUNT;
         int pageBytes = hot.getPool().getPageBytes();
-        int sampleCount = 0;
-        int liveCount = 0;
+        long sampleBytes = 0;
+        long liveBytes = 0;
         long address = head;
         for (int run = 0; run < SAMPLE_RUN_COUNT; run++) {
             long start = head + run * strideBytes;
@@ -176,11 +176,12 @@ final class LogSizer {
                 address = headers.getNextAddress(address);
             }
             for (int index = 0; index < SAMPLE_RUN_LENGTH && address < start + strideBytes; index++) {
-                sampleCount++;
-                liveCount += headers.isSmallRecord(address) && hot.isLatest(address) ? 1 : 0;
+                int entryBytes = headers.getEntryBytes(address);
+                sampleBytes += entryBytes;
+                liveBytes += headers.isSmallRecord(address) && hot.isLatest(address) ? entryBytes : 0;
                 address = headers.getNextAddress(address);
             }
         }
-        return liveCount > MIN_LIVE_FRACTION * sampleCount;
+        return liveBytes > MIN_LIVE_FRACTION * sampleBytes;
     }
 }

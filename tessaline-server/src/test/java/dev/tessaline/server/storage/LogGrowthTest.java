@@ -8,6 +8,7 @@ import dev.tessaline.core.store.ChangeCursor;
 import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.StorageException;
 import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.memory.StorageSettings;
@@ -59,13 +60,17 @@ class LogGrowthTest {
             writeRound(store, KEY_COUNT);
         }
         assertThat(readUsableLogBytes()).isGreaterThan(ROUND_BYTES);
-        // How much one lap shrinks depends on how far the checkpoint thread lags.
-        for (int attempt = 0; readUsableLogBytes() >= ROUND_BYTES * 2 / 3; attempt++) {
-            assertThat(attempt).isLessThan(20);
-            try (TestStore store = openStore()) {
-                IntStream.range(0, 30).forEach(_ -> writeRound(store, KEY_COUNT / 10));
+        // The checkpoints run on this thread, because a lap shrinks only as far as their lag allows.
+        try (DataDirectory files = DataDirectory.open(directory);
+                RecordDatabase records = RecordDatabase.open(files, TestStore.SMALL)) {
+            var writer = new LogWriter(records, files, Runnable::run, Runnable::run);
+            for (int frame = 0; frame < 300; frame++) {
+                int firstIndex = 10 * frame % (KEY_COUNT / 10);
+                writer.append(() -> addEntries(writer, firstIndex, 10));
             }
         }
+
+        assertThat(readUsableLogBytes()).isLessThan(ROUND_BYTES * 2 / 3);
         try (TestStore store = openStore()) {
             assertRecords(store);
         }
@@ -85,6 +90,19 @@ class LogGrowthTest {
             writeRound(store, KEY_COUNT / 10);
             TestStore.createRecords(KEY_COUNT, 70, 10 * VALUE_BYTES).forEach(record -> store.writeAll(List.of(record)));
         }
+        assertThat(readUsableLogBytes()).isLessThan(StorageSettings.MIN_MEMORY_BYTES);
+    }
+
+    @Test
+    void aFewSmallLiveKeysAmongOverwrittenValuesDoNotGrowTheLog() throws IOException {
+        try (TestStore store = openStore()) {
+            for (int index = 0; index < 150; index++) {
+                writeValues(store, 0, 10, VALUE_BYTES);
+                writeValues(store, KEY_COUNT + index, 1, 1);
+            }
+            assertRecords(store);
+        }
+
         assertThat(readUsableLogBytes()).isLessThan(StorageSettings.MIN_MEMORY_BYTES);
     }
 
@@ -170,6 +188,15 @@ class LogGrowthTest {
                         index -> new KeyedValue(Key.of("key:" + index), TestStore.createValue(++timestamp, valueBytes)))
                 .gather(Gatherers.windowFixed(10))
                 .forEach(records -> writeRecords(store, records));
+    }
+
+    private void addEntries(LogWriter writer, int firstIndex, int keyCount) throws IOException {
+        for (int index = firstIndex; index < firstIndex + keyCount; index++) {
+            var record = new KeyedValue(Key.of("key:" + index), TestStore.createValue(++timestamp, VALUE_BYTES));
+            RecordBuffer buffer = RecordBuffer.of(record.key(), record.value());
+            writer.addEntry(buffer, buffer.getValueBytes(), 0, false);
+            expected.put(record.key(), record);
+        }
     }
 
     private void writeRecords(TestStore store, List<KeyedValue> records) {

@@ -77,6 +77,11 @@ public final class HeaderLog {
         return getLogPosition(address) - FrameHeader.BYTES;
     }
 
+    /** Returns the size of the entry in the log, with its value. */
+    public int getEntryBytes(long address) {
+        return LogEntry.getSizeBytes(memory, getEntryOffset(address));
+    }
+
     public boolean isSmallRecord(long address) {
         return isRecord(address) && !RowCodec.isLarge(LogEntry.getValueLength(memory, getEntryOffset(address)));
     }
