@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -245,8 +246,19 @@ class DiskProofTest {
     void proofOfADeletedDirectoryIsRemoved() throws IOException {
         Path file = TestFiles.findLargestFile(proofDirectory, ".proof");
         Directories.deleteRecursively(data);
+        now = new ProofTime(Duration.ofHours(25).toMillis(), 0);
         openAndAcknowledge(root.resolve("other")).close();
         assertThat(file).doesNotExist();
+    }
+
+    /** Containers that share the proof directory cannot see each other's data. */
+    @Test
+    void recentProofOfAnInvisibleDirectoryIsKept() throws IOException {
+        Files.move(data, snapshot);
+        openAndAcknowledge(root.resolve("other")).close();
+        Files.move(snapshot, data);
+
+        assertFreshnessAtEveryOpening(data, PROVED);
     }
 
     private ProofDirectory createProofDirectory() {

@@ -12,6 +12,8 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -19,6 +21,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -55,6 +58,7 @@ public final class DiskProof implements Closeable {
     }
 
     private static final long FORMAT_VERSION = 2;
+    private static final Duration MIN_ORPHAN_AGE = Duration.ofDays(1);
     private static final int HEADER_BYTES = Field.values().length * Long.BYTES;
     private static final VarHandle LONG_HANDLE = ValueLayout.JAVA_LONG.varHandle();
     private static final List<DiskFreshness> FRESHNESS_BY_CODE =
@@ -105,12 +109,19 @@ public final class DiskProof implements Closeable {
         }
     }
 
-    /** Deletes {@code file} if its data directory no longer exists and no process uses it. */
-    static void deleteIfOrphaned(Path file) throws IOException {
+    /**
+     * Deletes {@code file} if its data directory no longer exists and no process has used it for {@link #MIN_ORPHAN_AGE}. The
+     * directory of another container seems not to exist either.
+     */
+    static void deleteIfOrphaned(Path file, ProofTime now) throws IOException {
         try (FileChannel channel = FileChannel.open(file, READ, WRITE, LinkOption.NOFOLLOW_LINKS)) {
+            ByteBuffer renewal = ByteBuffer.allocate(Long.BYTES).order(ByteOrder.nativeOrder());
+            channel.read(renewal, Field.RENEWAL_BOOT_MILLIS.offset);
             byte[] path =
                     Channels.newInputStream(channel.position(HEADER_BYTES)).readAllBytes();
-            if (Files.notExists(Path.of(new String(path, StandardCharsets.UTF_8))) && tryLock(channel)) {
+            if (now.bootMillis() - renewal.getLong(0) > MIN_ORPHAN_AGE.toMillis()
+                    && Files.notExists(Path.of(new String(path, StandardCharsets.UTF_8)))
+                    && tryLock(channel)) {
                 Files.delete(file);
             }
         }

@@ -41,7 +41,7 @@ public record ProofDirectory(@Nullable Path path, String nodeName, ProofTime.Sou
             Path file = getProofFile(dataDirectory);
             Path directory = Objects.requireNonNull(file.getParent());
             createPrivateDirectory(directory, dataDirectory);
-            deleteOrphanedFiles(directory);
+            deleteOrphanedFiles(directory, clock.readTime());
             return DiskProof.open(file, dataDirectory, bootId.getLeastSignificantBits(), clock);
         } catch (IOException e) {
             LOGGER.warn(
@@ -80,11 +80,11 @@ public record ProofDirectory(@Nullable Path path, String nodeName, ProofTime.Sou
         }
     }
 
-    private static void deleteOrphanedFiles(Path directory) throws IOException {
+    private static void deleteOrphanedFiles(Path directory, ProofTime now) throws IOException {
         try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*" + FILE_SUFFIX)) {
             for (Path file : files) {
                 try {
-                    DiskProof.deleteIfOrphaned(file);
+                    DiskProof.deleteIfOrphaned(file, now);
                 } catch (IOException | InvalidPathException e) {
                     LOGGER.debug("Cannot examine {}; another starting node may have deleted it", file, e);
                 }
