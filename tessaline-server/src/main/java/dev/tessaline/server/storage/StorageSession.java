@@ -235,9 +235,9 @@ final class StorageSession implements RecordStore, MetadataStore {
         submit(new Mutation.WriteMetadata(batch), onDurable);
     }
 
-    /** The threads of a pool inherit the policy of the thread that starts them. */
+    /** The threads of a pool inherit the priority of the thread that starts them. */
     private Executor selectValueThreads() {
-        return SpareCpuExecutor.hasIdlePolicy() ? backend.spareCpuValueThreads() : backend.scanValueThreads();
+        return SpareCpuExecutor.hasLowPriority() ? backend.spareCpuValueThreads() : backend.scanValueThreads();
     }
 
     private boolean isUsable() {

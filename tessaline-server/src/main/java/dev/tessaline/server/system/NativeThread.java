@@ -26,7 +26,10 @@ record NativeThread(int id) {
     private static final Path TASK_DIRECTORY = Path.of("/proc/self/task");
     private static final int CPU_SET_BYTES = 1024;
     private static final int PRIO_PROCESS = 0;
-    private static final int SCHED_IDLE = 5;
+
+    /** Such a thread gets a tenth of a CPU on which an ordinary one is runnable. */
+    private static final int BACKGROUND_NICE_INCREMENT = 10;
+
     private static final FunctionDescriptor AFFINITY_FUNCTION =
             FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS);
     private static final MethodHandle GET_AFFINITY = CLibrary.link("sched_getaffinity", AFFINITY_FUNCTION);
@@ -35,15 +38,9 @@ record NativeThread(int id) {
             CLibrary.link("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
     private static final MethodHandle SET_PRIORITY =
             CLibrary.link("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
-    private static final MethodHandle SET_SCHEDULER =
-            CLibrary.link("sched_setscheduler", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS));
 
-    /** Only a privileged process can undo this. */
-    static void setCurrentPolicyToIdle() {
-        try (Arena arena = Arena.ofConfined()) {
-            CLibrary.invoke(SET_SCHEDULER, 0, SCHED_IDLE, arena.allocate(JAVA_INT));
-        }
-    }
+    /** For the system calls, the id 0 is the calling thread. */
+    static final NativeThread CALLING_THREAD = new NativeThread(0);
 
     /** Returns the thread that started the process. Tools such as {@code taskset} and {@code renice} take its id for the process's. */
     static NativeThread getMainThread() {
@@ -82,12 +79,12 @@ record NativeThread(int id) {
         }
     }
 
-    int getNiceValue() {
+    private int getNiceValue() {
         return (int) CLibrary.invoke(GET_PRIORITY, PRIO_PROCESS, id);
     }
 
-    /** Only a privileged process can lower the value. */
-    void setNiceValue(int niceValue) {
-        CLibrary.invoke(SET_PRIORITY, PRIO_PROCESS, id, niceValue);
+    /** Gives this thread the priority of background work. Only a privileged process can undo that. */
+    void lowerPriority() {
+        CLibrary.invoke(SET_PRIORITY, PRIO_PROCESS, id, getMainThread().getNiceValue() + BACKGROUND_NICE_INCREMENT);
     }
 }

@@ -11,32 +11,32 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Counts the time in which the CPUs of this process were idle, or ran its threads of the policy {@code SCHED_IDLE}. Thread-safe. */
+/** Counts the time in which the CPUs of this process were idle, or ran its tasks of a low priority. Thread-safe. */
 final class SpareCpuTime {
     /** The CPU's number, and then its times: user, nice, system, idle and iowait. */
     private static final Pattern CPU_LINE = Pattern.compile("cpu(\\d+) \\d+ \\d+ \\d+ (\\d+) (\\d+)");
 
     private static final long NANOS_PER_TICK = 10_000_000;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-    private static final AtomicLong IDLE_POLICY_NANOS = new AtomicLong();
+    private static final AtomicLong LOW_PRIORITY_NANOS = new AtomicLong();
 
     private SpareCpuTime() {}
 
-    /** The calling thread keeps the policy. */
-    static void runWithIdlePolicy(Runnable task) {
-        NativeThread.setCurrentPolicyToIdle();
+    /** The calling thread keeps the priority. */
+    static void runWithLowPriority(Runnable task) {
+        NativeThread.CALLING_THREAD.lowerPriority();
         long startNanos = THREADS.getCurrentThreadCpuTime();
         try {
             task.run();
         } finally {
-            IDLE_POLICY_NANOS.addAndGet(THREADS.getCurrentThreadCpuTime() - startNanos);
+            LOW_PRIORITY_NANOS.addAndGet(THREADS.getCurrentThreadCpuTime() - startNanos);
         }
     }
 
     /** Returns a total that stands still if the kernel's statistics cannot be read. */
     static long readNanos() {
         try {
-            return IDLE_POLICY_NANOS.get()
+            return LOW_PRIORITY_NANOS.get()
                     + sumIdleNanos(
                             Files.readAllLines(Path.of("/proc/stat")),
                             NativeThread.getMainThread().getCpus());

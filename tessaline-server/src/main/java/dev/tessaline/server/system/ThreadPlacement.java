@@ -22,7 +22,10 @@ public final class ThreadPlacement implements Closeable {
     /** It starts the commit thread's writes, and would otherwise wait behind a data loop. */
     private static final String SYNC_THREAD_PREFIX = "storage-sync";
 
-    /** Threads that no request waits for. The kernel truncates names to 15 bytes. */
+    /**
+     * Threads that point reads and writes do not normally wait for. A SCAN does, and so do writes once the log is full, but the
+     * waiting threads then leave them the CPU. The kernel truncates names to 15 bytes.
+     */
     private static final List<String> BACKGROUND_PREFIXES = List.of(
             "ZWorker",
             "rocksdb:",
@@ -37,9 +40,6 @@ public final class ThreadPlacement implements Closeable {
     private static final List<String> COMPILER_PREFIXES = List.of("C1 Compiler", "C2 Compiler");
 
     private static final int COLD_SCAN_COUNT = 30;
-
-    /** Such a thread gets a tenth of a CPU on which a data loop is runnable. */
-    private static final int BACKGROUND_NICE_INCREMENT = 10;
 
     /** Several small nodes on two CPUs would have all their data loops on one. */
     private static final int MIN_CPU_COUNT = 3;
@@ -87,7 +87,6 @@ public final class ThreadPlacement implements Closeable {
     private void placeOtherThreads() {
         boolean warm = ++scanCount > COLD_SCAN_COUNT;
         BitSet allCpus = mainThread.getCpus();
-        int backgroundNiceValue = mainThread.getNiceValue() + BACKGROUND_NICE_INCREMENT;
         for (NativeThread thread : NativeThread.listThreads()) {
             if (!busyThreads.contains(thread) && !thread.equals(mainThread)) {
                 String name = thread.readName();
@@ -97,7 +96,7 @@ public final class ThreadPlacement implements Closeable {
                                 : allCpus);
                 if (BACKGROUND_PREFIXES.stream().anyMatch(name::startsWith)
                         || (warm && COMPILER_PREFIXES.stream().anyMatch(name::startsWith))) {
-                    thread.setNiceValue(backgroundNiceValue);
+                    thread.lowerPriority();
                 }
             }
         }

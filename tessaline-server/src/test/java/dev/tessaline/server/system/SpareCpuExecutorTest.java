@@ -11,22 +11,27 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 
 class SpareCpuExecutorTest {
-    private static final int SCHED_IDLE = 5;
+    /** Fields 19 and 41 of proc_pid_stat(5), counted from field 3, which follows the name. */
+    private static final int NICE_INDEX = 16;
 
-    /** Field 41 of proc_pid_stat(5), counted from field 3, which follows the name. */
     private static final int POLICY_INDEX = 38;
 
     private long timeNanos;
     private long spareNanos;
 
+    private record Priority(int policy, int niceValue) {}
+
     @Test
-    void tasksHaveTheIdlePolicyOnlyWhileCpuTimeIsSpare() throws Exception {
-        int ordinaryPolicy = readPolicy();
+    void tasksHaveALowPriorityOnlyWhileCpuTimeIsSpare() throws Exception {
+        Priority ordinary = readPriority();
+        // The policy must stay: a thread of SCHED_IDLE beside a busy process holds up each safepoint for a second.
+        var low = new Priority(ordinary.policy(), Math.min(19, ordinary.niceValue() + 10));
         try (var executor = new SpareCpuExecutor("test", 1, () -> timeNanos, () -> spareNanos)) {
-            assertThat(runTask(executor, Duration.ZERO, 0)).isEqualTo(ordinaryPolicy);
-            assertThat(runTask(executor, Duration.ofSeconds(1), 0.5)).isEqualTo(SCHED_IDLE);
-            assertThat(runTask(executor, Duration.ofSeconds(1), 0.05)).isEqualTo(ordinaryPolicy);
-            assertThat(runTask(executor, Duration.ofHours(1), 0.5)).isEqualTo(ordinaryPolicy);
+            assertThat(runTask(executor, Duration.ZERO, 0)).isEqualTo(ordinary);
+            assertThat(runTask(executor, Duration.ofSeconds(1), 0.5)).isEqualTo(low);
+            assertThat(runTask(executor, Duration.ofSeconds(1), 0.5)).isEqualTo(low);
+            assertThat(runTask(executor, Duration.ofSeconds(1), 0.05)).isEqualTo(ordinary);
+            assertThat(runTask(executor, Duration.ofHours(1), 0.5)).isEqualTo(ordinary);
         }
     }
 
@@ -42,17 +47,18 @@ class SpareCpuExecutorTest {
                 .isEqualTo(Duration.ofMillis(2200).toNanos());
     }
 
-    /** Returns the policy of a task that follows {@code elapsed} with {@code spareCpuCount}. */
-    private int runTask(SpareCpuExecutor executor, Duration elapsed, double spareCpuCount) throws Exception {
+    /** Returns the priority of a task that follows {@code elapsed} with {@code spareCpuCount}. */
+    private Priority runTask(SpareCpuExecutor executor, Duration elapsed, double spareCpuCount) throws Exception {
         timeNanos += elapsed.toNanos();
         spareNanos += (long) (spareCpuCount * (double) elapsed.toNanos());
-        var task = new FutureTask<>(SpareCpuExecutorTest::readPolicy);
+        var task = new FutureTask<>(SpareCpuExecutorTest::readPriority);
         executor.execute(task);
         return task.get();
     }
 
-    private static int readPolicy() throws Exception {
+    private static Priority readPriority() throws Exception {
         String stat = Files.readString(Path.of("/proc/thread-self/stat"));
-        return Integer.parseInt(stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[POLICY_INDEX]);
+        String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
+        return new Priority(Integer.parseInt(fields[POLICY_INDEX]), Integer.parseInt(fields[NICE_INDEX]));
     }
 }
