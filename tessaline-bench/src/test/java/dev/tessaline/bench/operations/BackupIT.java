@@ -207,6 +207,32 @@ class BackupIT {
     }
 
     @Test
+    void twoCommandsShareOneRestore() throws Exception {
+        startCluster(4);
+        BackupData.writeKeys(cluster.getNode(0));
+        runBackup("create").assertSuccess();
+        cluster.close();
+        startCluster(3, SLOW_STREAMING_FLAG);
+        AdminCommand paused = cluster.startCommand(cluster.getNode(0), "backup", "restore", "--from=" + location);
+        Polling.waitUntil(
+                "the command is verifying", TIMEOUT, () -> paused.readOutput().contains("verifying"));
+        sendSignal(paused, "STOP");
+        try {
+            runBackup("restore").assertSuccess();
+        } finally {
+            sendSignal(paused, "CONT");
+        }
+
+        try (Jedis jedis = connect(cluster.getNode(0))) {
+            Polling.waitUntil("the command has ended", TIMEOUT, () -> {
+                assertThat(jedis.exists("vehicle:1")).isTrue();
+                return !paused.process().isAlive();
+            });
+        }
+        assertThat(paused.awaitSuccess(TIMEOUT)).contains("Restored backup");
+    }
+
+    @Test
     void aNodeThatWasPausedInARestoreReplacesNoLaterWrite() throws Exception {
         startCluster(3);
         String[] keys =
@@ -264,6 +290,11 @@ class BackupIT {
                 TIMEOUT,
                 () -> restore.readOutput().contains(activityName));
         restore.process().destroyForcibly().waitFor();
+    }
+
+    private static void sendSignal(AdminCommand command, String signalName) throws Exception {
+        String line = "kill -%s %d".formatted(signalName, command.process().pid());
+        assertThat(new ProcessBuilder("sh", "-c", line).start().waitFor()).isZero();
     }
 
     private void assertReadsRefused() {

@@ -247,6 +247,7 @@ public final class KeyReplacer {
             }
             KeyState key = waitingKeys.next();
             step.accept(key, Completions.continueWith(outcome, () -> {
+                permits.recordProgress();
                 if (!key.done) {
                     continuingKeys.add(key);
                 }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node's side of a restore into an empty cluster, in which every replica loads its own ranges. Confined to the control
- * loop. The loaded ranges are not persisted: after a restart the node loads them again, which changes nothing.
+ * loop. After a restart the node serves the ranges that it had loaded, but a repeated restore loads them again, which changes nothing.
  */
 public final class LocalRestore {
     /** A node that has loaded its ranges is idle while the others load theirs. */
@@ -94,19 +94,32 @@ public final class LocalRestore {
         context.copy().getStore().scanHeaders(TokenRange.ALL, null, 1, Callback.of(onPage, callback::onFailure));
     }
 
+    /** Returns the number of the latest restore that this node knows to have ended, or 0. */
+    public long getEndedNumber() {
+        return marker.getEndedNumber();
+    }
+
+    /** Begins the restore that follows the last one of which this node knows. */
+    public void begin(String backupId, long initialPurgedRound, Completion onDurable) {
+        begin(backupId, initialPurgedRound, getEndedNumber() + 1, onDurable);
+    }
+
     /**
      * Allows loads of {@code backupId}. Every member must have begun before any loads. The call may be repeated.
      *
      * @param initialPurgedRound the highest {@link #getPurgedRound} of the members while the cluster was empty. Three owners
      *     without a marker can purge beyond it, and a load would then restore the keys that clients have deleted.
+     * @param number exceeds the {@link #getEndedNumber} of every member
      */
-    public void begin(String backupId, long initialPurgedRound, Completion onDurable) {
+    public void begin(String backupId, long initialPurgedRound, long number, Completion onDurable) {
         String otherId = getBackupId();
         if (getPurgedRound() > initialPurgedRound) {
             onDurable.onComplete(new RepairException("this node has purged tombstones since the restore began"));
+        } else if (number <= getEndedNumber()) {
+            onDurable.onComplete(new RepairException("the restore has ended"));
         } else if (otherId == null || otherId.equals(backupId)) {
             loadsStopped = false;
-            marker.set(new UnfinishedRestore(backupId, initialPurgedRound), onDurable);
+            marker.set(new UnfinishedRestore(backupId, initialPurgedRound), number, false, onDurable);
         } else {
             onDurable.onComplete(new RepairException("the restore of backup %s is unfinished".formatted(otherId)));
         }

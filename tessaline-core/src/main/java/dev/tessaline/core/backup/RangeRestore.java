@@ -91,10 +91,11 @@ public final class RangeRestore implements LocalCopy.Writer {
         Completion completion = operationTracker.apply(outcome);
         commitLoad(Completions.continueWith(completion, () -> {
             finished = true;
-            if (!isAborted()) {
-                context.copy().getLoadFence().allowReads(getRanges());
+            if (isAborted()) {
+                completion.onComplete(abortCause);
+            } else {
+                marker.addLoadedRanges(getRanges(), completion);
             }
-            completion.onComplete(abortCause);
         }));
     }
 
@@ -112,9 +113,6 @@ public final class RangeRestore implements LocalCopy.Writer {
 
     @Override
     public void abort(Exception cause) {
-        if (finished && abortCause == null && marker.getEpoch() == markerEpoch) {
-            context.copy().getLoadFence().refuseReads(getRanges());
-        }
         abortCause = cause;
         closeLoad();
         context.copy().removeWriter(this);

@@ -12,7 +12,8 @@ import dev.tessaline.core.wire.WireReader;
  * control loop.
  *
  * <p>Each run has a random id, and takes control by a compare-and-set with the id that it read at its start. So a run that was
- * paused, or whose request was delayed, does nothing once a later one has begun. The id is durable before any step of its run.
+ * paused, or whose request was delayed, does nothing once a later one has begun. The id is durable before any step of its run. Several
+ * commands may share a run.
  */
 public final class RestoreRun {
     /** The id of a node that no run has controlled. */
@@ -29,6 +30,11 @@ public final class RestoreRun {
         this.id = stored == null ? NONE : new WireReader(stored).readLong();
     }
 
+    /** Returns the id of a node on which the run {@code runId}, which is positive, has taken its last step. */
+    public static long getFinishedId(long runId) {
+        return ~runId;
+    }
+
     public long getId() {
         return id;
     }
@@ -38,13 +44,13 @@ public final class RestoreRun {
         replaceId(previousId, runId, runId, outcome, step);
     }
 
-    /** Like {@link #runStep}, and refuses every later request of the run. */
+    /** Like {@link #runStep}, and refuses every later request of the run other than a repetition of this one. */
     public void runLastStep(long previousId, long runId, Completion outcome, Runnable step) {
-        replaceId(previousId, runId, ~runId, outcome, step);
+        replaceId(previousId, runId, getFinishedId(runId), outcome, step);
     }
 
     private void replaceId(long previousId, long runId, long newId, Completion outcome, Runnable step) {
-        if (id != runId && id != previousId) {
+        if (id != runId && id != previousId && id != newId) {
             outcome.onComplete(createSupersededError());
             return;
         }
@@ -61,6 +67,6 @@ public final class RestoreRun {
     }
 
     private static RepairException createSupersededError() {
-        return new RepairException("a later restore or abandon-restore has ended this command");
+        return new RepairException("another restore or abandon-restore has ended this command");
     }
 }

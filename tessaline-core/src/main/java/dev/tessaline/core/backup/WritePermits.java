@@ -10,4 +10,7 @@ public interface WritePermits {
      * {@code completion} may run on any thread.
      */
     void requestPermit(Completion completion);
+
+    /** Tells the command that a key has taken a step, so that it does not give up on slow disks. Any thread may call this method. */
+    default void recordProgress() {}
 }

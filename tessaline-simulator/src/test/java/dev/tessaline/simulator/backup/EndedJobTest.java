@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.backup.KeyReplacer;
+import dev.tessaline.core.backup.WritePermits;
 import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
@@ -12,6 +13,7 @@ import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.ScanPage;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Version;
@@ -22,9 +24,12 @@ import dev.tessaline.simulator.client.SimulatedJob.Kind;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -284,6 +289,38 @@ class EndedJobTest {
         assertThat(replaceKey(new KeyReplacer.Selection(0, 1, false, getTimeMillis() * 1000))
                         .replacedCount())
                 .isOne();
+    }
+
+    @Test
+    void aJobOnSlowDisksShowsProgressEverySecond() {
+        cluster.getNodes().getAllNodes().forEach(node -> node.getDisk().setLatency(Duration.ofMillis(60)));
+        List<KeyedValue> records = IntStream.range(0, 1000)
+                .mapToObj(index -> new KeyedValue(Key.of("{depot}" + index), createReport(1000, "good")))
+                .toList();
+        Set<Long> progressSeconds = new HashSet<>();
+        var permits = new WritePermits() {
+            @Override
+            public void requestPermit(Completion permit) {
+                permit.onComplete(null);
+            }
+
+            @Override
+            public void recordProgress() {
+                progressSeconds.add(getTimeMillis() / 1000);
+            }
+        };
+        long startSeconds = getTimeMillis() / 1000;
+
+        cluster.<KeyReplacer.Result>runCommand(
+                "replace",
+                callback -> cluster.getNode("a1")
+                        .getNode()
+                        .getBackupService()
+                        .replaceKeys(records, KeyReplacer.Selection.ALL, permits, callback));
+
+        assertThat(LongStream.range(startSeconds + 1, getTimeMillis() / 1000))
+                .isNotEmpty()
+                .isSubsetOf(progressSeconds);
     }
 
     @Test

@@ -30,6 +30,7 @@ import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.simulator.client.WorkloadSettings;
 import dev.tessaline.simulator.cluster.MixedReleases;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
+import dev.tessaline.simulator.disk.DiskImage;
 import dev.tessaline.simulator.disk.SimulatedDisk;
 import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.node.ClusterSettings;
@@ -199,7 +200,7 @@ class RestoreTest {
         loadRanges("a1", "b1", "c1");
         List.of("a2", "b2", "c2").forEach(cluster::join);
         cluster.awaitSettled();
-        // A joiner has no marker if all its transfers were of loaded ranges.
+        // Below feature level 4, a joiner has no marker if all its transfers were of loaded ranges.
         List.of("a2", "b2", "c2")
                 .forEach(name ->
                         RestoreDriver.getRestore(cluster.getNode(name)).finish(RestoreDriver.BACKUP_ID, _ -> {}));
@@ -211,6 +212,72 @@ class RestoreTest {
         cluster.runFor(Duration.ofSeconds(30));
 
         assertThat(records).extracting(record -> readKey(record.key())).containsOnlyNulls();
+    }
+
+    @Test
+    void anInterruptedRestoreCanBeRepeatedAfterNewNodesHaveTakenOverItsLoadedRanges() {
+        beginRestoreOfPlainValues();
+        loadRanges("a1", "b1", "c1");
+        List.of("a2", "b2", "c2").forEach(cluster::join);
+        cluster.awaitSettled();
+        List.of("a1", "b1", "c1").forEach(cluster::leave);
+        cluster.awaitSettled();
+        assertThat(collectReadFailures("a2")).isEmpty();
+        cluster.delete("a2", key.toString());
+        cluster.runFor(Duration.ofMinutes(3));
+
+        driver.complete();
+
+        assertThat(cluster.getNodes().getRunningMembers())
+                .allMatch(node -> node.getStoredValue(key).isTombstone());
+    }
+
+    @Test
+    void loadedRangesStayReadableThroughRestarts() {
+        beginRestore(1, 3);
+        loadRanges("a1", "b1");
+        for (String name : List.of("a1", "b1")) {
+            cluster.getNode(name).restart();
+            cluster.awaitSettled();
+        }
+
+        assertThat(readKey(key)).isEqualTo(value);
+    }
+
+    @Test
+    void aRangeThatWasErasedIsNoLongerLoadedAfterARestart() {
+        beginRestore(1, 3);
+        loadRanges("a1");
+        cluster.join("a2");
+        cluster.awaitSettled();
+        cluster.runFor(Duration.ofMinutes(3));
+        SimulatedNode node = cluster.getNode("a1");
+        RangeSet keptRanges = node.getNode().getBackupService().getVotingRanges();
+        cluster.leave("a2");
+        cluster.awaitSettled();
+        node.restart();
+        cluster.awaitSettled();
+
+        assertThat(node.getNode().getBackupService().getAbandonment().getMergedRanges())
+                .isEqualTo(keptRanges);
+    }
+
+    @Test
+    void anOldDiskDoesNotReviveAFinishedRestore() {
+        beginRestore(1, 3);
+        DiskImage snapshot = cluster.getNode("a1").getDisk().getImage().copy();
+        driver.complete();
+        cluster.set("a1", "later");
+        cluster.runFor(Duration.ofMinutes(1));
+        cluster.getNode("a1").restartWithDisk(disk -> disk.rollBack(snapshot));
+        cluster.awaitSettled();
+        cluster.getNode("b1").restart();
+        cluster.awaitSettled();
+
+        assertThat(cluster.getNodes().getAllNodes())
+                .extracting(node -> RestoreDriver.getRestore(node).getBackupId())
+                .containsOnlyNulls();
+        assertThat(readKey(key)).isEqualTo(value);
     }
 
     @Test

@@ -149,6 +149,7 @@ public final class LocalCopy {
             bounds.update(RangeSet.ALL, _ -> PurgeBounds.INITIAL);
             bounds.update(disk.salvagedRanges(), _ -> PurgeBounds.UNKNOWN);
             bounds.save(_ -> {});
+            restoreMarker.forgetLoadedRanges(RangeSet.ALL);
             gaps.removeGaps(RangeSet.ALL);
             gaps.save(_ -> {});
         }
@@ -233,6 +234,7 @@ public final class LocalCopy {
     public void eraseRanges(RangeSet ranges, Completion onDurable) {
         pendingErasures.add(ranges);
         abortWriters(ranges);
+        restoreMarker.forgetLoadedRanges(ranges);
         rangesWithLoadedCursors = rangesWithLoadedCursors.subtract(ranges);
         salvagedRanges = salvagedRanges.subtract(ranges);
         cursors.removeCursorsOfAllPeers((_, covered) -> covered.intersect(ranges));

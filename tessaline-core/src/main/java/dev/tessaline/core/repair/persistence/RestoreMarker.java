@@ -1,5 +1,6 @@
 package dev.tessaline.core.repair.persistence;
 
+import dev.tessaline.core.repair.protocol.RestoreStatus;
 import dev.tessaline.core.repair.protocol.UnfinishedRestore;
 import dev.tessaline.core.replication.context.LoadFence;
 import dev.tessaline.core.ring.RangeSet;
@@ -9,23 +10,45 @@ import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.core.store.MetadataStore;
 import dev.tessaline.core.wire.WireReader;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Records that the restore of a backup into an empty cluster has begun and not finished. It lets that restore be repeated
- * although the node has records by then, suspends purging, and refuses reads of the ranges that this process has not loaded.
+ * although the node has records by then, suspends purging, and refuses reads of the ranges that this node has not loaded.
  * Confined to the control loop.
+ *
+ * <p>Nodes remember the number of the last restore that has ended, and pass it on. So the marker of an old disk is dropped, and
+ * no peer adopts it.
+ *
+ * <pre>
+ * marker: UnfinishedRestore [number:varint complete:1 loadedRanges]
+ * </pre>
+ *
+ * Release 0.5.0 ignores the second part, and omits it when a transfer or a command sets the marker again.
  */
 public final class RestoreMarker {
     private static final Duration ACTIVITY_TIMEOUT = Duration.ofSeconds(30);
     private static final String KEY = "repair/v1/restore";
+    private static final String ENDED_KEY = "repair/v1/ended-restore";
 
     private final MetadataStore metadata;
     private final Clock clock;
     private final LoadFence fence;
     private final Runnable beginListener;
     private @Nullable UnfinishedRestore restore;
+
+    /** See {@link RestoreStatus}. */
+    private long number;
+
+    private long endedNumber;
+
+    /** Whether the marker stems only from sources that had loaded their ranges. It then refuses no read, and allows no load. */
+    private boolean complete;
+
+    private RangeSet loadedRanges = RangeSet.EMPTY;
     private boolean durable;
+    private long changeCount;
     private long epoch;
     private long writeCount;
     private long lastActivityNanos;
@@ -36,11 +59,29 @@ public final class RestoreMarker {
         this.metadata = metadata;
         this.clock = clock;
         this.fence = fence;
+        byte[] storedNumber = metadata.load(ENDED_KEY).get(ENDED_KEY);
+        this.endedNumber = storedNumber == null ? 0 : new WireReader(storedNumber).readVarLong();
         byte[] stored = metadata.load(KEY).get(KEY);
         if (stored != null) {
-            this.restore = UnfinishedRestore.decode(new WireReader(stored));
-            fence.refuseReads(RangeSet.ALL);
+            var reader = new WireReader(stored);
+            this.restore = UnfinishedRestore.decode(reader);
+            if (reader.getRemainingBytes() > 0) {
+                this.number = reader.readVarLong();
+                this.complete = reader.readBoolean();
+                this.loadedRanges = RangeSet.decode(reader);
+            }
+            fence.refuseReads(complete ? RangeSet.EMPTY : loadedRanges.complement());
         }
+    }
+
+    /** Returns the number of the latest restore that is known to have ended, or 0. */
+    public long getEndedNumber() {
+        return endedNumber;
+    }
+
+    /** Returns null if this node knows of no restore. */
+    public @Nullable RestoreStatus findStatus() {
+        return restore == null && endedNumber == 0 ? null : new RestoreStatus(endedNumber, restore, number);
     }
 
     public @Nullable String getBackupId() {
@@ -63,7 +104,7 @@ public final class RestoreMarker {
     }
 
     public boolean isDurable(String expectedId) {
-        return durable && expectedId.equals(getBackupId());
+        return durable && !complete && expectedId.equals(getBackupId());
     }
 
     /** Returns whether the restore is making progress, rather than interrupted. */
@@ -79,40 +120,116 @@ public final class RestoreMarker {
         lastActivityNanos = clock.getTimeNanos();
     }
 
-    /** Records {@code newRestore}, unless a restore is recorded already. */
-    public void set(UnfinishedRestore newRestore, Completion onDurable) {
-        if (restore == null) {
-            restore = newRestore;
-            fence.refuseReads(RangeSet.ALL);
+    /**
+     * Records {@code newRestore}, unless it has ended or a restore is recorded already.
+     *
+     * @param sourceLoaded whether it comes from the source of a transfer that has loaded the transferred ranges
+     */
+    public void set(UnfinishedRestore newRestore, long newNumber, boolean sourceLoaded, Completion onDurable) {
+        if (hasEnded(newNumber)) {
+            onDurable.onComplete(null);
+            return;
+        }
+        boolean first = restore == null || hasEnded(number);
+        if (first || (complete && !sourceLoaded)) {
+            restore = first ? newRestore : restore;
+            number = first ? 0 : number;
+            complete = sourceLoaded;
+            fence.refuseReads(complete ? RangeSet.EMPTY : RangeSet.ALL);
             beginListener.run();
+            recordChange();
+        }
+        if (newNumber > number) {
+            number = newNumber;
+            recordChange();
         }
         recordActivity();
         if (durable) {
             onDurable.onComplete(null);
             return;
         }
-        writeCount++;
-        long writeEpoch = epoch;
-        var batch = new MetadataBatch();
-        batch.put(KEY, restore);
-        metadata.write(batch, failure -> {
-            durable |= failure == null && epoch == writeEpoch;
+        long writtenChangeCount = changeCount;
+        writeMarker(failure -> {
+            durable |= failure == null && changeCount == writtenChangeCount;
             onDurable.onComplete(failure);
         });
     }
 
+    /** Allows reads of {@code ranges}, whose records of the backup are durable, in later processes too. */
+    public void addLoadedRanges(RangeSet ranges, Completion onDurable) {
+        fence.allowReads(ranges);
+        loadedRanges = loadedRanges.union(ranges);
+        writeMarker(onDurable);
+    }
+
+    /** Must precede the erasure of {@code ranges}, which storage then applies after this write. */
+    public void forgetLoadedRanges(RangeSet ranges) {
+        RangeSet forgotten = loadedRanges.intersect(ranges);
+        if (!forgotten.isEmpty()) {
+            fence.refuseReads(forgotten);
+            loadedRanges = loadedRanges.subtract(forgotten);
+            writeMarker(_ -> {});
+        }
+    }
+
+    /**
+     * Takes a peer's {@link RestoreStatus#endedNumber}, and drops the marker of such a restore. A restore ends only when every replica
+     * is complete, so this one is too, or is an old disk that does not vote before it has merged the others.
+     */
+    public void recordEndedRestore(long peerEndedNumber) {
+        boolean raised = peerEndedNumber > endedNumber;
+        endedNumber = Math.max(endedNumber, peerEndedNumber);
+        if (restore != null && hasEnded(number)) {
+            clear(_ -> {});
+        } else if (raised) {
+            metadata.write(createEndedBatch(), _ -> {});
+        }
+    }
+
+    /** Ends the recorded restore. */
     public void clear(Completion onDurable) {
-        durable = false;
+        recordChange();
         epoch++;
+        endedNumber = Math.max(endedNumber, number);
+        loadedRanges = RangeSet.EMPTY;
         long writeNumber = ++writeCount;
-        var batch = new MetadataBatch();
+        MetadataBatch batch = createEndedBatch();
         batch.delete(KEY);
         metadata.write(batch, failure -> {
             if (failure == null && writeCount == writeNumber) {
                 restore = null;
+                number = 0;
                 fence.allowReads(RangeSet.ALL);
             }
             onDurable.onComplete(failure);
         });
+    }
+
+    private boolean hasEnded(long restoreNumber) {
+        return restoreNumber != 0 && restoreNumber <= endedNumber;
+    }
+
+    private void recordChange() {
+        durable = false;
+        changeCount++;
+    }
+
+    private void writeMarker(Completion onDurable) {
+        writeCount++;
+        UnfinishedRestore recorded = Objects.requireNonNull(restore);
+        var batch = new MetadataBatch();
+        batch.put(KEY, writer -> {
+            recorded.encode(writer);
+            writer.writeVarLong(number);
+            writer.writeBoolean(complete);
+            loadedRanges.encode(writer);
+        });
+        metadata.write(batch, onDurable);
+    }
+
+    private MetadataBatch createEndedBatch() {
+        var batch = new MetadataBatch();
+        batch.put(ENDED_KEY, writer -> writer.writeVarLong(endedNumber));
+        return batch;
     }
 }

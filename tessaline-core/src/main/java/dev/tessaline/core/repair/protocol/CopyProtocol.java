@@ -11,6 +11,7 @@ import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The requests that a receiver sends to a source. All are idempotent reads. Fields are encoded in declaration order. */
@@ -52,21 +53,32 @@ public final class CopyProtocol {
      * @param cursors how far the source has followed the other owners of the ranges that it votes on
      * @param transferring whether the source is busy with a transfer, which background comparisons give way to
      * @param unfinishedRestore the restore that has yet to load a part of the ranges. It is omitted if null, as it is below level 2.
+     * @param restoreStatus omitted if null, as it is below level 4 and in a cluster that has had no restore
      */
     public record Description(
             List<Interval<CopyState>> states,
             ChangeCursor head,
             List<PeerCursors> cursors,
             boolean transferring,
-            @Nullable UnfinishedRestore unfinishedRestore)
+            @Nullable UnfinishedRestore unfinishedRestore,
+            @Nullable RestoreStatus restoreStatus)
             implements Encodable {
+        /** Stands for a null {@code unfinishedRestore} that a status follows. */
+        private static final UnfinishedRestore NO_RESTORE = new UnfinishedRestore("", 0);
+
         static Description decode(WireReader reader) {
             return new Description(
                     Intervals.decode(reader, CopyState::decode),
                     ChangeCursor.decode(reader),
                     reader.readList(PeerCursors::decode),
                     reader.readBoolean(),
-                    reader.getRemainingBytes() == 0 ? null : UnfinishedRestore.decode(reader));
+                    reader.getRemainingBytes() == 0 ? null : decodeRestore(reader),
+                    reader.getRemainingBytes() == 0 ? null : RestoreStatus.decode(reader));
+        }
+
+        private static @Nullable UnfinishedRestore decodeRestore(WireReader reader) {
+            UnfinishedRestore restore = UnfinishedRestore.decode(reader);
+            return restore.equals(NO_RESTORE) ? null : restore;
         }
 
         @Override
@@ -75,7 +87,10 @@ public final class CopyProtocol {
             head.encode(writer);
             writer.writeList(cursors);
             writer.writeBoolean(transferring);
-            if (unfinishedRestore != null) {
+            if (restoreStatus != null) {
+                Objects.requireNonNullElse(unfinishedRestore, NO_RESTORE).encode(writer);
+                restoreStatus.encode(writer);
+            } else if (unfinishedRestore != null) {
                 unfinishedRestore.encode(writer);
             }
         }

@@ -5,12 +5,14 @@ import dev.tessaline.core.messaging.RpcMethod;
 import dev.tessaline.core.repair.copy.KeyLookup;
 import dev.tessaline.core.repair.copy.LocalCopy;
 import dev.tessaline.core.repair.pacing.Throttle;
+import dev.tessaline.core.repair.persistence.RestoreMarker;
 import dev.tessaline.core.repair.protocol.CopyProtocol;
 import dev.tessaline.core.repair.protocol.CopyProtocol.FetchRequest;
 import dev.tessaline.core.repair.protocol.Priority;
 import dev.tessaline.core.repair.protocol.PurgeBounds;
 import dev.tessaline.core.repair.protocol.RecordBatch;
 import dev.tessaline.core.repair.protocol.RepairException;
+import dev.tessaline.core.repair.protocol.RestoreStatus;
 import dev.tessaline.core.repair.protocol.ThrottledReply;
 import dev.tessaline.core.repair.protocol.ThrottledRequest;
 import dev.tessaline.core.repair.protocol.UnfinishedRestore;
@@ -127,12 +129,20 @@ public final class PeerSession implements LocalCopy.Writer {
     /** Like {@link #call}, for a request that the peer answers from memory, so that its timeout need not grow. */
     public void requestDescription(RangeSet describedRanges, Consumer<CopyProtocol.Description> onReply) {
         call(CopyProtocol.DESCRIBE, describedRanges, context.settings().requestTimeout(), description -> {
-            UnfinishedRestore restore = description.unfinishedRestore();
+            RestoreMarker marker = context.copy().getRestoreMarker();
+            RestoreStatus status = description.restoreStatus();
+            UnfinishedRestore restore = status == null ? description.unfinishedRestore() : status.restore();
+            if (status != null) {
+                marker.recordEndedRestore(status.endedNumber());
+            }
             if (restore != null && priority == Priority.TRANSFER) {
                 // A copy of a partly restored range is partial too, so it must not vote without the marker.
-                context.copy()
-                        .getRestoreMarker()
-                        .set(restore, failure -> continueIfOpen(failure, () -> onReply.accept(description)));
+                // A copy of a loaded range must not purge, or the restore could not be repeated.
+                marker.set(
+                        restore,
+                        status == null ? 0 : status.number(),
+                        description.unfinishedRestore() == null,
+                        failure -> continueIfOpen(failure, () -> onReply.accept(description)));
             } else {
                 onReply.accept(description);
             }

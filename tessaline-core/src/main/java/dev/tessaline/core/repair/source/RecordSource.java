@@ -122,7 +122,10 @@ public final class RecordSource {
                 copy.getStore().getChangeCursor(),
                 cursors,
                 transferring.getAsBoolean() || copy.getFeed().isBeforeLastGap(),
-                copy.getRestoreMarker().findUnfinishedRestore(ranges));
+                copy.getRestoreMarker().findUnfinishedRestore(ranges),
+                localProcess.isActive(FeatureLevel.LEVEL_4)
+                        ? copy.getRestoreMarker().findStatus()
+                        : null);
     }
 
     private ChangesReply adaptToLevel(ChangesReply page) {

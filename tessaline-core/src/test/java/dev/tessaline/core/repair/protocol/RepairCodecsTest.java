@@ -45,7 +45,17 @@ class RepairCodecsTest {
                             CURSOR,
                             List.of(new PeerCursors(new NodeId(1), List.of(new RangeCursor(RangeSet.ALL, CURSOR)))),
                             true,
-                            new UnfinishedRestore("backup", 7)),
+                            new UnfinishedRestore("backup", 7),
+                            null),
+                    CopyProtocol.Description::decode),
+            new Sample(
+                    new CopyProtocol.Description(
+                            STATES,
+                            CURSOR,
+                            List.of(),
+                            false,
+                            null,
+                            new RestoreStatus(1, new UnfinishedRestore("backup", 7), 2)),
                     CopyProtocol.Description::decode),
             new Sample(
                     new CopyProtocol.ChunkRequest(new ScanPosition(RangeSet.ALL, KEY), 99),

@@ -117,15 +117,23 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
         var control = new RestoreControl(cluster);
         Collection<ReplicaSummary> summaries = fetchAllSummaries(cluster, control::inspectMember);
         long initialPurgedRound = checkRestorable(summaries, backup);
-        var beginRequest = new BackupRequest(BackupRequest.Kind.BEGIN_RESTORE, backup.id(), initialPurgedRound);
+        control.selectRestoreRun();
+        long endedNumber = summaries.stream()
+                .mapToLong(ReplicaSummary::endedRestoreNumber)
+                .max()
+                .orElse(0);
+        var beginRequest =
+                new BackupRequest(BackupRequest.Kind.BEGIN_RESTORE, backup.id(), initialPurgedRound, endedNumber + 1);
         sendToAllMembers(cluster, control, beginRequest);
         try {
             verifyOnNodes(cluster, backup);
         } catch (JobException failure) {
+            var cancellation = new RestoreControl(cluster);
             if (findRestoringIds(summaries).isEmpty()
-                    && inspectMembers(cluster).stream().allMatch(ReplicaSummary::empty)) {
+                    && fetchAllSummaries(cluster, cancellation::inspectMember).stream()
+                            .allMatch(control::isControllingEmptyNode)) {
                 // The cluster is as it was, so it may take another backup.
-                finishRestore(cluster, control, backup.id());
+                finishRestore(cluster, cancellation, backup.id());
             }
             throw failure;
         }
@@ -208,12 +216,7 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
     }
 
     private static BackupRequest createFinishRequest(String backupId) {
-        return new BackupRequest(BackupRequest.Kind.FINISH_RESTORE, backupId, 0);
-    }
-
-    private static Collection<ReplicaSummary> inspectMembers(BackupCluster cluster) throws IOException {
-        return fetchAllSummaries(
-                cluster, member -> cluster.fetchSummary(member, new BackupRequest(BackupRequest.Kind.INSPECT)));
+        return new BackupRequest(BackupRequest.Kind.FINISH_RESTORE, backupId, 0, 0);
     }
 
     private static List<String> findRestoringIds(Collection<ReplicaSummary> summaries) {

@@ -39,7 +39,8 @@ final class LoadPhase implements Phase {
     public Phase.Assignment assignWork(MemberList.Row member) throws IOException {
         ReplicaSummary summary = control.resumeRestore(member, beginRequest);
         RangeSet votingRanges = RangeSet.of(summary.votingRanges());
-        RangeSet missingRanges = votingRanges.subtract(RangeSet.of(summary.loadedRanges()));
+        RangeSet missingRanges =
+                control.isFinished() ? RangeSet.EMPTY : votingRanges.subtract(RangeSet.of(summary.loadedRanges()));
         synchronized (this) {
             restoredByRack[member.rack()] = restoredByRack[member.rack()].union(RangeSet.of(summary.restoredRanges()));
             loadedFraction += votingRanges.getRingFraction() - missingRanges.getRingFraction();
@@ -66,6 +67,6 @@ final class LoadPhase implements Phase {
 
     @Override
     public synchronized boolean isDone() {
-        return Stream.of(restoredByRack).allMatch(RangeSet.ALL::equals);
+        return control.isFinished() || Stream.of(restoredByRack).allMatch(RangeSet.ALL::equals);
     }
 }

@@ -11,10 +11,16 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** The command's side of a {@link RestoreRun}: it sends the requests that change the state of a restore. Thread-safe. */
+/**
+ * The command's side of a {@link RestoreRun}: it sends the requests that change the state of a restore. Thread-safe.
+ *
+ * <p>A command that repeats a restore joins its run, so it does not disturb an earlier one that is still working. Only such runs have
+ * an even id, and their last step proves that the restore is complete.
+ */
 final class RestoreControl {
     private final BackupCluster cluster;
-    private final long runId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+    private volatile long runId = new SecureRandom().nextLong(2, Long.MAX_VALUE) | 1;
+    private volatile boolean finished;
 
     /** The run that controlled each member when this one started, by name. */
     private final Map<String, Long> previousIds = new ConcurrentHashMap<>();
@@ -30,6 +36,20 @@ final class RestoreControl {
         return summary;
     }
 
+    /** Makes this the run of a restore, after all members have been inspected. */
+    void selectRestoreRun() {
+        List<Long> ids = previousIds.values().stream()
+                .filter(id -> id != RestoreRun.NONE)
+                .distinct()
+                .toList();
+        runId = ids.size() == 1 && ids.getFirst() > 0 && ids.getFirst() % 2 == 0 ? ids.getFirst() : runId - 1;
+    }
+
+    /** Returns whether {@link #resumeRestore} has found that another command of this run has completed the restore. */
+    boolean isFinished() {
+        return finished;
+    }
+
     /** Sends {@code request}, which the member refuses if a later run has taken control of it. */
     ReplicaSummary sendRequest(MemberList.Row member, BackupRequest request) throws IOException {
         return cluster.fetchSummary(
@@ -37,21 +57,26 @@ final class RestoreControl {
     }
 
     /**
-     * Repeats {@code beginRequest}, or throws a {@link JobException} if the restore has ended. A member that has joined or lost
+     * Repeats {@code beginRequest}, unless the restore is complete, or throws a {@link JobException} if another run has ended it. A member that has joined or lost
      * its disk since the start, or that runs release 0.5.0, cannot tell, so the others are asked.
      */
     ReplicaSummary resumeRestore(MemberList.Row member, BackupRequest beginRequest) throws IOException {
         var inspection = new BackupRequest(BackupRequest.Kind.INSPECT);
         ReplicaSummary summary = cluster.fetchSummary(member, inspection);
-        checkNotSuperseded(summary);
-        if (!isRestoring(summary, beginRequest)) {
+        checkRun(summary);
+        if (!finished && !isRestoring(summary, beginRequest)) {
             List<ReplicaSummary> summaries = cluster.fetchAvailableSummaries(inspection);
-            summaries.forEach(this::checkNotSuperseded);
-            if (summaries.stream().noneMatch(other -> isRestoring(other, beginRequest))) {
+            summaries.forEach(this::checkRun);
+            if (!finished && summaries.stream().noneMatch(other -> isRestoring(other, beginRequest))) {
                 throw new IOException(member.name() + ": no member that answers is still running this restore");
             }
         }
-        return cluster.fetchSummary(member, beginRequest.withRun(RestoreRun.NONE, runId));
+        return finished ? summary : cluster.fetchSummary(member, beginRequest.withRun(RestoreRun.NONE, runId));
+    }
+
+    /** Returns whether the node of {@code summary} holds no record, and no other run has taken control of it. */
+    boolean isControllingEmptyNode(ReplicaSummary summary) {
+        return summary.empty() && (getRunId(summary) == runId || getRunId(summary) == RestoreRun.NONE);
     }
 
     private boolean isRestoring(ReplicaSummary summary, BackupRequest beginRequest) {
@@ -59,8 +84,10 @@ final class RestoreControl {
                 && (summary.restoreRunId() == null || getRunId(summary) == runId);
     }
 
-    private void checkNotSuperseded(ReplicaSummary summary) {
-        if (getRunId(summary) != runId && getRunId(summary) != RestoreRun.NONE) {
+    private void checkRun(ReplicaSummary summary) {
+        if (getRunId(summary) == RestoreRun.getFinishedId(runId)) {
+            finished = true;
+        } else if (getRunId(summary) != runId && getRunId(summary) != RestoreRun.NONE) {
             throw new JobException("a later restore or abandon-restore has ended this restore");
         }
     }

@@ -55,7 +55,9 @@ public final class BackupEndpoint implements Closeable {
             case BEGIN_RESTORE -> {
                 String backupId = requireBackupId(request);
                 yield runRestoreStep(
-                        request, completion -> restore.begin(backupId, request.initialPurgedRound(), completion));
+                        request,
+                        completion -> restore.begin(
+                                backupId, request.initialPurgedRound(), request.restoreNumber(), completion));
             }
             case STOP_LOADS -> runRestoreStep(request, abandonment::stopLoads);
             case MERGE_LOADS ->
@@ -146,6 +148,7 @@ public final class BackupEndpoint implements Closeable {
                 restore.getLoadedRanges().getRanges(),
                 restore.getRestoredRanges().getRanges(),
                 abandonment.getMergedRanges().getRanges(),
-                restoreRun.getId());
+                restoreRun.getId(),
+                restore.getEndedNumber());
     }
 }

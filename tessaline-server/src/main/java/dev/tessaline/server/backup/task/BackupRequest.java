@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param backupId for BEGIN_RESTORE and FINISH_RESTORE
  * @param initialPurgedRound for BEGIN_RESTORE
+ * @param restoreNumber for BEGIN_RESTORE
  * @param task for RUN_TASK
  * @param answeredChallenge for RUN_TASK, the {@link TaskStatus#permitChallenge} of the last reply, or 0; null from release 0.4.0
  * @param startSeconds for RECORD_BACKUP, the Unix time at which a backup began that is now complete
@@ -19,30 +20,39 @@ public record BackupRequest(
         Kind kind,
         @Nullable String backupId,
         long initialPurgedRound,
+        long restoreNumber,
         @Nullable Task task,
         @Nullable Long answeredChallenge,
         long startSeconds,
         long runId,
         long previousRunId) {
     public BackupRequest(Kind kind) {
-        this(kind, null, 0, null, null, 0, 0, 0);
+        this(kind, null, 0, 0, null, null, 0, 0, 0);
     }
 
-    public BackupRequest(Kind kind, String backupId, long initialPurgedRound) {
-        this(kind, backupId, initialPurgedRound, null, null, 0, 0, 0);
+    public BackupRequest(Kind kind, String backupId, long initialPurgedRound, long restoreNumber) {
+        this(kind, backupId, initialPurgedRound, restoreNumber, null, null, 0, 0, 0);
     }
 
     public BackupRequest(Task task, long answeredChallenge) {
-        this(Kind.RUN_TASK, null, 0, task, answeredChallenge, 0, 0, 0);
+        this(Kind.RUN_TASK, null, 0, 0, task, answeredChallenge, 0, 0, 0);
     }
 
     public BackupRequest(Instant backupStartTime) {
-        this(Kind.RECORD_BACKUP, null, 0, null, null, backupStartTime.getEpochSecond(), 0, 0);
+        this(Kind.RECORD_BACKUP, null, 0, 0, null, null, backupStartTime.getEpochSecond(), 0, 0);
     }
 
     public BackupRequest withRun(long newPreviousRunId, long newRunId) {
         return new BackupRequest(
-                kind, backupId, initialPurgedRound, task, answeredChallenge, startSeconds, newRunId, newPreviousRunId);
+                kind,
+                backupId,
+                initialPurgedRound,
+                restoreNumber,
+                task,
+                answeredChallenge,
+                startSeconds,
+                newRunId,
+                newPreviousRunId);
     }
 
     /** What to do, and what the reply is. */

@@ -15,9 +15,19 @@ final class PermitExchange implements WritePermits {
     static final long NO_CHALLENGE = 0;
     private static final SecureRandom CHALLENGE_SOURCE = new SecureRandom();
 
+    private final Runnable progressListener;
     private long challenge = NO_CHALLENGE;
     private @Nullable Completion request;
     private CompletableFuture<Empty> requestSignal = new CompletableFuture<>();
+
+    PermitExchange(Runnable progressListener) {
+        this.progressListener = progressListener;
+    }
+
+    @Override
+    public void recordProgress() {
+        progressListener.run();
+    }
 
     @Override
     public synchronized void requestPermit(Completion completion) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param restoringId the backup of its unfinished restore
  * @param mergedRanges those in which the restore may be abandoned; null from release 0.4.0
  * @param restoreRunId the run that controls its restore; null from release 0.5.0 or earlier
+ * @param endedRestoreNumber the latest restore that it knows to have ended, or 0
  */
 public record ReplicaSummary(
         String clusterId,
@@ -29,4 +30,5 @@ public record ReplicaSummary(
         List<TokenRange> loadedRanges,
         List<TokenRange> restoredRanges,
         @Nullable List<TokenRange> mergedRanges,
-        @Nullable Long restoreRunId) {}
+        @Nullable Long restoreRunId,
+        long endedRestoreNumber) {}

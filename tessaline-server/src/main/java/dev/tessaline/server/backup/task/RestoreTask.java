@@ -23,7 +23,7 @@ import java.util.stream.Gatherers;
 record RestoreTask(Task task, TaskControl control, ObjectStore store) {
     private static final int CHUNK_BYTES = 1 << 20;
 
-    /** Each key takes several synced writes, and the command sees progress only between batches. */
+    /** Keeps the stores of a batch close to its reads, since a purge in between refuses them. */
     private static final int MAX_BATCH_KEY_COUNT = 1024;
 
     void loadRecords() throws IOException {
@@ -48,7 +48,6 @@ record RestoreTask(Task task, TaskControl control, ObjectStore store) {
                     .toList()) {
                 results.add(control.awaitResult(callback -> control.getService()
                         .replaceKeys(batch, Objects.requireNonNull(task.selection()), control.getPermits(), callback)));
-                control.recordProgress();
             }
         });
         return results.stream().reduce(KeyReplacer.Result.EMPTY, KeyReplacer.Result::add);

@@ -30,7 +30,7 @@ final class TaskControl {
     private final Executor spareCpuThreads;
     private final Direction direction;
     private final AtomicLong processedBytes = new AtomicLong();
-    private final PermitExchange permits = new PermitExchange();
+    private final PermitExchange permits = new PermitExchange(this::recordProgress);
     private volatile long lastPollNanos = System.nanoTime();
 
     /** Confined to the thread of the task. */

@@ -114,7 +114,8 @@ class FaultyMemberTest {
                     List.of(),
                     List.of(),
                     List.of(),
-                    0L);
+                    0L,
+                    0);
         }
         if (faulty) {
             healthyInspections.release(2);

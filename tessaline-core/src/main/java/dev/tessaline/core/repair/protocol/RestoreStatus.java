@@ -1,0 +1,32 @@
+package dev.tessaline.core.repair.protocol;
+
+import dev.tessaline.core.wire.Encodable;
+import dev.tessaline.core.wire.WireReader;
+import dev.tessaline.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node knows of its cluster's restores, which are numbered from 1. It is sent from feature level 4.
+ *
+ * @param endedNumber the latest restore that has finished or was abandoned, or 0
+ * @param restore the unfinished one, even if the node has loaded all its ranges
+ * @param number that of {@code restore}, or 0 if release 0.5.0 or earlier began it
+ */
+public record RestoreStatus(long endedNumber, @Nullable UnfinishedRestore restore, long number) implements Encodable {
+    static RestoreStatus decode(WireReader reader) {
+        return new RestoreStatus(
+                reader.readVarLong(),
+                reader.readBoolean() ? UnfinishedRestore.decode(reader) : null,
+                reader.readVarLong());
+    }
+
+    @Override
+    public void encode(WireWriter writer) {
+        writer.writeVarLong(endedNumber);
+        writer.writeBoolean(restore != null);
+        if (restore != null) {
+            restore.encode(writer);
+        }
+        writer.writeVarLong(number);
+    }
+}
