@@ -9,6 +9,7 @@ import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.ownership.message.OwnershipRpc;
+import dev.tessaline.core.ownership.peer.CopyCensus;
 import dev.tessaline.core.ownership.peer.DescriptorExchange;
 import dev.tessaline.core.ownership.peer.RangeClient;
 import dev.tessaline.core.ownership.peer.RangeServer;
@@ -156,9 +157,14 @@ public final class OwnershipService {
         table.updateRanges(
                 salvagedRanges, range -> range.setRecord(range.getRecord().withHoldsData(true)));
 
-        committer.setReconciler(
-                new RangeReconciler(context, table, committer, client, rangeTransfer, membershipControl)
-                        ::reconcileRanges);
+        committer.setReconciler(new RangeReconciler(
+                context,
+                table,
+                committer,
+                client,
+                new CopyCensus(context, table, rpc),
+                rangeTransfer,
+                membershipControl)::reconcileRanges);
         committer.runAfterCommit(onDurable);
         new DisputedProof(context, table, committer).startVerification(bootClock);
         if (settings.diskTrust() == DiskTrust.ALWAYS) {

@@ -15,6 +15,7 @@ import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenSets;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.VersionedValue;
@@ -25,12 +26,15 @@ import dev.tessaline.simulator.disk.SimulatedDisk;
 import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -278,6 +282,64 @@ class OperatorExitScenarioTest {
         scenario.awaitVoting(scenario.ownerA);
 
         assertThat(scenario.ownerA.getStoredValue(Key.of(KEY))).isEqualTo(expected);
+    }
+
+    /** The survivor moves to the tokens that are farthest from its range, in a rack of 25 nodes. */
+    @Test
+    @Tag("slow")
+    void recoverFindsTheCopyOfANodeThatHasOtherTokensNow() {
+        SimulatedCluster large = SimulatedCluster.create(1, 75);
+        SimulatedNode survivor = large.getNodes().getActiveNodes(OwnershipScenario.RACK_C).stream()
+                .max(Comparator.comparing(node ->
+                        ((TokenSets) node.getMember().tokens()).indexes().getFirst()))
+                .orElseThrow();
+        List<String> keys = IntStream.range(0, 1000)
+                .mapToObj(index -> KEY + index)
+                .filter(key -> large.getTarget(key, OwnershipScenario.RACK_C).equals(survivor))
+                .toList();
+        keys.forEach(key -> large.set("a1", key));
+        large.runFor(Duration.ofSeconds(1));
+        List<VersionedValue> expected = keys.stream()
+                .map(key -> Objects.requireNonNull(survivor.getStoredValue(Key.of(key))))
+                .toList();
+        large.acceptDataLoss();
+        // Otherwise the periodic exchange of descriptors may name the survivor in time.
+        NetworkRule survivorRequests = large.getNetwork()
+                .drop(packet -> OwnershipScenario.matchRangeMessages(survivor).test(packet)
+                        && !packet.isReply()
+                        && packet.source().equals(survivor.getHost()));
+        List<SimulatedNode> lostNodes = Stream.of(OwnershipScenario.RACK_A, OwnershipScenario.RACK_B)
+                .map(rack -> large.getTarget(keys.getFirst(), rack))
+                .toList();
+        lostNodes.forEach(SimulatedNode::crash);
+        survivor.restartWithDisk(SimulatedDisk::discardProof);
+        SimulatedNode farthestNode = large.getNodes()
+                .getNode(large.getNode("a1")
+                        .getView()
+                        .getTokenMap()
+                        .getClockwiseNodes(Key.of(keys.getFirst()).getToken(), OwnershipScenario.RACK_C, 25)
+                        .getLast());
+        farthestNode.crash();
+        large.remove("a1", farthestNode.getName());
+        large.runFor(Duration.ofSeconds(2));
+        NodeAdmin admin = large.getNode("a1").getAdmin();
+        large.runCommand("rebalance", callback -> {
+            admin.startRebalance("c");
+            callback.onSuccess(true);
+        });
+        large.runFor(Duration.ofSeconds(5));
+        assertThat(large.getTarget(keys.getFirst(), OwnershipScenario.RACK_C)).isNotEqualTo(survivor);
+        lostNodes.forEach(node -> node.restartWithDisk(SimulatedDisk::wipe));
+        large.runFor(Duration.ofSeconds(5));
+
+        large.<RangeSet>runCommand("recover", callback -> admin.recoverUnavailableRanges(callback::onSuccess));
+        large.runFor(LONG_WAIT);
+        survivorRequests.remove();
+        large.awaitSettled();
+
+        assertThat(keys)
+                .map(key -> large.getTarget(key, OwnershipScenario.RACK_A).getStoredValue(Key.of(key)))
+                .isEqualTo(expected);
     }
 
     private void purgeKey() {

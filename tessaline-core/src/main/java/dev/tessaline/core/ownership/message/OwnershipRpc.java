@@ -2,6 +2,7 @@ package dev.tessaline.core.ownership.message;
 
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.RpcMethod;
+import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.wire.Empty;
 import dev.tessaline.core.wire.Encodable;
 import dev.tessaline.core.wire.WireReader;
@@ -19,6 +20,10 @@ public final class OwnershipRpc {
     /** Answered only by a node that cannot store records, and asked only below feature level 3. */
     public static final RpcMethod<Empty, Empty> CHECK_FULL_DISK =
             new RpcMethod<>(50, Lane.DATAGRAM, Empty::decode, Empty::decode);
+
+    /** Asks for the ranges of which the receiver may hold records, in any role. Since level 4. */
+    public static final RpcMethod<Empty, RangeSet> LIST_COPIES =
+            new RpcMethod<>(51, Lane.CONTROL, Empty::decode, RangeSet::decode);
 
     private OwnershipRpc() {}
 

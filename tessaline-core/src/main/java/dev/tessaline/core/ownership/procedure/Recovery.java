@@ -3,6 +3,7 @@ package dev.tessaline.core.ownership.procedure;
 import dev.tessaline.core.ownership.descriptor.Claim;
 import dev.tessaline.core.ownership.message.RangeReport;
 import dev.tessaline.core.ownership.message.RangeRequest;
+import dev.tessaline.core.ownership.peer.CopyCensus;
 import dev.tessaline.core.ownership.peer.OwnerLocator;
 import dev.tessaline.core.ownership.peer.RangeClient;
 import dev.tessaline.core.ownership.state.LocalRange;
@@ -19,6 +20,7 @@ import dev.tessaline.core.ring.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A takeover without two witnesses, for a range that lost two racks. Only an operator starts it, because writes that
@@ -26,7 +28,7 @@ import java.util.List;
  * and merges every other that a member retains, whatever that node's role.
  */
 final class Recovery implements RangeProcedure {
-    /** The number of nodes per rack, clockwise, that are asked for copies. Former owners are the nearest ones. */
+    /** The number of nodes per rack, clockwise, that are asked besides those of the census. A copy can move only to one of them. */
     private static final int SEARCHED_NODES_PER_RACK = 16;
 
     /** Puts the new term above those that only unreachable nodes remember. */
@@ -37,6 +39,7 @@ final class Recovery implements RangeProcedure {
     private final OwnerLocator locator;
     private final SnapshotPuller puller;
     private final Takeover takeover;
+    private final CopyCensus census;
 
     private record CopySearch(List<NodeId> copyHolders, List<NodeId> missingNodes) {}
 
@@ -45,7 +48,9 @@ final class Recovery implements RangeProcedure {
             RangeClient client,
             OwnerLocator locator,
             SnapshotPuller puller,
-            Takeover takeover) {
+            Takeover takeover,
+            CopyCensus census) {
+        this.census = census;
         this.context = context;
         this.client = client;
         this.locator = locator;
@@ -83,6 +88,7 @@ final class Recovery implements RangeProcedure {
             context.events()
                     .recordEvent(
                             OwnershipEvent.RECOVERY_STARTED, range.getEntry().owner());
+            census.reset();
             work.takeover = new TakeoverState.Recovering(takeover.makeClaim(range, TERM_INCREMENT), false);
         }
         work.waitFor(MoveKind.RECOVERY, WaitCause.COPY_SEARCH, NodeId.NONE);
@@ -91,6 +97,7 @@ final class Recovery implements RangeProcedure {
     private void mergeCopies(LocalRange range, Claim claim, boolean mergedOnce) {
         RangeWork work = range.getWork();
         CopySearch search = searchForCopies(range, new RangeRequest.RecordClaim(claim));
+        search.missingNodes().addAll(census.pollMissingMembers());
         List<SnapshotPull> pulls = work.getPulls(MoveKind.RECOVERY);
         if (!search.missingNodes().isEmpty()) {
             work.waitFor(
@@ -135,7 +142,9 @@ final class Recovery implements RangeProcedure {
     private CopySearch searchForCopies(LocalRange range, RangeRequest request) {
         CopySearch search = new CopySearch(new ArrayList<>(), new ArrayList<>());
         for (int rack = 0; rack < Member.RACK_COUNT; rack++) {
-            for (NodeId node : locator.listCandidates(range, rack, SEARCHED_NODES_PER_RACK)) {
+            Set<NodeId> candidates = locator.listCandidates(range, rack, SEARCHED_NODES_PER_RACK);
+            candidates.addAll(census.listHolders(range.getTokens(), rack));
+            for (NodeId node : candidates) {
                 RangeReport report = client.askPeer(range, node, rack, request);
                 if (report != null && report.record().holdsData()) {
                     // Voting copies go first, since merging a copy with a higher purged round erases what was merged

@@ -1,0 +1,101 @@
+package dev.tessaline.core.ownership.peer;
+
+import dev.tessaline.core.messaging.FeatureLevel;
+import dev.tessaline.core.messaging.MemberPoll;
+import dev.tessaline.core.messaging.Rpc;
+import dev.tessaline.core.ownership.message.OwnershipRpc;
+import dev.tessaline.core.ownership.state.LocalRange;
+import dev.tessaline.core.ownership.state.OwnershipContext;
+import dev.tessaline.core.ownership.state.RangeTable;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.RangeSet;
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.wire.Empty;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Asks every member once which ranges it holds records of, on behalf of all ranges that this node recovers. A member whose tokens have
+ * changed is not near its old ranges, and asking all members per range would not scale. Confined to the control loop.
+ */
+public final class CopyCensus {
+    private final OwnershipContext context;
+    private final MemberPoll<Empty, RangeSet> poll;
+    private final Map<NodeId, RangeSet> copiesById = new TreeMap<>();
+    private final Map<TokenRange, List<NodeId>> holdersByRange = new HashMap<>();
+    private boolean polling;
+
+    public CopyCensus(OwnershipContext context, RangeTable table, Rpc rpc) {
+        this.context = context;
+        this.poll = new MemberPoll<>(
+                context.environment(),
+                rpc,
+                OwnershipRpc.LIST_COPIES,
+                context.settings().requestTimeout());
+        rpc.register(
+                OwnershipRpc.LIST_COPIES,
+                (_, _, reply) -> reply.accept(RangeSet.of(table.getRanges().stream()
+                        .filter(range -> range.getRecord().holdsData())
+                        .map(LocalRange::getTokens)
+                        .toList())));
+    }
+
+    /** Forgets the answers, so that every member is asked again. */
+    public void reset() {
+        copiesById.clear();
+        holdersByRange.clear();
+    }
+
+    /** Asks the members that have not answered yet, and returns them. */
+    public List<NodeId> pollMissingMembers() {
+        if (!isSupported()) {
+            return List.of();
+        }
+        List<Member> missingMembers = listPeers()
+                .filter(member -> !copiesById.containsKey(member.id()))
+                .toList();
+        if (!polling && !missingMembers.isEmpty()) {
+            polling = true;
+            poll.collectReplies(missingMembers, Empty.INSTANCE, replies -> {
+                polling = false;
+                copiesById.putAll(replies);
+                holdersByRange.clear();
+            });
+        }
+        return missingMembers.stream().map(Member::id).toList();
+    }
+
+    /** Returns the members of {@code rack} that may hold a part of {@code tokens}. Below level 4, those are all. */
+    public List<NodeId> listHolders(TokenRange tokens, int rack) {
+        if (!isSupported()) {
+            return listPeers()
+                    .filter(member -> member.rack() == rack)
+                    .map(Member::id)
+                    .toList();
+        }
+        return holdersByRange.computeIfAbsent(tokens, this::findHolders).stream()
+                .filter(id -> !context.isInOtherRack(id, rack))
+                .toList();
+    }
+
+    private List<NodeId> findHolders(TokenRange tokens) {
+        return copiesById.entrySet().stream()
+                .filter(entry ->
+                        !entry.getValue().intersect(RangeSet.of(tokens)).isEmpty())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private Stream<Member> listPeers() {
+        return context.clusterView().getMembers().stream()
+                .filter(member -> !member.state().isDeparted() && !context.isLocal(member.id()));
+    }
+
+    private boolean isSupported() {
+        return context.localProcess().isActive(FeatureLevel.LEVEL_4);
+    }
+}
