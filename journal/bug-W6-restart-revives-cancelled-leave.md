@@ -6,7 +6,7 @@
 
 **Cause.** (1) A raised generation was stored with the state of the process's start, which won a tie against the member table. (2) A start published the directory's state under a new generation, which outranks everything in gossip.
 
-**Fix.** (1) The present member is stored, and the table wins a tie. (2) A process that no peer answered withholds its gossip entry. It asks with the existing `Request` and `ReceiptRequest` messages until a peer shows its copy, takes that state if it is later, and only then publishes. A start now keeps the member's version. From feature level 4 the version decides which state is later, so several starts in a row without a peer change nothing either.
+**Fix.** (1) The present member is stored, and the table wins a tie. (2) A process that no peer answered withholds its gossip entry. It asks with the existing `Request` and `ReceiptRequest` messages until a peer shows its copy, takes that state if it is later, and only then publishes. A start now keeps the member's version. The version decides which state is later (see W19), so several starts in a row without a peer change nothing either.
 
 Ordering gossip itself by version would let generations go backwards in the peers' tables. Not starting until a peer answers would take `status` away from a cut-off node. The first peer to answer is believed, so an old disk beside a peer that missed the cancel too is not covered.
 

@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
  *
  * @param rack the index of the node's rack in {@link ClusterIdentity#rackNames}
  * @param generation rises with each start of the node
- * @param version rises with each change. A start keeps it, but releases before 0.6.0 reset it to 0.
+ * @param version rises with each change. A start keeps it from {@link #FIRST_VERSION} on; releases before 0.6.0 reset it to 0.
  * @param processId the random id of the process that published this state
  */
 public record Member(
@@ -25,6 +25,10 @@ public record Member(
         long processId)
         implements Encodable {
     public static final int RACK_COUNT = 3;
+
+    /** Above every version that a release before 0.6.0 reaches. */
+    public static final long FIRST_VERSION = 1 << 20;
+
     private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
 
     public Member {
@@ -67,9 +71,15 @@ public record Member(
         return new Member(id, name, rack, address, state, newTokens, generation, version + 1, processId);
     }
 
-    /** Returns this version of the member in {@code newGeneration}. */
+    /** Returns whether the version can be compared with such a version of another generation. */
+    public boolean hasContinuousVersion() {
+        return version >= FIRST_VERSION;
+    }
+
+    /** Returns this member in {@code newGeneration}, with a continuous version that keeps the order of the earlier ones. */
     public Member withProcess(NodeAddress newAddress, long newGeneration, long newProcessId) {
-        return new Member(id, name, rack, newAddress, state, tokens, newGeneration, version, newProcessId);
+        long newVersion = hasContinuousVersion() ? version : newGeneration * FIRST_VERSION + version;
+        return new Member(id, name, rack, newAddress, state, tokens, newGeneration, newVersion, newProcessId);
     }
 
     /** Returns this process with the state and tokens of {@code other}, in a version that is below neither. */

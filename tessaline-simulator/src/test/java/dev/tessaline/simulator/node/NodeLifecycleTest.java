@@ -3,6 +3,7 @@ package dev.tessaline.simulator.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tessaline.core.liveness.MembershipService;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.node.context.AdminException;
 import dev.tessaline.core.node.context.NodeListener.StopReason;
@@ -12,6 +13,7 @@ import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenMap;
+import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.disk.DiskImage;
 import dev.tessaline.simulator.disk.SimulatedDisk;
@@ -168,6 +170,41 @@ class NodeLifecycleTest {
         cluster.awaitSettled();
 
         assertThat(node.getStopReason()).isEqualTo(StopReason.LEFT);
+    }
+
+    @Test
+    void concurrentRemovalsDoNotEmptyARack() throws AdminException {
+        cluster.getNode("c1").crash();
+        cluster.getNode("c2").crash();
+        cluster.runFor(Duration.ofSeconds(15));
+
+        cluster.getNode("a1").getAdmin().removeMember("c1", _ -> {});
+
+        assertThatThrownBy(() -> cluster.remove("a1", "c2")).hasMessageContaining("c2 is the last node of rack c");
+    }
+
+    /** Releases before 0.6.0 reset the version at each start, so a peer's old disk can hold a higher version of an earlier state. */
+    @Test
+    void versionFromBeforeAnUpgradeDoesNotReviveALeave() {
+        SimulatedNode node = cluster.getNode("a2");
+        node.restart();
+        cluster.awaitSettled();
+        Member current = node.getMember();
+        Member outdated = new Member(
+                current.id(), "a2", current.rack(), current.address(), NodeState.LEAVING, current.tokens(), 1, 7, 1);
+        MetadataBatch batch = new MetadataBatch();
+        MembershipService.addMembers(batch, List.of(outdated));
+        SimulatedNode peer = cluster.getNode("b1");
+        cluster.runCommand(
+                "write",
+                callback -> peer.getHost().getProcess().getMetadataStore().write(batch, _ -> callback.onSuccess(true)));
+        cluster.getNodes().getAllNodes().forEach(SimulatedNode::crash);
+
+        peer.start();
+        node.start();
+        cluster.runUntil("a2 has started", node::isMember);
+
+        assertThat(node.getMember().state()).isEqualTo(NodeState.NORMAL);
     }
 
     private Member getMemberAt(String viewerName, SimulatedNode node) {

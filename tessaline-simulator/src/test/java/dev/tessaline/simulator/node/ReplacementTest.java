@@ -1,6 +1,7 @@
 package dev.tessaline.simulator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessaline.core.health.ProblemKind;
 import dev.tessaline.core.messaging.Lane;
@@ -399,6 +400,18 @@ class ReplacementTest {
 
         assertThat(listSets("b3")).containsExactly(1);
         assertThat(moves).map(PlannedMove::sourceName).contains("a3", "b3");
+    }
+
+    @Test
+    void repeatedCancelOfAWaitingReplacementIsRefused() {
+        cluster.getNode("a2").crash();
+        cluster.getNode("b2").crash();
+        startReplacement("a4", "a2");
+        cluster.runFor(Duration.ofSeconds(15));
+        cluster.getNetwork().drop(packet -> packet.requestType() == OwnershipRpc.REQUEST_RANGES.type());
+        cancelMove("a4");
+
+        assertThatThrownBy(() -> cancelMove("a4")).hasMessageContaining("a2 holds its tokens");
     }
 
     private void cancelMove(String name) {

@@ -20,6 +20,7 @@ import dev.tessaline.core.node.status.KeyLocation.ReplicaLocation;
 import dev.tessaline.core.node.status.PlannedMove;
 import dev.tessaline.core.node.status.RebalanceEstimate;
 import dev.tessaline.core.node.status.StopCheck;
+import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
@@ -54,6 +55,9 @@ public final class NodeAdmin {
     private final DiskConfirmation diskConfirmation;
     private final StatusCollector statusCollector;
     private final Rebalancer rebalancer;
+
+    /** The members whose removal is accepted but not yet published. */
+    private final List<NodeId> removingIds = new ArrayList<>();
 
     public NodeAdmin(ControlContext context, NodeLifecycle lifecycle, NodeServices services) {
         this.context = context;
@@ -152,11 +156,20 @@ public final class NodeAdmin {
     public void removeMember(String name, Completion onDurable) throws AdminException {
         Member member = findRemovableMember(name);
         checkRackRemains(member);
+        removingIds.add(member.id());
+        Completion onDone = failure -> {
+            removingIds.remove(member.id());
+            onDurable.onComplete(failure);
+        };
         RemovalProbe.probeMember(context, member, answered -> {
-            if (answered || membership.isUp(member.id())) {
-                onDurable.onComplete(createRunningMemberRefusal(name, member));
-            } else {
-                membership.publishRemoval(member.id(), onDurable);
+            try {
+                if (answered || membership.isUp(member.id())) {
+                    throw createRunningMemberRefusal(name, member);
+                }
+                checkRackRemains(member);
+                membership.publishRemoval(member.id(), onDone);
+            } catch (AdminException refusal) {
+                onDone.onComplete(refusal);
             }
         });
     }
@@ -173,6 +186,7 @@ public final class NodeAdmin {
             throw new AdminException(NameConflictResolver.describeConflict(winner) + ", so this node must leave");
         }
         if (local.state() == NodeState.LEAVING) {
+            checkTokensCanReturn(local);
             // As a JOINING node it could lose its token sets to a joiner that has none of their data.
             membership.publishChange(member -> raisePrecedence(member.withState(NodeState.NORMAL)), onDurable);
             return NodeState.NORMAL;
@@ -223,6 +237,26 @@ public final class NodeAdmin {
                             replies -> onStarted.accept(
                                     replies.values().stream().reduce(RangeSet.EMPTY, RangeSet::union)));
         });
+    }
+
+    /** A node without data, such as a cancelled replacement, must not take the sets of the member that has the data. */
+    private void checkTokensCanReturn(Member local) throws AdminException {
+        if (!(local.tokens() instanceof TokenSets sets)
+                || !services.getPublishedRanges()
+                        .getSnapshot()
+                        .findRanges(state -> state.role() == Role.OWNER)
+                        .isEmpty()) {
+            return;
+        }
+        for (Member other : membership.getMembers()) {
+            if (other.rack() == local.rack()
+                    && other.state() == NodeState.NORMAL
+                    && sets.overlapsWith(other.tokens())) {
+                throw new AdminException(
+                        "node %s owns no range, and %s holds its tokens, so it continues to leave; it exits once that node votes"
+                                .formatted(local.name(), other.name()));
+            }
+        }
     }
 
     /** Lets {@code local} win its sets back and ends its replacement, unless another holder of them has cancelled its own leave meanwhile. */
@@ -302,6 +336,7 @@ public final class NodeAdmin {
         if (membership.getMembers().stream()
                 .noneMatch(member -> member.rack() == departing.rack()
                         && !member.id().equals(departing.id())
+                        && !removingIds.contains(member.id())
                         && member.state().isStaying())) {
             throw new AdminException("node %s is the last node of rack %s; add another node to that rack first"
                     .formatted(departing.name(), getRackName(departing)));

@@ -64,7 +64,7 @@ public record Candidate(
                 .putInt(rack)
                 .getAsLong());
 
-        return new Member(id, name, rack, address, state, tokenChooser.apply(id), 1, 0, processId);
+        return new Member(id, name, rack, address, state, tokenChooser.apply(id), 1, Member.FIRST_VERSION, processId);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package dev.tessaline.core.node.lifecycle;
 
-import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.LocalProcess;
 import dev.tessaline.core.node.context.ControlContext;
 import dev.tessaline.core.node.context.NodeMessages;
@@ -70,10 +69,10 @@ final class PredecessorCheck {
 
     /**
      * Returns whether {@code member} has a later state than {@code other}. A start from an old disk gives an old state a high generation, so
-     * the version decides once every start keeps it.
+     * the version decides if both are continuous.
      */
     boolean isLater(Member member, Member other) {
-        Comparator<Member> recency = context.localProcess().isActive(FeatureLevel.LEVEL_4)
+        Comparator<Member> recency = member.hasContinuousVersion() && other.hasContinuousVersion()
                 ? BY_DEPARTURE.thenComparingLong(Member::version).thenComparingLong(Member::generation)
                 : BY_DEPARTURE.thenComparingLong(Member::generation).thenComparingLong(Member::version);
         return recency.compare(member, other) > 0;
