@@ -9,7 +9,7 @@ import java.util.OptionalLong;
 /** What a {@link JobWriter} has read of one key, and the version that follows from it. The time of the read is known. */
 public final class JobRead {
     /** The write id of a client's SET or DEL is even. */
-    private static final long JOB_WRITE_BIT = 1;
+    static final long JOB_WRITE_BIT = 1;
 
     private final StoredRecord stored;
     private final Reservations reservations;

@@ -11,7 +11,6 @@ import dev.tessaline.core.store.WriteKind;
 import dev.tessaline.core.time.TimeBounds;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,9 +106,8 @@ final class RecordImport {
 
     /** A restored report is compared by its event time, and the import wins a tie. */
     private static boolean isLater(Version found, long eventTimeMillis) {
-        OptionalLong foundMillis = Versions.getEventTimeMillis(found);
-        return foundMillis.isPresent()
-                ? foundMillis.getAsLong() > eventTimeMillis
+        return found.isReport()
+                ? Versions.getOrderTimeMillis(found) > eventTimeMillis
                 : found.timestampMicros() > eventTimeMillis * 1000;
     }
 

@@ -85,6 +85,18 @@ final class RegisterOperation extends Operation {
 
     private void storeWrite(KeyRequest write, QueryResult query, long reservedMicros) {
         versions.setVersionAfter(write, query, reservedMicros, now);
+        RecordBuffer record = write.getRecord();
+        if (timeAdmission.isFarInFuture(record.getTimestampMicros() / 1000, now)
+                && record.getVersion().hasReportHistory()
+                && rounds.isActive(FeatureLevel.LEVEL_4)) {
+            // A repetition of the replaced report must not undo this write.
+            long replacedMillis = Versions.getOrderTimeMillis(query.getLatest().getVersion());
+            versions.setDatedVersion(
+                    record,
+                    Math.max(
+                            now.getEarliestMillis(),
+                            timeAdmission.isFarInFuture(replacedMillis, now) ? 0 : replacedMillis));
+        }
         getStoreRound().startAfterQuery(StoreRound.Kind.WRITE, write.getRecord(), query);
     }
 

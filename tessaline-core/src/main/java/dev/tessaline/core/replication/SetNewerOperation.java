@@ -118,29 +118,35 @@ final class SetNewerOperation extends Operation {
     }
 
     /**
-     * A version beyond the limit on event times comes from an earlier release or from wrong clocks in two racks, and hides every
-     * report. Once such a key has been restored, its reports take the restored timestamp, within which event times decide.
+     * A timestamp far in the future comes from an earlier release or from wrong clocks in two racks, and would hide every report. If its
+     * version states a true time, the report shares the timestamp, within which those times decide. If not, the record was written
+     * before cluster time became stable, so a report from after that goes above it.
      */
     @Override
     void handleSuperseded(RecordBuffer record, Version version) {
-        if (Versions.isRestored(version)
-                && !Versions.isRestored(record.getVersion())
-                && version.timestampMicros() / 1000
-                        > timeAdmission.getMaxEventTimeMillis(now) + ClusterClock.TOLERANCE.toMillis()) {
-            Consumer<Reservations> storeBeside = reservations -> {
-                Version restored =
-                        Versions.createVersionBeside(record.getVersion(), version, reservations.getLatestMicros());
-                record.setVersion(restored.timestampMicros(), restored.writeId(), record.getExpiresAtMillis());
-                storeReport(Objects.requireNonNull(newest));
-            };
-            jobWriter.readReservations(
-                    batch.getKey().toKey(),
-                    batch.getFirst().getDeadlineNanos(),
-                    Callback.of(storeBeside, _ -> batch.failAfterStore()));
-        } else {
+        Version report = record.getVersion();
+        boolean dated = !timeAdmission.isFarInFuture(Versions.getOrderTimeMillis(version), now);
+        if (Versions.isRestored(report)
+                || !timeAdmission.isFarInFuture(version.timestampMicros() / 1000, now)
+                || !(dated
+                        || (Versions.isDatable(version)
+                                && report.timestampMicros() > timeAdmission.getStableSinceMicros()))) {
             ignoredCount = batch.countRequests();
             handleStored(record);
+            return;
         }
+        Consumer<Reservations> storeAgain = reservations -> {
+            long reservedMicros = reservations.getLatestMicros();
+            Version restored = dated
+                    ? Versions.createVersionBeside(report, version, reservedMicros)
+                    : Versions.createRestoredVersion(report, Math.max(version.timestampMicros(), reservedMicros) + 1);
+            record.setVersion(restored.timestampMicros(), restored.writeId(), record.getExpiresAtMillis());
+            storeReport(Objects.requireNonNull(newest));
+        };
+        jobWriter.readReservations(
+                batch.getKey().toKey(),
+                batch.getFirst().getDeadlineNanos(),
+                Callback.of(storeAgain, _ -> batch.failAfterStore()));
     }
 
     @Override

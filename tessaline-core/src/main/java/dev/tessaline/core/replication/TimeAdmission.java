@@ -57,6 +57,16 @@ final class TimeAdmission {
         return Math.min(now.getLatestMillis() + maxLeadMillis, EventTimeWrite.MAX_EVENT_TIME_MILLIS);
     }
 
+    /** Returns whether no coordinator accepts a report with the event time {@code timeMillis}. */
+    boolean isFarInFuture(long timeMillis, TimeBounds now) {
+        return timeMillis > getMaxEventTimeMillis(now) + ClusterClock.TOLERANCE.toMillis();
+    }
+
+    /** See {@link ClusterClock#getStableSinceMicros}. */
+    long getStableSinceMicros() {
+        return clock.getStableSinceMicros();
+    }
+
     /** Ends the operation of {@code batch}, and runs its requests again when the time may be known. */
     void deferBatch(KeyQueue.Batch batch) {
         loop.schedule(ClusterClock.UNKNOWN_TIME_RETRY_DELAY, batch::failBeforeStore);

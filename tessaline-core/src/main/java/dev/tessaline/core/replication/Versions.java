@@ -20,6 +20,7 @@ import java.util.OptionalLong;
  * Job's value      see {@link JobWriter}                         eight 1s unless it has a report history, then a hash
  * Report           the event time, a whole millisecond           a hash of the arguments
  * Restored report  just above a tombstone, no whole millisecond  the event time, then 20 bits of that hash
+ * Dated write      above a timestamp far in the future           as a restored report: cluster time, then twenty 1s
  * </pre>
  */
 public final class Versions {
@@ -29,6 +30,11 @@ public final class Versions {
     static final int EVENT_TIME_BITS = 43;
 
     private static final int RESTORED_HASH_BITS = Long.SIZE - 1 - EVENT_TIME_BITS;
+    private static final long DATED_WRITE_BITS = (1L << RESTORED_HASH_BITS) - 1;
+
+    /** Dated writes of one millisecond share their write id, so they spread their timestamps over this many microseconds. */
+    private static final long DATED_WRITE_SPREAD_MICROS = 512;
+
     private static final long JOB_WRITE_BITS = 0xFFL << 40;
     private static final long MICROS_PER_MILLI = 1000;
     private static final Hasher64 HASHER = Hashing.xxh3_64();
@@ -57,8 +63,11 @@ public final class Versions {
 
     /** Returns a version that keeps the event time of {@code report}, but is ordered at {@code minTimestampMicros}. */
     static Version createRestoredVersion(Version report, long minTimestampMicros) {
-        long eventTimeMillis = report.timestampMicros() / MICROS_PER_MILLI;
-        long hash = report.writeId() & ((1L << RESTORED_HASH_BITS) - 1);
+        long hash = Math.min(report.writeId() & DATED_WRITE_BITS, DATED_WRITE_BITS - 1);
+        return createRestoredVersion(report.timestampMicros() / MICROS_PER_MILLI, hash, minTimestampMicros);
+    }
+
+    private static Version createRestoredVersion(long eventTimeMillis, long hash, long minTimestampMicros) {
         return new Version(
                 minTimestampMicros + (minTimestampMicros % MICROS_PER_MILLI == 0 ? 1 : 0),
                 WriteKind.REPORT.createWriteId((eventTimeMillis << RESTORED_HASH_BITS) | hash));
@@ -111,12 +120,28 @@ public final class Versions {
 
     /** Returns the event time of a report's version. */
     public static OptionalLong getEventTimeMillis(Version version) {
-        if (isRestored(version)) {
-            return OptionalLong.of((version.writeId() >> RESTORED_HASH_BITS) & EventTimeWrite.MAX_EVENT_TIME_MILLIS);
-        }
+        boolean datedWrite = isRestored(version) && (version.writeId() & DATED_WRITE_BITS) == DATED_WRITE_BITS;
+        return version.isReport() && !datedWrite ? OptionalLong.of(getOrderTimeMillis(version)) : OptionalLong.empty();
+    }
+
+    /** Returns the time against which a report is compared: the event time of a report, or the time of any other write. */
+    static long getOrderTimeMillis(Version version) {
+        return isRestored(version)
+                ? (version.writeId() >> RESTORED_HASH_BITS) & EventTimeWrite.MAX_EVENT_TIME_MILLIS
+                : version.timestampMicros() / MICROS_PER_MILLI;
+    }
+
+    /** Returns whether a write of {@code version} would state its true time, if it were made now above a timestamp far in the future. */
+    static boolean isDatable(Version version) {
         return version.isReport()
-                ? OptionalLong.of(version.timestampMicros() / MICROS_PER_MILLI)
-                : OptionalLong.empty();
+                || (version.getKind() == WriteKind.AFTER_REPORT && (version.writeId() & JobRead.JOB_WRITE_BIT) == 0);
+    }
+
+    /** Gives a SET or DEL, whose timestamp is far in the future, a version in which reports are compared with {@code timeMillis}. */
+    void setDatedVersion(RecordBuffer write, long timeMillis) {
+        long minTimestampMicros = write.getTimestampMicros() + Math.floorMod(nextWriteId, DATED_WRITE_SPREAD_MICROS);
+        Version version = createRestoredVersion(timeMillis, DATED_WRITE_BITS, minTimestampMicros);
+        write.setVersion(version.timestampMicros(), version.writeId(), write.getExpiresAtMillis());
     }
 
     /** Gives the record of a SET or DEL a unique version that replaces everything that {@code query} found and a job's store at {@code reservedMicros}, and its expiry. */

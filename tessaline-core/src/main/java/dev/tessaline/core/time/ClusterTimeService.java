@@ -67,6 +67,8 @@ public final class ClusterTimeService implements ClusterClock {
     /** The monotonic time at which the last finished round started, whatever its result. */
     private volatile long lastRoundMicros;
 
+    private volatile long stableSinceMicros = Long.MAX_VALUE;
+
     /** An estimate, and the offsets of the local wall clock and of the peers when its round started. */
     private record State(
             TimeEstimate estimate,
@@ -144,6 +146,22 @@ public final class ClusterTimeService implements ClusterClock {
     public long getAdvertisedTimeMillis() {
         TimeBounds now = getTime();
         return now.isKnown() ? now.getLatestMillis() : clock.getWallTimeMicros() / 1000;
+    }
+
+    @Override
+    public long getStableSinceMicros() {
+        return stableSinceMicros;
+    }
+
+    /** Other nodes may learn of a step or of the feature level somewhat later. */
+    private void updateStableSince(TimeBounds previous, TimeBounds current) {
+        if (!current.isExact()
+                || current.extendTo(previous).getWidthMicros() > TOLERANCE_MICROS
+                || !localProcess.isActive(FeatureLevel.LEVEL_4)) {
+            stableSinceMicros = Long.MAX_VALUE;
+        } else if (stableSinceMicros == Long.MAX_VALUE) {
+            stableSinceMicros = getMonotonicMicros() + current.latestMicros() + MAX_WRITER_SKEW_MICROS;
+        }
     }
 
     private TimeBounds getWallClockError() {
@@ -258,7 +276,10 @@ public final class ClusterTimeService implements ClusterClock {
                     return;
                 }
                 logLargeStep(state.estimate.bounds(), estimate.bounds());
+                updateStableSince(state.estimate.bounds(), estimate.bounds());
                 state = new State(estimate, wallOffsetMicros, checkedPeerOffsets);
+            } else {
+                stableSinceMicros = Long.MAX_VALUE;
             }
             lastRoundMicros = localSample.requestMicros();
             if (localProcess.isActive(FeatureLevel.LEVEL_3)) {
