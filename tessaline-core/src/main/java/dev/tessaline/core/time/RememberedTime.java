@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The last exact cluster time, relative to the boot clock and the wall clock. It outlives a jump, a suspend and a restart, after which
- * either clock may be the wrong one. So it only corroborates a time that another rack has kept, and selects a first
+ * either clock may be the wrong one. So it only corroborates a time that another rack has kept or remembers, and selects a first
  * estimate among the times that the racks allow. Confined to the control loop.
  */
 final class RememberedTime {

@@ -14,7 +14,8 @@ import java.util.stream.Stream;
  * median, so neither a wrong clock nor a delayed reply moves it away from the true time.
  *
  * <p>The median is wide if two racks disagree and the third is silent. The cluster times that the nodes had before then decide.
- * If there are none, as after a start of all nodes, or if they disagree too, the time is only bounded. If the median is wide
+ * If there are none, as after a start of all nodes, those that two racks remember do. If they disagree too, the time is only
+ * bounded. If the median is wide
  * although every rack answers, clocks are wrong in several racks and waiting would not help, so the median of all nodes decides.
  *
  * <p>A pause can stop all clocks of a rack, so the time that one rack has kept is only a lower bound until the other corroborates it.
@@ -147,6 +148,21 @@ record TimeEstimate(OptionalLong offsetMicros, TimeBounds bounds, int remainingR
                 .stream()
                         .map(ClockSample::getClusterOffset)
                         .reduce(TimeBounds::extendTo)
-                        .orElse(TimeBounds.UNKNOWN);
+                        .orElseGet(() -> findRememberedOffsets(samples));
+    }
+
+    /** Spans the times that the nodes remember by their wall clocks, if those agree and cover two racks. Each corrects an earlier error. */
+    private static TimeBounds findRememberedOffsets(List<ClockSample> samples) {
+        List<ClockSample> remembering = samples.stream()
+                .filter(sample -> !sample.getRememberedOffsets().isEmpty())
+                .toList();
+        if (remembering.stream().map(ClockSample::rack).distinct().count() < 2) {
+            return TimeBounds.UNKNOWN;
+        }
+        return remembering.stream()
+                .map(sample -> sample.getRememberedOffsets().getLast())
+                .reduce(TimeBounds::extendTo)
+                .filter(offsets -> offsets.getWidthMicros() <= TOLERANCE_MICROS)
+                .orElse(TimeBounds.UNKNOWN);
     }
 }

@@ -1,8 +1,14 @@
 package dev.tessaline.simulator.check;
 
+import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.simulator.node.NodeObserver;
 import dev.tessaline.simulator.node.NodeRegistry;
+import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -28,15 +34,22 @@ public final class LivenessChecker {
     private static final List<Condition> CONVERGED = List.of(
             new Condition(Check.REPLICA_CONVERGENCE, ReplicaConditions::findDivergentRecord),
             new Condition(Check.CLEANUP, ReplicaConditions::findLeftoverRecord));
-    private static final Condition PURGED =
-            new Condition(Check.TOMBSTONES_PURGED, ReplicaConditions::findUnpurgedRecord);
 
     private final NodeRegistry nodes;
+    private final Set<Key> reportedKeys = new HashSet<>();
 
     private record Condition(Check check, Function<NodeRegistry, @Nullable String> defectFinder) {}
 
     public LivenessChecker(NodeRegistry nodes) {
         this.nodes = nodes;
+        nodes.addObserver(new NodeObserver() {
+            @Override
+            public void onRecordStored(SimulatedNode node, KeyedValue record) {
+                if (record.value().version().isReport()) {
+                    reportedKeys.add(record.key());
+                }
+            }
+        });
     }
 
     public void awaitTokenMapAgreement() {
@@ -54,7 +67,9 @@ public final class LivenessChecker {
     }
 
     public void awaitTombstonesPurged() {
-        awaitConditions(List.of(PURGED), REPAIR_TIMEOUT);
+        var purged =
+                new Condition(Check.TOMBSTONES_PURGED, _ -> ReplicaConditions.findUnpurgedRecord(nodes, reportedKeys));
+        awaitConditions(List.of(purged), REPAIR_TIMEOUT);
     }
 
     /** Returns the time that the streaming throttle alone may impose. It is zero unless the rate is very low. */

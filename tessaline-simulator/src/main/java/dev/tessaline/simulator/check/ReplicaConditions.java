@@ -80,10 +80,13 @@ final class ReplicaConditions {
                 (node, record) -> node.getState(record.key().getToken()).role() == Role.NONE);
     }
 
-    static @Nullable String findUnpurgedRecord(NodeRegistry nodes) {
+    /** Only a key of {@code reportedKeys} may keep a tombstone, and only one that the product no longer tries to purge. */
+    static @Nullable String findUnpurgedRecord(NodeRegistry nodes, Set<Key> reportedKeys) {
         return findRecord(nodes, "it is deleted or expired", (node, record) -> {
             long expiresAtMillis = record.value().expiresAtMillis();
-            return (record.value().isTombstone() && !record.getHeader().isPermanentTombstone())
+            return (record.value().isTombstone()
+                            && !(reportedKeys.contains(record.key())
+                                    && record.getHeader().isPermanentTombstone()))
                     || (expiresAtMillis != VersionedValue.NO_EXPIRY
                             && expiresAtMillis <= node.getHost().getWallTimeMicros() / 1000);
         });

@@ -29,8 +29,11 @@ import org.jspecify.annotations.Nullable;
  * request through a random member, and ends at its first failed request.
  */
 final class TimeChecker {
-    /** Covers the errors of the two nodes whose times an answer compares. */
-    private static final long TOLERANCE_MILLIS = 2500;
+    /** The documented tolerance of 1 s, and the duration of a round trip. */
+    private static final long TOLERANCE_MILLIS = 1100;
+
+    /** While the time is only bounded, a SET of a key without a report may count as made up to 2.4 s early. */
+    private static final long PLAIN_WRITE_TOLERANCE_MILLIS = 2500;
 
     private static final long TIME_TO_LIVE_MILLIS = 8000;
     private static final int READS_PER_EXPIRING_KEY = 4;
@@ -121,7 +124,7 @@ final class TimeChecker {
 
     /** Sends a SET, and then the key's first report, from just before the SET. */
     private void checkFirstReportOrder(Key key) {
-        long beforeSetMillis = simulation.getTrueTimeMillis() - TOLERANCE_MILLIS;
+        long beforeSetMillis = simulation.getTrueTimeMillis() - PLAIN_WRITE_TOLERANCE_MILLIS;
         Runnable checkValue =
                 () -> this.<@Nullable VersionedValue>sendRequest((service, call) -> service.get(key, call), value -> {
                     if (value != null && value.version().isReport()) {

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterTimeTest {
     private static final Duration YEAR = Duration.ofDays(365);
@@ -139,6 +140,31 @@ class ClusterTimeTest {
         lostReplies.remove();
         larger.runFor(SETTLING_TIME);
         assertEveryTime(larger, larger.getSimulation().getTrueTimeMillis(), TOLERANCE_MILLIS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-365, 365})
+    void twoRacksFindTheTimeAfterAPowerLossIfAClockWasAlreadyWrongBefore(int skewDays) {
+        a1.getHost().setClockSkew(Duration.ofDays(skewDays));
+        cluster.runFor(SETTLING_TIME);
+        List.of(a1, b1, c1).forEach(SimulatedNode::crash);
+        List.of(a1, b1).forEach(node -> node.getHost().reboot());
+        cluster.runFor(Duration.ofMinutes(1));
+        List.of(a1, b1).forEach(SimulatedNode::start);
+
+        assertTimeIsOffBy(Duration.ZERO);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Nothing shows which of the two clocks is right", withExceptions = AssertionError.class)
+    void twoRacksFindTheTimeAfterAPowerLossThatMadeAClockWrong() {
+        cluster.runFor(SETTLING_TIME);
+        List.of(a1, b1, c1).forEach(SimulatedNode::crash);
+        List.of(a1, b1).forEach(node -> node.getHost().reboot());
+        a1.getHost().setClockSkew(Duration.ofHours(1));
+        List.of(a1, b1).forEach(SimulatedNode::start);
+
+        assertTimeIsOffBy(Duration.ZERO);
     }
 
     @Test

@@ -26,6 +26,7 @@ import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first request after both clocks of every machine in rack a have stopped during a pause, or have jumped ahead. */
 class PausedMachineTest {
@@ -179,6 +180,24 @@ class PausedMachineTest {
         this.<WriteResult>sendRequest("a1", (service, call) -> service.setNewer(KEY, report, call));
 
         assertIsPresentTime(readRecord("b1").expiresAtMillis() - EXPIRY.millis());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Every node reads what it would read after a jump of one wall clock",
+            withExceptions = AssertionError.class)
+    void aReadSeesAnExpiryAfterBothRunningRacksWerePausedAndOneWasCorrected() {
+        cluster.getNode("c1").crash();
+        this.<WriteResult>sendRequest("b1", (service, call) -> service.set(KEY, VALUE, EXPIRY, call));
+        List<Runnable> resumeActions = cluster.getNodes().getRunningMembers().stream()
+                .map(node -> node.getHost().suspendWithWallClock())
+                .toList();
+        cluster.runFor(LONG_PAUSE);
+        resumeActions.forEach(Runnable::run);
+        cluster.getNode("b1").getHost().setClockSkew(Duration.ZERO);
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(readRecord("b1")).isNull();
     }
 
     private void advanceRackClocks(Duration duration) {

@@ -65,13 +65,17 @@ public final class ChangeFeed {
     private record Erasure(RangeSet ranges, long endNumber) {}
 
     ChangeFeed(RecordStore store, ChangeLogGaps gaps, Clock clock, RepairSettings settings) {
+        this(store, gaps, clock, settings, new RecentWrites(settings.polling().recentChangeBytes()));
+    }
+
+    ChangeFeed(RecordStore store, ChangeLogGaps gaps, Clock clock, RepairSettings settings, RecentWrites recentWrites) {
         this.gaps = gaps;
         this.clock = clock;
         this.minWriteAgeNanos = settings.polling().interval().toNanos() * 7 / 8;
         this.store = store;
         this.pageHeaderCount =
                 Math.min(MAX_PAGE_HEADER_COUNT, settings.streaming().pageHeaderCount());
-        this.recentWrites = new RecentWrites(settings.polling().recentChangeBytes());
+        this.recentWrites = recentWrites;
         this.localWrites = new FingerprintCache(recentWrites.getCapacity());
         store.setChangeListener(recentWrites);
         this.startCursor = store.getChangeCursor();

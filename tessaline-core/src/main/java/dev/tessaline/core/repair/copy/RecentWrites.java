@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * <p>Storage's commit thread appends and never waits. The control loop reads, and what it has read from some number on is valid
  * only if {@link #isRetained} still holds for that number afterwards.
  */
-final class RecentWrites implements ChangeListener {
+class RecentWrites implements ChangeListener {
     private static final int ENTRY_BYTES = 3 * Long.BYTES + Integer.BYTES;
 
     private final long[] tokens;
