@@ -117,7 +117,12 @@ final class ScanOperation {
 
     private void readUndecidedKeys(long lastToken) {
 
-        new UndecidedKeyReader(service, call, rounds::getTimeNanos, Callback.of(this::finishPage, this::reportFailure))
+        new UndecidedKeyReader(
+                        service,
+                        call,
+                        rounds::getTimeNanos,
+                        rounds.getLoop(),
+                        Callback.of(this::finishPage, this::reportFailure))
                 .start(undecidedKeys, lastToken);
     }
 

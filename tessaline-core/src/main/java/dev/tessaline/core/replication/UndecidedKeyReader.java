@@ -2,6 +2,7 @@ package dev.tessaline.core.replication;
 
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
 import java.util.ArrayDeque;
@@ -24,6 +25,7 @@ final class UndecidedKeyReader {
     private final KeyValueService service;
     private final ClientCall<?> scanCall;
     private final LongSupplier timeNanos;
+    private final EventLoop loop;
     private final Callback<ScanPage> callback;
     private final long lastStartNanos;
     private final Queue<Key> unreadKeys = new PriorityQueue<>();
@@ -31,6 +33,7 @@ final class UndecidedKeyReader {
     /** The reads that need more than their share. Only the first one holds or awaits a reservation. */
     private final Queue<Read> largeReads = new ArrayDeque<>();
 
+    private long firstToken;
     private long lastScannedToken;
     private long lastStartedToken;
     private int pendingReadCount;
@@ -38,7 +41,12 @@ final class UndecidedKeyReader {
 
     /** {@code callback} gets the keys that have a value, and the token up to which all keys were read. */
     UndecidedKeyReader(
-            KeyValueService service, ClientCall<?> scanCall, LongSupplier timeNanos, Callback<ScanPage> callback) {
+            KeyValueService service,
+            ClientCall<?> scanCall,
+            LongSupplier timeNanos,
+            EventLoop loop,
+            Callback<ScanPage> callback) {
+        this.loop = loop;
         this.service = service;
         this.scanCall = scanCall;
         this.timeNanos = timeNanos;
@@ -52,6 +60,7 @@ final class UndecidedKeyReader {
         unreadKeys.addAll(keys);
         // The first token is read however late it is, so that the cursor advances.
         lastStartedToken = keys.isEmpty() ? lastToken : unreadKeys.element().getToken();
+        firstToken = lastStartedToken;
         startReads();
     }
 
@@ -64,19 +73,25 @@ final class UndecidedKeyReader {
         }
         if (!finished && pendingReadCount == 0) {
             finished = true;
-            callback.onSuccess(new ScanPage(presentKeys, unreadKeys.isEmpty() ? lastScannedToken : lastStartedToken));
+            callback.onSuccess(new ScanPage(
+                    presentKeys,
+                    unreadKeys.isEmpty() ? lastScannedToken : Math.min(lastScannedToken, lastStartedToken)));
         }
     }
 
     private boolean hasKeyToStart() {
-        return !unreadKeys.isEmpty()
-                && (unreadKeys.element().getToken() == lastStartedToken || timeNanos.getAsLong() - lastStartNanos < 0);
+        return !unreadKeys.isEmpty() && (unreadKeys.element().getToken() == lastStartedToken || !isLate());
+    }
+
+    private boolean isLate() {
+        return timeNanos.getAsLong() - lastStartNanos >= 0;
     }
 
     private final class Read implements ClientCall<@Nullable VersionedValue> {
         private final Key key;
         private int maxReadBytes = Math.ceilDiv(scanCall.getMaxReadBytes(), MAX_CONCURRENT_READS);
         private Runnable reservation = () -> {};
+        private boolean postponed;
 
         Read(Key key) {
             this.key = key;
@@ -95,7 +110,16 @@ final class UndecidedKeyReader {
         @Override
         public void reserveReadBytes(int valueBytes, Completion completion) {
             maxReadBytes = valueBytes;
-            reservation = () -> scanCall.reserveReadBytes(valueBytes, completion);
+            reservation = () -> {
+                if (isLate() && key.getToken() > firstToken) {
+                    // Large values are read one at a time, so the page ends before this key.
+                    postponed = true;
+                    lastScannedToken = Math.min(lastScannedToken, key.getToken() - 1);
+                    loop.execute(() -> completion.onComplete(new RequestException(RequestException.Kind.OVERLOADED)));
+                } else {
+                    scanCall.reserveReadBytes(valueBytes, completion);
+                }
+            };
             if (!largeReads.contains(this)) {
                 largeReads.add(this);
             }
@@ -114,7 +138,7 @@ final class UndecidedKeyReader {
 
         @Override
         public void onFailure(Exception cause) {
-            if (!finished) {
+            if (!finished && !postponed) {
                 finished = true;
                 callback.onFailure(cause);
             }

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * bounded. If the median is wide
  * although every rack answers, clocks are wrong in several racks and waiting would not help, so the median of all nodes decides.
  *
- * <p>A pause can stop all clocks of a rack, so the time that one rack has kept is only a lower bound until the other corroborates it.
+ * <p>All clocks of a rack can stop in a pause, or jump ahead together, so the time that one rack has kept counts only if the other corroborates it.
  *
  * @param offsetMicros the last exact offset, or empty if there has been none
  * @param bounds the offsets that are possible now
@@ -45,9 +45,9 @@ record TimeEstimate(OptionalLong offsetMicros, TimeBounds bounds, int remainingR
         boolean allRacksAnswered = racks.stream().allMatch(TimeBounds::isKnown);
         if (possible.isKnown() && possible.getWidthMicros() > TOLERANCE_MICROS) {
             TimeBounds kept = possible.clampBounds(findClusterOffsets(samples));
-            possible = allRacksAnswered || isCorroborated(kept, samples)
-                    ? kept
-                    : new TimeBounds(kept.earliestMicros(), possible.latestMicros());
+            if (allRacksAnswered || isCorroborated(kept, samples)) {
+                possible = kept;
+            }
         }
         if (possible.getWidthMicros() > TOLERANCE_MICROS && !allRacksAnswered) {
             return new TimeEstimate(offsetMicros, possible, remainingRefinementCount);

@@ -200,6 +200,30 @@ class PausedMachineTest {
         assertThat(readRecord("b1")).isNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"restart", "reboot", "wall step"})
+    void theOnlyOtherRackAdoptsNoJumpOfTheClockSource(String event) {
+        cluster.runFor(Duration.ofSeconds(5));
+        cluster.getNode("c1").crash();
+        advanceRackClocks(Duration.ofHours(2));
+        cluster.runFor(Duration.ofSeconds(5));
+        SimulatedNode node = cluster.getNode("b1");
+        switch (event) {
+            case "restart" -> node.restart();
+            case "reboot" -> {
+                node.crash();
+                node.getHost().reboot();
+                node.start();
+            }
+            default -> node.getHost().setClockSkew(Duration.ofMillis(200));
+        }
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.getNodes().getRunningMembers())
+                .allSatisfy(member -> assertIsPresentTime(
+                        member.getNode().getClusterClock().getTime().getEarliestMillis()));
+    }
+
     private void advanceRackClocks(Duration duration) {
         cluster.getNodes().getActiveNodes(0).forEach(node -> node.getHost().advanceClockSource(duration));
     }

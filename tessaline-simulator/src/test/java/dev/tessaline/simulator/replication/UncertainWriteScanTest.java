@@ -13,6 +13,8 @@ import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.replication.StaticCluster.TestNode;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +65,26 @@ class UncertainWriteScanTest extends CoordinatorFixture {
         assertThat(scanWithout(second)).isEmpty();
 
         assertThat(outsider.getStoredRecord(KEY).isTombstone()).isTrue();
+    }
+
+    @Test
+    void aPageOfSlowLargeValuesEndsEarlyInsteadOfTimingOut() {
+        second.host.crash();
+        List<Key> keys = createKeys(40);
+        keys.forEach(key -> first.plantRecord(key, 1, "x".repeat(5000)));
+        var loop =
+                third.host.getProcess().getDataLoops().getFirst().environment().loop();
+        third.reservationHandler =
+                completion -> loop.schedule(Duration.ofMillis(100), () -> completion.onComplete(null));
+
+        List<Key> listedKeys = new ArrayList<>();
+        for (ScanPage page = null; page == null || !page.isLast(TokenRange.ALL); ) {
+            var range = page == null ? TokenRange.ALL : new TokenRange(page.lastToken() + 1, Long.MAX_VALUE);
+            page = cluster.awaitResult(third.<ScanPage>startRequest(call -> third.coordinator.scan(range, 100, call)));
+            listedKeys.addAll(page.keys());
+        }
+
+        assertThat(listedKeys).containsExactlyInAnyOrderElementsOf(keys);
     }
 
     private List<Key> scanWithout(TestNode node) {
