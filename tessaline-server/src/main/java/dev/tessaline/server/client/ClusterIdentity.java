@@ -31,6 +31,13 @@ public final class ClusterIdentity {
                 .lines()
                 .filter(line -> line.startsWith(CLUSTER_ID_FIELD))
                 .forEach(ids::add);
+        if (ids.size() == 1) {
+            throw new ClientException(
+                    ClientException.Kind.CONNECTION,
+                    "%s lists no other node and no cluster id, so its cluster is unknown; it may be cut off"
+                            .formatted(client.getAddress()),
+                    null);
+        }
         addIds(client, ids);
     }
 

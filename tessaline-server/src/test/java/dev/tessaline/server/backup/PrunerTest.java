@@ -198,9 +198,9 @@ class PrunerTest {
         List<String> ids = new ArrayList<>();
         for (int version = 0; version < 3; version++) {
             archiveFiles(_ -> true);
-            Manifest backup = createBackup(store, createRecords(version));
-            new Repository(store).markFullBackup(backup);
-            ids.add(backup.id());
+            Manifest started = new Repository(store).startBackup("cluster", Instant.EPOCH, true);
+            ids.add(TestBackups.completeBackup(store, started, createRecords(version))
+                    .id());
         }
 
         var pruner = new Pruner(store);

@@ -39,8 +39,13 @@ final class TestBackups {
     static Manifest createBackup(
             ObjectStore store, String clusterId, NavigableMap<Key, VersionedValue> records, long... boundaries)
             throws IOException {
-        var repository = new Repository(store);
-        Manifest started = repository.startBackup(clusterId, Instant.EPOCH, false);
+        return completeBackup(
+                store, new Repository(store).startBackup(clusterId, Instant.EPOCH, false), records, boundaries);
+    }
+
+    static Manifest completeBackup(
+            ObjectStore store, Manifest started, NavigableMap<Key, VersionedValue> records, long... boundaries)
+            throws IOException {
         List<PartWriter.Result> parts = new ArrayList<>();
         long firstToken = Long.MIN_VALUE;
         for (long lastToken : LongStream.concat(LongStream.of(boundaries).sorted(), LongStream.of(Long.MAX_VALUE))
@@ -58,7 +63,7 @@ final class TestBackups {
             parts.add(writer.finish(lastToken));
             firstToken = lastToken + 1;
         }
-        return repository.commitBackup(started, parts);
+        return new Repository(store).commitBackup(started, parts);
     }
 
     static Map<Key, VersionedValue> readBackup(ObjectStore store, String id) throws IOException {

@@ -52,6 +52,9 @@ class NodeClientTest {
         List<List<String>> commands = new CopyOnWriteArrayList<>();
         try (var node = new FakeNode(command -> {
             commands.add(command);
+            if (command.getFirst().equals("INFO")) {
+                return "tessaline_cluster_id:1";
+            }
             return command.getFirst().equals("SET") && !commands.contains(List.of("CLIENT", "NO-REDIRECT", "ON"))
                     ? "-MOVED 1 127.0.0.1:1"
                     : "OK";
@@ -64,12 +67,16 @@ class NodeClientTest {
 
     /** A node that is cut off lists only itself, and one of release 0.5.0 has no cluster id. */
     @ParameterizedTest
-    @CsvSource({"b1, tessaline_cluster_id:1, true", "a1, '', true", "x1, tessaline_cluster_id:2, false", "x1, '', false"
+    @CsvSource({
+        "b1, tessaline_cluster_id:1, true",
+        "a1;b1, '', true",
+        "x1, tessaline_cluster_id:2, false",
+        "x1;y1, '', false"
     })
-    void aPipelineFailsOverOnlyWithinItsCluster(String listedNodeId, String info, boolean sameCluster)
+    void aPipelineFailsOverOnlyWithinItsCluster(String listedNodeIds, String info, boolean sameCluster)
             throws Exception {
         try (var first = createNode("a1", "tessaline_cluster_id:1", false);
-                var second = createNode(listedNodeId, info, true)) {
+                var second = createNode(listedNodeIds, info, true)) {
             if (sameCluster) {
                 setKey(first.getAddress(), second.getAddress());
             } else {
@@ -81,9 +88,19 @@ class NodeClientTest {
         assertThat(storedKeys).hasSize(sameCluster ? 1 : 0);
     }
 
-    private FakeNode createNode(String listedNodeId, String info, boolean hasQuorum) throws IOException {
+    @Test
+    void aPipelineSkipsACutOffNodeWithoutClusterId() throws Exception {
+        try (var cutOff = createNode("c1", "", false);
+                var healthy = createNode("a1;b1", "", true)) {
+            setKey(cutOff.getAddress(), healthy.getAddress());
+        }
+
+        assertThat(storedKeys).containsExactly("key");
+    }
+
+    private FakeNode createNode(String listedNodeIds, String info, boolean hasQuorum) throws IOException {
         return new FakeNode(command -> switch (command.getFirst()) {
-            case "CLUSTER" -> listedNodeId + " 127.0.0.1:1@2 master";
+            case "CLUSTER" -> (listedNodeIds + ";").replace(";", " 127.0.0.1:1@2 master\n");
             case "INFO" -> info;
             case "SET" -> hasQuorum && storedKeys.add(command.get(1)) ? "OK" : "-NOQUORUM";
             default -> "OK";

@@ -57,9 +57,6 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
         var phase = new SingleCopyPhase(
                 cluster, new TaskTemplate(Task.Kind.CREATE, location, started), token -> token | tokenMask);
         try {
-            if (ageLimit.isPresent()) {
-                repository.markFullBackup(started);
-            }
             Manifest backup = writeAndCommit(cluster, phase, started);
             interruptedIds.forEach(unfinishedBackups::discardOvertakenBackup);
             var _ = cluster.fetchAvailableSummaries(new BackupRequest(Instant.parse(backup.startTime())));

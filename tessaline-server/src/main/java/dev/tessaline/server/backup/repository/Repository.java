@@ -138,6 +138,9 @@ public final class Repository {
             String id = FileNames.createBackupId(lastSequenceNumber + 1, startTime);
             var started = new Manifest(id, clusterId, startTime.toString(), 0, base == null ? List.of() : base.parts());
             started.write(store, Stage.STARTED);
+            if (full) {
+                markFullBackup(started);
+            }
             if (base == null || store.hasFile(Stage.MANIFEST.getFileName(base.id()))) {
                 return started;
             }
@@ -146,7 +149,7 @@ public final class Repository {
     }
 
     /** Records that {@code started} reuses no file, so that a pruning can count it and its files once the store has archived them. */
-    public void markFullBackup(Manifest started) throws IOException {
+    private void markFullBackup(Manifest started) throws IOException {
         store.writeFile(FileNames.getFullMarkerName(started.id(), started.clusterId()), new byte[] {'\n'}, 1);
     }
 
