@@ -6,8 +6,10 @@
 others were DOWN, which removed those from the map.
 
 **Fix.** Only members of other racks are asked, DOWN ones too if there are no others. A node that none of them answers gives up its share, as a single
-cut-off node does, and its map then ignores verdicts against other racks. It still omits members that have announced their stop or refuse connections.
+cut-off node does, and its map then ignores the verdicts against other racks that came after its first unanswered poll. It still omits members that have announced their stop or refuse connections.
 
-**Cost.** A cut-off rack cannot tell which of the others are really dead, so its map can name one.
+**H37.** The first version ignored all such verdicts. A model tester of the fixes found that a single cut-off node then gave slots to a member that had long been dead.
 
-**Test.** `SlotReporterTest.rackThatIsCutOffGivesUpItsShareToTheOthers`.
+**Cost.** A rack that was idle when it was cut off cannot tell which of the others are really dead, so its map can name one.
+
+**Test.** `SlotReporterTest.rackThatIsCutOffGivesUpItsShareToTheOthers`, `cutOffNodeKeepsTheVerdictsFromBeforeTheCut`.

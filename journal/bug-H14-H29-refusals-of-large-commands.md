@@ -11,4 +11,6 @@
 
 **Cost.** An `MSET` whose first value is much larger than the others reserves too much during its upload. A large command can wait for as long as a slow reader takes.
 
-**Left.** A reply that is built before its size is known, such as that of `CLUSTER SLOTS`, still gets `OVERLOADED` from full buffers.
+**Left.** H29's `GET` is now answered, but only once the slow reader has freed enough: after 13 s in the tester's case. `ConnectionLimitsTest.unreadReplyLeavesRoomForALargeValue` is expected to fail.
+Room that no reply may use would lower the documented limit on replies, and an overdraft would threaten small heaps; neither was built.
+A reply that is built before its size is known, such as that of `CLUSTER SLOTS`, still gets `OVERLOADED` from full buffers.

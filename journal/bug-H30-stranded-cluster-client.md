@@ -4,9 +4,11 @@
 
 **Cause.** A connection is redirected only after keys from about 22 parts of the ring, and no library reloads its map after an error.
 
-**Fix.** A node that has given up its share, and whose map names only others, closes a connection after its replies if its commands have timed out in two periodic checks, and all its keys fit a recent map of
-this node. Libraries then reload their map. `CLIENT NO-REDIRECT ON` turns this off too.
+**Fix.** If a connection's commands time out on a node that has given up all its slots, and all its keys fit a recent map of that node, its commands are redirected for the next 2 s.
+`CLIENT NO-REDIRECT ON` turns this off too.
 
-**Cost.** A plain connection whose few keys happen to be local is closed as well, instead of getting further errors.
+**Tried first.** Closing such a connection. redis-py reconnects to the same node without reloading its map, and 37 of 37 calls still failed.
 
-**Test.** `RedirectTest.cutOffNodeClosesAFailingConnectionThatItCannotRedirect`.
+**Cost.** A plain connection whose few keys happen to be local gets `MOVED` in place of further `NOQUORUM` errors, and for up to 2 s after its last timeout.
+
+**Test.** `RedirectTest.cutOffNodeRedirectsAFailingConnectionWithFewKeys`.

@@ -8,6 +8,7 @@ connection and repeated it elsewhere, and a later `SET` or `DEL` succeeded. When
 **Fix.** The node computes the earliest time at which a command may have been sent. That is the start of a pause of its data loop, which covers the accept queue; of a
 suspension of reading; or of a silence on its connection, during which the network may have held it. A `SET`, `MSET`, `DEL`, `RESTOREREPORT` or `IMPORTRECORD` that may be older than the request
 timeout waits while `ClientProbe` reads the socket until it is quiet. If the stream has ended, the write gets `OVERLOADED` and is not applied. Reads and reports run at once.
+After a partition the close follows only the acknowledgement of the retransmitted write, so the probe sends that at once; with the usual delayed one, 5 of 8 keys were still undone.
 
 A write whose query was answered before a pause also took its version after it. It now fails if its deadline has passed by then.
 

@@ -12,6 +12,8 @@ racks. One ping per rack carries 16 KiB. Whatever is not proved is a fault, whic
 
 The probe is a new message, so it goes only to members whose health report shows support for feature level 4; it need not wait for the cluster's level.
 For an older member, the link is probed from the other end, and its own report of stalled syncs and silent peers stands in for the rest.
+A model tester of the fixes found two errors there (T18). One silent peer in such a report counted against all links to older members, so `status` reported an outage for one cut link; now
+only the named peers count. And an older member that the probe missed still counted as reaching its older partners; now it does not.
 
 **Rejected.** Continuous probes would make an idle node sync for ever, and would still be seconds old. Probing every member in every poll costs 16,000 pings at 1,000 nodes.
 Counting a member as out because one peer misses it would report an outage for one cut link, which every request survives.
@@ -21,4 +23,5 @@ to nodes that only coordinate a range are not probed. `status` probes nothing in
 
 **Cost.** While a replica is missing, each poll costs its partners one sync and a few pings. A poll that meets a fault takes 1.8 s longer.
 
-**Tests.** `AvailabilityTest`: the new conditions of `stopIsSafeExactlyIfEveryWriteThenSucceeds`, `replicaThatOnlyAnswersDatagramsCountsInNoQuorum`, `everyStepOfAnUpgradeIsSafe`.
+**Tests.** `AvailabilityTest`: the new conditions of `stopIsSafeExactlyIfEveryWriteThenSucceeds`, `replicaThatOnlyAnswersDatagramsCountsInNoQuorum`, `everyStepOfAnUpgradeIsSafe`,
+`cutLinkBetweenOldMembersMakesNoKeyUnavailable`, `oldMemberThatAProbeMissesProvesNoLink`.

@@ -85,6 +85,11 @@ final class PeerSelector {
         return peers;
     }
 
+    /** Like {@link #hasUpPeer}, except that this node's own isolation makes no peer DOWN. */
+    boolean hasUnaccusedPeer() {
+        return membership.getMembers().stream().map(Member::id).anyMatch(id -> isPeer(id) && mayServe(id));
+    }
+
     /** Returns whether a member of another rack is UP. */
     boolean hasUpPeer() {
         return membership.getMembers().stream()

@@ -63,6 +63,7 @@ public final class SlotReporter implements SlotReports {
     private TokenMap tokenMap = TokenMap.EMPTY;
     private RangeSet targetRanges = RangeSet.EMPTY;
     private RangeSet missingRanges = RangeSet.EMPTY;
+    private Set<NodeId> downBeforeDisconnection = Set.of();
     private boolean rangesChanged;
     private boolean acceptsLoad;
     private boolean disconnected;
@@ -134,7 +135,8 @@ public final class SlotReporter implements SlotReports {
     @Override
     public boolean isReportedDown(NodeId id) {
         // The nodes of a rack that is cut off agree that all others are DOWN, though those may serve.
-        return membership.isReportedDown(id) && !(controller.isDisconnected() && peerSelector.mayServe(id));
+        return membership.isReportedDown(id)
+                && !(controller.isDisconnected() && peerSelector.mayServe(id) && !downBeforeDisconnection.contains(id));
     }
 
     @Override
@@ -200,6 +202,15 @@ public final class SlotReporter implements SlotReports {
         missedPollCounts.keySet().retainAll(silentPeers);
         silentPeers.forEach(id -> missedPollCounts.merge(id, 1, Integer::sum));
         int previousShare = controller.getShare();
+        if (fitness == Fitness.DISCONNECTED && !disconnected) {
+            // An idle node notices a cut only from the verdicts, which then say nothing about the time before it.
+            downBeforeDisconnection = peerSelector.hasUnaccusedPeer()
+                    ? membership.getMembers().stream()
+                            .map(Member::id)
+                            .filter(membership::isReportedDown)
+                            .collect(Collectors.toSet())
+                    : Set.of();
+        }
         disconnected = fitness == Fitness.DISCONNECTED;
         controller.addSample(fitness == Fitness.FAR_SLOWER && recovering ? Fitness.SLOWER : fitness);
         if (controller.getShare() != previousShare) {

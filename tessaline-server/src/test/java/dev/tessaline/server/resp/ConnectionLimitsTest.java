@@ -34,6 +34,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConnectionLimitsTest {
     private static final int MAX_CONNECTION_COUNT = 4;
@@ -183,6 +184,25 @@ class ConnectionLimitsTest {
 
             input.skipNBytes(2L * value.length() - readBytes);
             assertThat(other.readReply().length()).isEqualTo(value.length());
+        }
+    }
+
+    @Test
+    @Tag("slow")
+    @ExpectedToFail("an unread reply that fills the client buffers delays the large reads of other clients")
+    void unreadReplyLeavesRoomForALargeValue() throws Exception {
+        try (TestServer node = new TestServer(TestServer.createSettings(MAX_CONNECTION_COUNT, 32 << 20))) {
+            node.startServing(new TestClusterView(3));
+            Client reader = node.connect();
+            String value = "x".repeat(7_800_000);
+            reader.send(encodeCommand("SET", "large", value));
+            assertThat(reader.readReply()).isEqualTo("+OK");
+            reader.send("MGET large large large large\r\n");
+            reader.socket.getInputStream().skipNBytes(1);
+            Client other = node.connect();
+            other.socket.setSoTimeout(1000);
+
+            assertThat(other.runInline("GET large").length()).isEqualTo(value.length());
         }
     }
 

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commands that have waited, in the node or in its sockets, for longer than the request timeout. */
 class LateCommandTest {
@@ -80,6 +81,22 @@ class LateCommandTest {
         assertThat(client.readReply()).startsWith("-OVERLOADED ");
         assertThat(other.readReply()).isEqualTo("+OK");
         assertThat(server.connect().runInline("GET key")).isEqualTo("new");
+    }
+
+    /** Acts as a library does that has lost the reply to a write. */
+    @Test
+    @ExpectedToFail("a resent write is applied again, and undoes a write that came in between")
+    void resentWriteTakesEffectOnce() throws Exception {
+        Client lost = server.connect();
+        lost.send("SET key first\r\n");
+        server.service.awaitRequests(2);
+        lost.socket.close();
+        assertThat(client.runInline("GET key") + client.runInline("SET key second"))
+                .isEqualTo("first+OK");
+
+        assertThat(server.connect().runInline("SET key first")).isEqualTo("+OK");
+
+        assertThat(client.runInline("GET key")).isEqualTo("second");
     }
 
     @Test

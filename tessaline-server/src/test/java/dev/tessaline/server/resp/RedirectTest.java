@@ -1,7 +1,6 @@
 package dev.tessaline.server.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.NodeState;
@@ -12,6 +11,7 @@ import dev.tessaline.server.resp.TestServer.Client;
 import dev.tessaline.server.resp.session.RespSettings;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Future;
@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cluster clients whose slot map predates a join. The tests share a server, because its map takes seconds to settle. */
 @Tag("slow")
@@ -129,6 +130,81 @@ class RedirectTest {
         assertThat(client.runInline("EXISTS " + movedKey)).startsWith("-MOVED ");
         assertThat(client.runInline("EXISTS " + movedKey)).startsWith("-MOVED ");
         assertThat(client.runInline("EXISTS " + movedKey)).startsWith(":");
+    }
+
+    @Test
+    void servesEveryCommandOfASynchronousClientThatComesBackTwice() throws IOException {
+        assertThat(client.runInline("CLIENT SETINFO LIB-NAME redis-py")).isEqualTo("+OK");
+        assertThat(client.runInline("MGET " + movedKey)).startsWith("-MOVED ");
+
+        assertThat(client.runInline("SET " + movedKey + " 1")).startsWith("-MOVED ");
+        assertThat(client.runInline("SET " + movedKey + " 1")).startsWith("-MOVED ");
+        assertThat(client.runInline("SET " + movedKey + " 1")).isEqualTo("+OK");
+    }
+
+    /** Acts as ioredis does: it changes its map at the first redirect. A plain connection stands for the target. */
+    @Test
+    @ExpectedToFail("a library sends a new write ahead of one whose redirect it has not read yet")
+    void newWriteFollowsTheRedirectedOnes() throws IOException {
+        Client target = server.connect();
+        assertThat(client.runInline("MGET " + movedKey)).startsWith("-MOVED ");
+        client.send("SET " + movedKey + " 1\r\n");
+
+        assertThat(target.runInline("SET " + movedKey + " 2")).isEqualTo("+OK");
+        if (client.readReply().startsWith("-MOVED ")) {
+            assertThat(target.runInline("SET " + movedKey + " 1")).isEqualTo("+OK");
+        }
+
+        assertThat(target.runInline("GET " + movedKey)).isEqualTo("2");
+    }
+
+    /** The node cannot tell these repetitions from new commands that were sent before the redirects were read. */
+    @Test
+    @ExpectedToFail("an asynchronous client's different commands of one slot bounce between nodes whose maps differ")
+    void servesTwoCommandsOfOneSlotThatKeepComingBack() throws IOException {
+        assertThat(client.runInline("MGET " + movedKey)).startsWith("-MOVED ");
+        List<String> replies = new ArrayList<>();
+        for (int count = 0; count < 3; count++) {
+            replies.add(client.runInline("SET " + movedKey + " 1\r\nSET " + movedKey + " 2"));
+            replies.add(client.readReply());
+        }
+
+        assertThat(replies).contains("+OK");
+    }
+
+    /** The redirected write is still unread, and the client will repeat it at the former target. */
+    @Test
+    @ExpectedToFail("a write overtakes a redirected one that its client has not read for over a second")
+    void laterWriteFollowsARedirectThatStaysUnread() throws Exception {
+        try (TestServer node = new TestServer(RespSettings.DEFAULT)) {
+            TestClusterView cluster = new TestClusterView(3);
+            node.startServing(cluster);
+            List<String> keys = findLocalKeys(node);
+            String key = findForeignKey(keys);
+            waitUntilRedirected(connectClusterClient(node, keys), "GET " + key);
+            Client writer = connectClusterClient(node, keys);
+            waitUntilRedirected(writer, "GET " + key);
+            String redirect = writer.runInline("SET " + key + " 1");
+
+            node.runOnControlLoop(() -> IntStream.of(1, 2).forEach(index -> cluster.setMissedPollCount(index, 3)));
+            assertThat(findLocalKeys(node)).contains(key);
+            node.advanceClock(Duration.ofSeconds(2));
+
+            assertThat(writer.runInline("SET " + key + " 2")).isEqualTo(redirect);
+        }
+    }
+
+    @Test
+    void neverRedirectsAPlainClientThatRepeatsLocalKeysAfterAFailure() throws IOException {
+        Client plain = server.connect();
+        assertThat(plain.runInline("EXISTS " + foreignKey)).startsWith(":");
+        assertThat(plain.runInline("GET NOQUORUM")).startsWith("-NOQUORUM ");
+
+        for (String key : keptKeys) {
+            assertThat(plain.runInline("EXISTS " + key)).startsWith(":");
+        }
+
+        assertThat(plain.runInline("EXISTS " + foreignKey)).startsWith(":");
     }
 
     @Test
@@ -299,7 +375,7 @@ class RedirectTest {
     }
 
     @Test
-    void cutOffNodeClosesAFailingConnectionThatItCannotRedirect() throws Exception {
+    void cutOffNodeRedirectsAFailingConnectionWithFewKeys() throws Exception {
         try (TestServer node = new TestServer(RespSettings.DEFAULT)) {
             TestClusterView cluster = new TestClusterView(3);
             node.startServing(cluster);
@@ -307,12 +383,11 @@ class RedirectTest {
             Client stranded = connectClusterClient(node, List.of(tag, tag, tag));
             node.runOnControlLoop(() -> cluster.setSlotReport(0, new SlotReport(0, List.of())));
 
-            assertThatIOException().isThrownBy(() -> {
-                for (int count = 0; count < 300; count++) {
-                    assertThat(stranded.runInline("GET NOQUORUM{" + tag + "}")).startsWith("-NOQUORUM ");
-                    Thread.sleep(50);
-                }
-            });
+            waitUntilRedirected(stranded, "GET NOQUORUM{" + tag + "}");
+
+            node.runOnControlLoop(() -> cluster.setSlotReport(0, new SlotReport(SlotReport.FULL_SHARE, List.of())));
+            List<String> keys = findLocalKeys(node);
+            assertThat(stranded.runInline("GET " + findForeignKey(keys))).isEqualTo("$-1");
         }
     }
 

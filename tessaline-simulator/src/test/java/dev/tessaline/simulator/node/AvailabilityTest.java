@@ -129,6 +129,42 @@ class AvailabilityTest {
     }
 
     @Test
+    void cutLinkBetweenOldMembersMakesNoKeyUnavailable() {
+        SimulatedCluster mixed = createClusterWithUpgradedA1(4);
+        mixed.getNodes()
+                .getRunningMembers()
+                .forEach(node -> node.getNode().getHealthMonitor().start(() -> 0));
+        mixed.getNetwork()
+                .drop(packet -> packet.lane() != Lane.DATAGRAM
+                        && packet.involvesHost(mixed.getNode("b1").getHost())
+                        && packet.involvesHost(mixed.getNode("c1").getHost()));
+        mixed.runFor(Duration.ofSeconds(30));
+
+        assertThat(mixed.getStatus("a1").underReplicatedRanges().isEmpty()).isFalse();
+        assertThat(mixed.getStatus("a1").unavailableRanges().isEmpty()).isTrue();
+    }
+
+    @Test
+    void oldMemberThatAProbeMissesProvesNoLink() {
+        SimulatedCluster mixed = createClusterWithUpgradedA1(3);
+        mixed.getNetwork()
+                .partition(List.of(mixed.getNode("c1").getHost()), Set.of(Lane.CONTROL, Lane.BULK, Lane.DATA));
+
+        StopCheck check = mixed.runCommand(
+                "check-stop", callback -> mixed.getNode("a1").getAdmin().checkStop(List.of("a1"), callback::onSuccess));
+
+        assertThat(check.safe()).isFalse();
+    }
+
+    private static SimulatedCluster createClusterWithUpgradedA1(int nodeCount) {
+        SimulatedCluster mixed = new SimulatedCluster(1, ClusterSettings.DEFAULT);
+        MixedReleases.initializeCluster(mixed, nodeCount, TokenScheme.GROUPED, FeatureLevel.LEVEL_3)
+                .upgradeNode(mixed.getNode("a1"));
+        mixed.awaitSettled();
+        return mixed;
+    }
+
+    @Test
     void onlyTheGroupOfADeadNodeMustStayUp() {
         applyCondition(Condition.B1_DEAD);
 

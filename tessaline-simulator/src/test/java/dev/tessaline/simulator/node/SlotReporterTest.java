@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.replication.context.RequestHealth;
 import dev.tessaline.core.ring.ClusterView;
+import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.SlotReport;
 import dev.tessaline.core.ring.SlotReports;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
@@ -103,6 +104,27 @@ class SlotReporterTest {
         cluster.getNetwork().heal();
         cluster.runFor(OBSERVATION_TIME);
         waitUntilAllServe();
+    }
+
+    @Test
+    void cutOffNodeKeepsTheVerdictsFromBeforeTheCut() {
+        NodeId deadId = cluster.getNode("b1").getId();
+        cluster.getNode("b1").crash();
+        cluster.runFor(OBSERVATION_TIME);
+
+        cluster.partition("a1");
+        cluster.runFor(OBSERVATION_TIME);
+
+        assertThat(cluster.getNode("a1")
+                        .getNode()
+                        .getClusterView()
+                        .findSlotReport(cluster.getNode("a1").getId()))
+                .isEqualTo(UNFIT);
+        assertThat(reportsByObserver.get("a1").isReportedDown(deadId)).isTrue();
+        assertThat(reportsByObserver
+                        .get("a1")
+                        .isReportedDown(cluster.getNode("c1").getId()))
+                .isFalse();
     }
 
     @Test

@@ -21,7 +21,9 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Decides which of the members that answer a status poll work as replicas. It asks the participants of some ranges for a {@link
@@ -113,15 +115,43 @@ final class ReplicaVerifier {
                         "the disk of %s completed no write within %d ms"
                                 .formatted(member.name(), probeTimeout.toMillis())));
             } else {
-                peers.stream()
-                        .filter(peer -> result == null
-                                ? hasUnreachablePeer(report) && !supportsProbe(reports.apply(peer.id()))
-                                : !result.reachedPeers().contains(peer.id()))
-                        .forEach(peer -> faults.add(new ReplicaFault(
-                                member, peer, "%s does not reach %s over TCP".formatted(member.name(), peer.name()))));
+                boolean missed = result == null && isMissedByProbe(member, peers, results);
+                for (Member peer : peers) {
+                    boolean probed = result != null || supportsProbe(reports.apply(peer.id()));
+                    if (result == null
+                            ? !probed && reportsUnreachable(report, peer)
+                            : !result.reachedPeers().contains(peer.id())) {
+                        faults.add(new ReplicaFault(
+                                member, peer, "%s does not reach %s over TCP".formatted(member.name(), peer.name())));
+                    } else if (missed && !probed) {
+                        faults.add(new ReplicaFault(
+                                member,
+                                peer,
+                                "%s misses a peer, and its release cannot prove that it reaches %s"
+                                        .formatted(member.name(), peer.name())));
+                    }
+                }
             }
         });
         return faults;
+    }
+
+    /** Returns whether one of {@code peers} reaches some member, but not {@code member}. */
+    private static boolean isMissedByProbe(
+            Member member, List<Member> peers, Map<NodeId, ReplicaProbe.Result> results) {
+        return peers.stream()
+                .flatMap(peer -> Stream.ofNullable(results.get(peer.id())))
+                .anyMatch(result -> !result.reachedPeers().isEmpty()
+                        && !result.reachedPeers().contains(member.id()));
+    }
+
+    /** Earlier releases name the silent peers only in the text of the problem, after "from". */
+    private static boolean reportsUnreachable(HealthReport report, Member peer) {
+        return report.problems().stream()
+                .filter(problem -> problem.kind() == ProblemKind.NODE_UNREACHABLE)
+                .anyMatch(problem -> Pattern.compile("(from|,) " + Pattern.quote(peer.name()) + ",")
+                        .matcher(problem.cause())
+                        .find());
     }
 
     private static boolean supportsProbe(HealthReport report) {

@@ -36,7 +36,6 @@ public final class ClientConnection {
     private static final int SHORT_STEPS_PER_CLOCK_READ = 32;
 
     private static final int PREFETCH_REPLY_COUNT = 32;
-    private static final int MAX_STRANDED_CHECKS = 2;
 
     private final ServerState server;
     private final Consumer<Request> executor;
@@ -56,7 +55,6 @@ public final class ClientConnection {
     private long firstRestartableNumber;
 
     private boolean ranSinceTrim;
-    private int strandedCheckCount;
     private long nowNanos;
     private int stepsUntilClockRead;
 
@@ -110,6 +108,9 @@ public final class ClientConnection {
 
     /** Refuses the command that is being dispatched if the client should send it to another node. */
     public void checkRedirect(Request request, long firstKeyToken, Redirector.Effect effect) {
+        if (admission.hadFailure()) {
+            session.redirectPolicy.recordFailure();
+        }
         String redirect = redirector.findRedirect(
                 request, firstKeyToken, effect, requests.size() - 1, reader.hasInput(), nowNanos);
         if (redirect != null) {
@@ -170,16 +171,9 @@ public final class ClientConnection {
         }
     }
 
-    /**
-     * Closes a connection whose commands keep failing on a node that has given up its slots, if it may be a cluster client's that has
-     * sent too few keys to be redirected. No library reloads its map after an error, but each does after a close. Call it periodically.
-     */
+    /** Tells the redirector whether commands have timed out since the last call. Call it periodically. */
     public void checkFailures() {
-        boolean timedOut = admission.pollTimeout();
-        strandedCheckCount = redirector.isStranded() ? strandedCheckCount + (timedOut ? 1 : 0) : 0;
-        if (strandedCheckCount >= MAX_STRANDED_CHECKS) {
-            socket.closeAfterReplies();
-        }
+        redirector.recordFailures(admission.pollTimeout());
     }
 
     /** Queues a request without arguments, which carries an error that belongs to no complete command. */

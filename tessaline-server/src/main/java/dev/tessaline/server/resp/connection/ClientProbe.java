@@ -1,7 +1,10 @@
 package dev.tessaline.server.resp.connection;
 
 import dev.tessaline.core.runtime.Clock;
+import io.netty.channel.Channel;
+import io.netty.channel.socket.nio.NioChannelOption;
 import java.time.Duration;
+import jdk.net.ExtendedSocketOptions;
 
 /**
  * Finds out whether a client still awaits a write that may be older than the request timeout, having waited in the
@@ -14,13 +17,15 @@ final class ClientProbe {
     private static final int MAX_INTERVAL_COUNT = 10;
 
     private final ClientConnection connection;
+    private final Channel channel;
     private final Clock clock;
     private final long validityNanos;
     private long validUntilNanos;
     private boolean running;
     private boolean receivedInput;
 
-    ClientProbe(ClientConnection connection, Clock clock, Duration validity) {
+    ClientProbe(ClientConnection connection, Channel channel, Clock clock, Duration validity) {
+        this.channel = channel;
         this.connection = connection;
         this.clock = clock;
         this.validityNanos = validity.toNanos();
@@ -50,6 +55,11 @@ final class ClientProbe {
 
     /** The first interval never counts, since the loop may not have polled the socket during it. */
     private void awaitQuietSocket(int remainingCount) {
+        // After a retransmission, the client's kernel sends more only once that is acknowledged, which Linux delays by
+        // 40 ms.
+        if (channel.isActive()) {
+            var _ = channel.config().setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_QUICKACK), true);
+        }
         connection.getLoop().schedule(QUIET_INTERVAL, () -> {
             if (receivedInput && remainingCount > 1) {
                 receivedInput = false;

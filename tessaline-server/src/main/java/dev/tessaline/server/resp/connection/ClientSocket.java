@@ -69,7 +69,10 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
         this.reader = reader;
         this.writer = writer;
         this.probe = new ClientProbe(
-                connection, server.getClock(), server.getRequestTimeout().dividedBy(2));
+                connection,
+                channel,
+                server.getClock(),
+                server.getRequestTimeout().dividedBy(2));
         this.backlogEndNanos = server.getClock().getTimeNanos();
         this.backlogStartNanos = backlogEndNanos;
         this.lastInputNanos = backlogEndNanos;

@@ -44,6 +44,7 @@ public final class CommandAdmission {
     private int runningCount;
     private boolean closed;
     private boolean timedOut;
+    private boolean hadFailure;
     private boolean waiting;
     private boolean pollScheduled;
     private long waitStartNanos;
@@ -93,6 +94,11 @@ public final class CommandAdmission {
         boolean result = timedOut;
         timedOut = false;
         return result;
+    }
+
+    /** Returns whether any operation of the connection has failed. */
+    boolean hadFailure() {
+        return hadFailure;
     }
 
     int getRunningCount() {
@@ -194,6 +200,7 @@ public final class CommandAdmission {
             timedOut = true;
             lastTimeoutNanos = loop.scheduler().getRecentNanos();
         }
+        hadFailure |= failure != null;
         runningCount--;
         share.release(costBytes);
         closeAccountIfIdle();

@@ -26,6 +26,7 @@ final class RecentRedirects {
     private static final int MIN_LOOP_REDIRECT_COUNT = 2;
 
     private final BufferBudget.Account account;
+    private final boolean synchronous;
     private final Map<Integer, SlotRedirects> redirectsBySlot = new HashMap<>();
     private final Map<Long, Long> sequenceNumbersByChecksum = new HashMap<>();
     private long reservedBytes;
@@ -50,7 +51,9 @@ final class RecentRedirects {
      */
     private record SlotRedirects(NodeAddress target, long onlyChecksum, int count, boolean lastUnpipelined) {}
 
-    RecentRedirects(BufferBudget.Account account) {
+    /** {@code synchronous} tells whether the client awaits all replies before it sends a command by itself. */
+    RecentRedirects(BufferBudget.Account account, boolean synchronous) {
+        this.synchronous = synchronous;
         this.account = account;
     }
 
@@ -74,6 +77,10 @@ final class RecentRedirects {
             return false;
         }
         long checksum = computeChecksum(request.getRawArguments());
+        if (earlier != null && earlier.onlyChecksum != checksum && synchronous && unpipelined) {
+            // The client has finished the slot's earlier commands, so this one overtakes none.
+            earlier = null;
+        }
         boolean onlyCommand = earlier == null || (earlier.onlyChecksum == checksum && isRepetition(checksum));
         redirectsBySlot.put(
                 slot,

@@ -63,6 +63,7 @@ public final class Redirector {
     private @Nullable RecentRedirects recent;
     private int historyVersion;
     private boolean redirecting;
+    private boolean stranded;
     /** A pipeline of redis-py learns one slot per redirect, and reloads its map only if it gets about ten. */
     private boolean learnsSingleSlots;
 
@@ -94,7 +95,7 @@ public final class Redirector {
         }
         HintHistory history = server.getBackend().slotHints().findHistory();
         int slot = KeyTokens.getSlot(firstKeyToken);
-        if (history == null || !policy.observeSlot(history, slot)) {
+        if (history == null || !(policy.observeSlot(history, slot) || (stranded && !history.hasLocalSlots()))) {
             return null;
         }
         if (pipeline == null) {
@@ -130,7 +131,7 @@ public final class Redirector {
         }
         learnsSingleSlots |= recent != null && recent.isRetryOfPipelinedCommand(slot, request);
         if (recent == null) {
-            recent = new RecentRedirects(account);
+            recent = new RecentRedirects(account, policy.isSynchronous());
             recent.recordCommand(request.getSequenceNumber(), earlierCount, hasLaterInput);
         }
         // Without a record of the target, later commands could reach another node, so an optional redirect is omitted.
@@ -159,13 +160,14 @@ public final class Redirector {
         }
     }
 
-    /** Returns whether the client may follow a map that names this node, though other nodes have taken all its slots for its unfitness. */
-    boolean isStranded() {
-        if (!policy.isUndecided() || !server.getBackend().slotHints().isUnfit()) {
-            return false;
-        }
-        HintHistory history = server.getBackend().slotHints().findHistory();
-        return history != null && !history.hasLocalSlots();
+    /**
+     * No library reloads its map after an error. So while the commands of a connection that may be a cluster client's time out on a
+     * node that has given up its slots, they are redirected until the next call. A plain client only gets another error.
+     */
+    void recordFailures(boolean timedOut) {
+        stranded = timedOut
+                && policy.isUndecided()
+                && server.getBackend().slotHints().isUnfit();
     }
 
     /** Must follow the writing of each reply that may be a redirect. */

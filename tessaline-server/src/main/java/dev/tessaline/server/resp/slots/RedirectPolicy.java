@@ -26,8 +26,10 @@ public final class RedirectPolicy {
     private final NodeSubsetDetector subsetDetector = new NodeSubsetDetector();
     private boolean enabled = true;
     private boolean followsSlotMap;
+    private boolean hadFailure;
     private boolean jedis;
     private boolean nodeRedis;
+    private boolean synchronous;
     /** The map that was newest at {@code outdatedSinceNanos}, when Jedis sent a slot of another node. It is 0 before that. */
     private int outdatedVersion;
 
@@ -43,7 +45,7 @@ public final class RedirectPolicy {
 
     /** Observes a command on {@code slot}, and returns whether the connection is one that can be redirected. */
     public boolean observeSlot(HintHistory history, int slot) {
-        if (enabled && !followsSlotMap) {
+        if (enabled && !followsSlotMap && !(hadFailure && requiredEvidenceBits == LATER_RUN_EVIDENCE_BITS)) {
             adoptHistory(history);
             gatherEvidence(history, slot, history.getMapMask(slot));
             followsSlotMap |= subsetDetector.observeSlot(history.getSlotMap(), slot);
@@ -61,10 +63,24 @@ public final class RedirectPolicy {
         return enabled && !followsSlotMap && mayFollowSlotMap();
     }
 
+    /**
+     * Records that a command has failed. A plain client may then repeat the keys of one replica group, which look like those of a
+     * cluster client. So a connection whose keys have contradicted every map gathers no more evidence.
+     */
+    public void recordFailure() {
+        hadFailure = true;
+    }
+
     /** Records the library that {@code CLIENT SETINFO} names. */
     public void setLibraryName(String name) {
         jedis = name.startsWith("jedis");
         nodeRedis = name.startsWith("node-redis");
+        synchronous = jedis || name.startsWith("redis-py") || name.startsWith("go-redis");
+    }
+
+    /** Returns whether the library reads all replies of a connection before it sends the next call or pipeline. */
+    public boolean isSynchronous() {
+        return synchronous;
     }
 
     /** A pipeline of Jedis throws on MOVED, and does not reload its map. */

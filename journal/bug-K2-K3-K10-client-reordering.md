@@ -1,0 +1,40 @@
+# K2, K3 and K10: libraries reorder or repeat writes
+
+**Found by** the project's model audits and measurements; see [redirects.md](redirects.md) and [client-limits.md](client-limits.md). All three stay open, in the narrower forms below.
+`SETNEWER` is immune to all of them, and plain mode to K2 and K3.
+
+## K2: ioredis sends a new write ahead of redirected ones
+
+It changes its map at the first `MOVED`, and sends new commands to the target before it has read the later ones.
+
+**Attempt.** The node held the redirects of ioredis until none had followed for 10 ms and all replies between them were complete, for at most 100 ms, and then wrote them together.
+Three ioredis processes wrote five `SET`s per key, 1 ms apart and unawaited, through 15 graceful restarts of three nodes, on a host with a load of about 70. One run each:
+
+| | Keys | Kept an older value |
+|---|---|---|
+| Without the hold | 334,953 | 17 |
+| With it | 373,123 | 10 |
+
+That is within chance, and the hold stalls every reply of the connection, so it was removed. The remaining keys were not traced.
+
+**Why no node can close it.** The target gets `SET k 5` and then `SET k 3` on one connection, exactly as from a caller who meant that order. The former node could prevent it only by never
+redirecting while a command of the slot is on its way, which it cannot know; or by never redirecting, after which ioredis meets a closed port and resends to random nodes, which reordered up to 1,277 keys per run.
+
+## K3: the target changes while a redirect is unread
+
+**Narrowed.** A command no longer counts as a repetition if it arrived in the same input as its identical predecessor, and a loop ends only at the second repetition.
+
+**What remains, and why.** RESP has no acknowledgement of a reply. So a node gets the same bytes from (a) a client that has read the `MOVED`, found its target dead and returned, and (b) one that has not read it yet.
+In (b) the later write must not run, and in (a) it must run at some time, or the slot is refused for good. Closing the connection does not retract the `MOVED` in the client's buffer,
+and turns the case into K10. Any rule therefore has a time after which it takes (b) for (a); it is 1 s.
+
+## K10: a resent write
+
+**Fixed:** the first copy running late, after its client has closed the connection ([bug-L16-abandoned-write-runs-late.md](bug-L16-abandoned-write-runs-late.md)).
+
+**What remains, and why.** If the first copy was applied and its reply lost, the second is a `SET` on a new connection, often at another node, with no identifier. It equals a
+new `SET` of the same value, which must take effect. The same holds for commands that a library sends to a new node after reloading its map, while earlier ones are unanswered.
+
+## Tests
+
+Each is expected to fail: `RedirectTest.newWriteFollowsTheRedirectedOnes`, `laterWriteFollowsARedirectThatStaysUnread`, `LateCommandTest.resentWriteTakesEffectOnce`. They imitate the library's steps.
