@@ -18,6 +18,9 @@
 - `KeyQueue` postpones deadlines by the time of the batches that succeed, and has a timer for deadlines that are out of order. A connection with running operations adds none to
   a key for which 32 batches wait, so another client's request waits for few.
 
+Only the client port lets its deadlines be postponed. When every caller's were, the simulator's check of fixed deadlines failed in 10 of 235 seeds; that check is unchanged, so
+random schedules do not exercise the postponement.
+
 P3 has its former wording again.
 
 **Cost.** While timeouts are recent, each round costs a hash lookup. For the few seconds until the verdicts, a waiting command on replicas that have had no request can still be refused. For 300 ms

@@ -48,6 +48,11 @@ final class CallRequest<T extends @Nullable Object> extends KeyRequest {
     }
 
     @Override
+    boolean canPostponeDeadline() {
+        return call.canPostponeDeadline();
+    }
+
+    @Override
     public int getMaxReadBytes() {
         return call.getMaxReadBytes();
     }

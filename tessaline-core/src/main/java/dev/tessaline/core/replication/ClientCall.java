@@ -12,6 +12,11 @@ public interface ClientCall<T extends @Nullable Object> extends Callback<T> {
     /** Returns the time, on the loop's monotonic clock, by which the call must have its result. */
     long getDeadlineNanos();
 
+    /** Returns whether the deadline moves by the time that the call waits behind requests on its key that succeed. */
+    default boolean canPostponeDeadline() {
+        return false;
+    }
+
     /** Returns the size of the largest value that the call has room to read. It is positive. */
     int getMaxReadBytes();
 

@@ -278,10 +278,10 @@ final class KeyQueue {
             expired.forEach(request -> request.onFailure(noQuorum));
         }
 
-        /** Returns {@code request}. The steps of a job keep their deadlines, which their caller shares. */
+        /** Returns {@code request}. */
         private KeyRequest postponeDeadlines(KeyRequest request) {
             long freeNanos = lastSuccessNanos - request.queuedNanos;
-            if (freeNanos > 0 && (request.exclusiveOperation == null || request.isReport())) {
+            if (freeNanos > 0 && request.canPostponeDeadline()) {
                 request.queuedNanos = lastSuccessNanos;
                 request.queryDeadlineNanos += freeNanos;
                 request.setDeadlineNanos(request.getDeadlineNanos() + freeNanos);

@@ -100,6 +100,11 @@ public abstract class KeyRequest {
         return new Expiry(expiryMillis, expiryRelative);
     }
 
+    /** See {@link ClientCall#canPostponeDeadline}. */
+    boolean canPostponeDeadline() {
+        return true;
+    }
+
     final boolean isRead() {
         return kind == Kind.GET;
     }

@@ -138,6 +138,11 @@ final class StaticCluster {
                     new SimulatedCall<T>(
                             environment, timeout, 1024, Callback.of(result::complete, result::completeExceptionally)) {
                         @Override
+                        public boolean canPostponeDeadline() {
+                            return true;
+                        }
+
+                        @Override
                         public void reserveReadBytes(int valueBytes, Completion completion) {
                             super.reserveReadBytes(valueBytes, _ -> reservationHandler.accept(completion));
                         }
