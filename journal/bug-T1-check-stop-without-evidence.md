@@ -12,16 +12,17 @@ racks. One ping per rack carries 16 KiB. Whatever is not proved is a fault, whic
 
 The probe is a new message, so it goes only to members whose health report shows support for feature level 4; it need not wait for the cluster's level.
 For an older member, the link is probed from the other end, and its own report of stalled syncs and silent peers stands in for the rest.
-A model tester of the fixes found two errors there (T18). One silent peer in such a report counted against all links to older members, so `status` reported an outage for one cut link; now
+A model tester of the fixes found two errors there (T18, T19). One silent peer in such a report counted against all links to older members, so `status` reported an outage for one cut link; now
 only the named peers count. And an older member that the probe missed still counted as reaching its older partners; now it does not.
 
 **Rejected.** Continuous probes would make an idle node sync for ever, and would still be seconds old. Probing every member in every poll costs 16,000 pings at 1,000 nodes.
 Counting a member as out because one peer misses it would report an outage for one cut link, which every request survives.
 
-**Limits.** A member probes at most 32 partners, which is all of them with replica groups, and a sample with independent tokens in a large cluster. Links
-to nodes that only coordinate a range are not probed. `status` probes nothing in a cluster without any symptom.
+**Limits.** A member probes at most 32 partners, which is all of them with replica groups, and a sample with independent tokens in a large cluster. A node that only coordinates a range needs two of its
+owners too (T20, found by a model tester of the fixes). `check-stop` probes those links from every member of a cluster of up to 32, and in a larger one only from members with a symptom.
+A hung disk of an idle member of an earlier release is not noticed. `status` probes nothing in a cluster without any symptom.
 
 **Cost.** While a replica is missing, each poll costs its partners one sync and a few pings. A poll that meets a fault takes 1.8 s longer.
 
 **Tests.** `AvailabilityTest`: the new conditions of `stopIsSafeExactlyIfEveryWriteThenSucceeds`, `replicaThatOnlyAnswersDatagramsCountsInNoQuorum`, `everyStepOfAnUpgradeIsSafe`,
-`cutLinkBetweenOldMembersMakesNoKeyUnavailable`, `oldMemberThatAProbeMissesProvesNoLink`.
+`cutLinkBetweenOldMembersMakesNoKeyUnavailable`, `oldMemberThatAProbeMissesProvesNoLink`, `stopIsUnsafeIfAnyCoordinatorWouldLoseItsQuorum`.

@@ -129,6 +129,20 @@ class AvailabilityTest {
     }
 
     @Test
+    void stopIsUnsafeIfAnyCoordinatorWouldLoseItsQuorum() {
+        cluster.getNetwork()
+                .drop(packet -> packet.involvesHost(cluster.getNode("a1").getHost())
+                        && packet.involvesHost(cluster.getNode("b2").getHost()));
+
+        StopCheck check = cluster.runCommand(
+                "check-stop",
+                callback -> cluster.getNode("c2").getAdmin().checkStop(List.of("c2"), callback::onSuccess));
+
+        assertThat(check.safe()).isFalse();
+        assertThat(check.reason()).contains("a1 does not reach b2");
+    }
+
+    @Test
     void cutLinkBetweenOldMembersMakesNoKeyUnavailable() {
         SimulatedCluster mixed = createClusterWithUpgradedA1(4);
         mixed.getNodes()

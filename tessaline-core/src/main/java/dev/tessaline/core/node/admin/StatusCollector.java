@@ -35,6 +35,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -155,15 +156,29 @@ final class StatusCollector {
         Set<NodeId> participants = availability.findParticipants(ranges, Integer.MAX_VALUE);
         Map<Member, List<Member>> peersByMember = new LinkedHashMap<>();
         for (Member member : replies.members) {
+            Set<Member> peers = new LinkedHashSet<>();
             if (participants.contains(member.id())) {
                 RangeSet sharedRanges = ranges.intersect(availability.getHeldRanges(member.id()));
+                availability.findParticipants(sharedRanges, ReplicaProbe.MAX_PEER_COUNT).stream()
+                        .flatMap(id -> Stream.ofNullable(membersById.get(id)))
+                        .filter(peer -> peer.rack() != member.rack())
+                        .forEach(peers::add);
+            }
+            // Every member coordinates every key. In a large cluster, only those with a symptom show that they can.
+            if (!stoppedNames.isEmpty()
+                    && replies.summaries.containsKey(member.id())
+                    && (replies.members.size() <= ReplicaProbe.MAX_PEER_COUNT
+                            || verifier.hasSymptom(reports.apply(member.id())))) {
+                participants.stream()
+                        .filter(id -> !id.equals(member.id()))
+                        .flatMap(id -> Stream.ofNullable(membersById.get(id)))
+                        .limit(ReplicaProbe.MAX_PEER_COUNT)
+                        .forEach(peers::add);
+            }
+            if (participants.contains(member.id()) || !peers.isEmpty()) {
                 peersByMember.put(
                         member,
-                        availability.findParticipants(sharedRanges, ReplicaProbe.MAX_PEER_COUNT).stream()
-                                .flatMap(id -> Stream.ofNullable(membersById.get(id)))
-                                .filter(peer -> peer.rack() != member.rack())
-                                .limit(ReplicaProbe.MAX_PEER_COUNT)
-                                .toList());
+                        peers.stream().limit(ReplicaProbe.MAX_PEER_COUNT).toList());
             }
         }
         Lane lane = services.getPeerStatus().hasRefutedVerdict() ? Lane.CONTROL : Lane.DATAGRAM;

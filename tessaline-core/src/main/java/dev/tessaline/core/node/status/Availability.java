@@ -88,18 +88,17 @@ public final class Availability {
 
     /** Returns the ranges whose requests could fail while {@code stoppedMembers} are stopped. */
     public RangeSet findUnavailableRangesWithout(Collection<Member> stoppedMembers) {
-        List<RangeSet> outages = new ArrayList<>(rangesWithoutOwnerByRack);
-        for (Member member : stoppedMembers) {
-            outages.set(member.rack(), outages.get(member.rack()).union(getVotingRanges(member.id())));
-        }
+        List<RangeSet> outages = addOutages(rangesWithoutOwnerByRack, stoppedMembers);
         List<NodeId> stoppedIds = stoppedMembers.stream().map(Member::id).toList();
         RangeSet rangesWithoutQuorum = findRangesWithoutQuorum(outages, stoppedIds);
+        RangeSet rangesLostByCoordinators = findRangesLostByCoordinators(outages, stoppedIds);
         outages.addAll(listReceiverOutages(stoppedIds));
         // With a receiver, a quorum needs three participants, so a broken link tolerates no outage at all.
         RangeSet brokenMovingRanges = unite(streamLinkFaults(stoppedIds).map(this::findAffectedRanges))
                 .intersect(unite(incomingRangesById.values().stream()));
         return findOverlap(outages)
                 .union(rangesWithoutQuorum)
+                .union(rangesLostByCoordinators)
                 .union(brokenMovingRanges.intersect(unite(outages.stream())));
     }
 
@@ -138,7 +137,10 @@ public final class Availability {
     /** Returns the causes of the faults that concern some of {@code ranges}, as further clauses of a sentence. */
     public String describeFaults(RangeSet ranges) {
         return faults.stream()
-                .filter(fault -> !findAffectedRanges(fault).intersect(ranges).isEmpty())
+                .filter(fault -> !getHeldRanges(Objects.requireNonNullElse(fault.peer(), fault.member())
+                                .id())
+                        .intersect(ranges)
+                        .isEmpty())
                 .limit(MAX_DESCRIBED_FAULT_COUNT)
                 .map(fault -> "; " + fault.cause())
                 .collect(Collectors.joining());
@@ -166,6 +168,27 @@ public final class Availability {
                 .filter(fault -> fault.peer() != null
                         && !stoppedIds.contains(fault.member().id())
                         && !stoppedIds.contains(fault.peer().id()));
+    }
+
+    /** Returns the ranges of which some running member reaches two owners now, but would not with {@code outagesByRack}. */
+    private RangeSet findRangesLostByCoordinators(List<RangeSet> outagesByRack, List<NodeId> stoppedIds) {
+        Map<NodeId, List<Member>> missedPeersById = new HashMap<>();
+        streamLinkFaults(List.of())
+                .filter(fault -> !stoppedIds.contains(fault.member().id()))
+                .forEach(fault -> missedPeersById
+                        .computeIfAbsent(fault.member().id(), _ -> new ArrayList<>())
+                        .add(Objects.requireNonNull(fault.peer())));
+        return unite(missedPeersById.values().stream()
+                .map(peers -> findOverlap(addOutages(outagesByRack, peers))
+                        .subtract(findOverlap(addOutages(rangesWithoutOwnerByRack, peers)))));
+    }
+
+    private List<RangeSet> addOutages(List<RangeSet> outagesByRack, Collection<Member> missingMembers) {
+        List<RangeSet> outages = new ArrayList<>(outagesByRack);
+        for (Member member : missingMembers) {
+            outages.set(member.rack(), outages.get(member.rack()).union(getVotingRanges(member.id())));
+        }
+        return outages;
     }
 
     /** Returns the ranges of which each pair of racks has an outage or a broken link. */

@@ -38,7 +38,7 @@ public record StopCheck(boolean safe, double unavailableFraction, String reason)
             return "they already lack " + OperatorText.formatNames(awaitedNames) + faults;
         }
         if (!faults.isEmpty()) {
-            return "their replicas do not all reach each other" + faults;
+            return "some nodes do not reach their replicas" + faults;
         }
         if (!status.unavailableRanges().isEmpty()) {
             return "some already are, as status shows";
