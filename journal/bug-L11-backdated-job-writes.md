@@ -18,16 +18,16 @@ A job stores at the write's due time: its event time, or else cluster time minus
 exceed that version whatever its clock says, so it has to see the reservation. It reads the reservations if either vote of its query
 *announces* them, which a record does if it has a report history or is a job's value (eight set bits in the write id).
 
-A job reserves the due time only after it has read such a record from a quorum. Any other key is written twice, first just above its record as
-before. If a client writes between the two, the job closes its reservation and leaves the key.
+A job first makes the key announce, by storing its present contents again at the same timestamp with such a write id (`Announcements`). That changes no answer, and so needs
+no permit. An absent key gets a tombstone that counts as having just expired, and a purge round now reaches the expiry of what it erases. Before a future report, the
+announcement is a report history. The first version of this fix announced with the new value, which was [wrong](bug-L18-job-value-stored-twice.md).
 
 The earlier journal rejected an announcement because a `SETNEWER` replaces it without a query. A report history is inherited by every later record,
 so it announces too, and that case is closed.
 
-One case still rests on the clock. A `SET` whose query preceded the job's first store, and whose store followed the job's second read, replaces the
-announcement of a key without reports. If the job's second store is then delayed past its end, and cluster time is over 3 s behind the job's when the
-first `SET` and a further one choose their versions, the job wins. That needs wrong clocks in two racks. Coordinators of 0.5.0 read no reservation, so until level 4 every value rests on the clock, and
-future reports stay at the present. In exchange, a `SET` now reads the reservation of a recent report over an existing one, which rested on the clock alone.
+One case still rests on the clock. A `SET` that overlaps the job's write of a key without reports can replace the announcement without having seen the reservation.
+If the job's store is then delayed past its end, and cluster time is over 3 s behind the job's when that `SET` and a further one choose their versions, the job wins.
+That needs wrong clocks in two racks. Coordinators of 0.5.0 read no reservation, so jobs wait for level 4.
 
 | Option | Verdict |
 |---|---|
@@ -39,10 +39,10 @@ future reports stay at the present. In exchange, a `SET` now reads the reservati
 
 ## Cost
 
-A value without an event time takes six reads and five stores instead of three and three, and an import rewrites an equal value. A command takes at least 3 s.
+A value without an event time takes four stores instead of three, and an import rewrites an equal value. A command takes at least 3 s.
 A `SET` or `DEL` of a key with a report history, and the first one after a job's write, takes three round trips instead of two.
 
 ## Tests
 
-`EndedJobTest`: `aValueRejectsTheReportsFromBeforeItsJob`, `aReportKeepsItsEventTime`, `theTimesOfARestoreFindTheValueOfAnImport`, and two that interrupt
-the second store. The simulated `RestoreClient` now writes during jobs, and sends a report between a job and a `SET`. `ENDED_RESTORE` is unchanged.
+`EndedJobTest`: `aValueRejectsTheReportsFromBeforeItsJob`, `aReportKeepsItsEventTime`, `theTimesOfARestoreFindTheValueOfAnImport`, and the cases in which
+cluster time steps back. The simulated `RestoreClient` now writes during jobs, and sends a report between a job and a `SET`. `ENDED_RESTORE` is unchanged.

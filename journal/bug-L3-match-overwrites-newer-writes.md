@@ -8,4 +8,4 @@ own store changes the key's timestamp. So the job reserved above the client's ne
 **Fix.** The times are skipped only for a record at or below the reserved timestamp. The job closes its reservation when it leaves a key, which would otherwise stay for good.
 It costs nothing.
 
-**Tests.** `EndedJobTest.aRestoreThatReadsAKeyAgainLeavesAReportFromAfterItsTimes` and `aSetBetweenTheTwoStoresOfAJobStays`. The simulated `RestoreClient` writes during restores that have times.
+**Tests.** `EndedJobTest.aRestoreThatReadsAKeyAgainLeavesAReportFromAfterItsTimes` and `aSetBetweenTheReservationAndTheStoreOfAJobStays`. The simulated `RestoreClient` writes during restores that have times.

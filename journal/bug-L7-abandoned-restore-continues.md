@@ -8,6 +8,6 @@ Found by a model tester of backups: the paused command began again, refused clie
 paused `abandon-restore` and a delayed request are harmless too. A member that has no id, because it joined or lost its disk, is begun only while another member is still in this run.
 `stopLoads` refuses loads until the next begin. The command no longer prints a percentage before it has checked that the cluster is empty.
 
-**Cost.** One synced metadata write per request. Nodes refuse the `restore` and `abandon-restore` of 0.5.0, which have no id. A node that still runs 0.5.0 has only the command's check.
+**Cost.** One synced metadata write per request. Nodes refuse the `restore` and `abandon-restore` of 0.5.0, which have no id. `abandon-restore` waits for the end of an upgrade ([L23](bug-L20-jobs-during-an-upgrade.md)).
 
 **Tests.** `BackupIT.aRestoreThatIsAbandonedWhileItRunsLoadsNothingMore`, and `RestoreTest.noLoadStartsWhileARestoreIsBeingAbandoned` and `aRunThatHasFinishedOrWasSupersededDoesNothingEvenAfterARestart`.

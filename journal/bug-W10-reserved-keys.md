@@ -5,6 +5,6 @@ K8 came from an earlier model audit: during an upgrade, a node of 0.4.0 listed a
 
 **Cause.** Nothing refused such keys, and `IMPORTRECORD` did not wait for the feature level as `restore --match` does.
 
-**Fix.** Every command answers `ERR` for such a key. `IMPORTRECORD` answers `ERR` below level 3, so no import runs while a member has 0.4.0.
+**Fix.** Every command that would store a value answers `ERR` for such a key. One that an earlier release stored can still be read and deleted. `IMPORTRECORD` answers `ERR` until every member is upgraded.
 
-**Tests.** `RespServerTest`, among the limits, and `RestoreTest.anImportIsRefusedWhileAMemberCouldListItsReservations`.
+**Tests.** `RespServerTest`, among the limits, and `RestoreTest.anImportIsRefusedDuringAnUpgrade`.

@@ -83,12 +83,16 @@ public final class KeyReplacer {
             if (value == null || isUndated(read)) {
                 return true;
             }
-            long changeMicros = Math.max(
-                    stored.getTimestampMicros(),
-                    Versions.getEventTimeMillis(value.version().withoutPendingErasure())
-                                    .orElse(0)
-                            * 1000);
-            return minTimestampMicros <= changeMicros && changeMicros <= maxTimestampMicros;
+            long eventMicros = Versions.getEventTimeMillis(value.version().withoutPendingErasure())
+                            .orElse(-1)
+                    * 1000;
+            // A restored report has the timestamp of the record that it replaced, which may be outside the bounds.
+            return isWithinBounds(Math.max(stored.getTimestampMicros(), eventMicros))
+                    || (eventMicros >= 0 && isWithinBounds(eventMicros) && stored.getTimestampMicros() < startMicros);
+        }
+
+        private boolean isWithinBounds(long timeMicros) {
+            return minTimestampMicros <= timeMicros && timeMicros <= maxTimestampMicros;
         }
     }
 
@@ -122,7 +126,12 @@ public final class KeyReplacer {
     }
 
     private void readKey(KeyState state, Selection selection, Completion completion) {
-        Consumer<JobRead> onRead = read -> reserveVersion(state, read, selection, completion);
+        // An announcement holds the value that was read.
+        BiConsumer<JobRead, Runnable> onRead =
+                (read, releaseBytes) -> reserveVersion(state, read, selection, failure -> {
+                    releaseBytes.run();
+                    completion.onComplete(failure);
+                });
         writer.readKey(state.expected.key(), calls.createCall(onRead, failure -> {
             if (ReplacerCalls.isOverloaded(failure)) {
                 loop.schedule(RETRY_DELAY, () -> readKey(state, selection, completion));
@@ -151,10 +160,7 @@ public final class KeyReplacer {
                             selection.isUndated(read) ? 1 : 0);
         }
         boolean passed = previous != null && read.hasPassed(previous);
-        state.done = excluded
-                || selection.dryRun()
-                || !read.needsWrite(expected)
-                || (passed && read.reachesDueTime(expected));
+        state.done = excluded || selection.dryRun() || !read.needsWrite(expected) || passed;
         if (state.done) {
             if (previous != null && passed) {
                 writer.closeReservation(state.expected.key(), previous, calls.createDeadlineNanos(), completion);
@@ -167,10 +173,16 @@ public final class KeyReplacer {
             state.reservation = reservation;
             completion.onComplete(null);
         };
+        // An equal value is written only to defeat another job's store, and keeps its time.
+        long dueMicros = same ? 0 : read.getDueMicros(expected);
         writer.reserveVersion(
                 state.expected.key(),
                 read,
                 expected,
+                // A future timestamp could replace a concurrent SET, which --changed-before must leave.
+                selection.maxTimestampMicros() == Long.MAX_VALUE
+                        ? dueMicros
+                        : Math.min(dueMicros, read.getPastMicros()),
                 calls.createDeadlineNanos(),
                 Callback.of(onReserved, completion::onComplete));
     }

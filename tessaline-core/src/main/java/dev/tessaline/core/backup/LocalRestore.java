@@ -87,6 +87,15 @@ public final class LocalRestore {
         }
     }
 
+    /** Suspends or resumes purging for the {@code restore --match} with {@code id}. */
+    public void setPurgesSuspended(long id, boolean suspended) {
+        if (suspended) {
+            marker.suspendPurges(id);
+        } else {
+            marker.resumePurges(id);
+        }
+    }
+
     /** Tells whether this node holds no record, not even a tombstone. */
     public void checkEmpty(Callback<Boolean> callback) {
         Consumer<Page<RecordHeader>> onPage =

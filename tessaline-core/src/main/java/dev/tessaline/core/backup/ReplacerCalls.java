@@ -6,6 +6,7 @@ import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.store.VersionedValue;
 import java.time.Duration;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +32,9 @@ final class ReplacerCalls {
         return environment.clock().getTimeNanos() + timeoutNanos;
     }
 
+    /** {@code resultHandler} also gets an action that releases the bytes of the result, which it must run once. */
     <T extends @Nullable Object> ClientCall<T> createCall(
-            Consumer<T> resultHandler, Consumer<Exception> failureHandler) {
+            BiConsumer<T, Runnable> resultHandler, Consumer<Exception> failureHandler) {
         long deadlineNanos = createDeadlineNanos();
         return new ClientCall<T>() {
             private int reservedBytes;
@@ -63,8 +65,7 @@ final class ReplacerCalls {
 
             @Override
             public void onSuccess(T result) {
-                availableBytes += reservedBytes;
-                resultHandler.accept(result);
+                resultHandler.accept(result, () -> availableBytes += reservedBytes);
             }
 
             @Override

@@ -64,11 +64,6 @@ public final class JobRead {
                 && stored.getTimestampMicros() > reservations.getOpenMicros();
     }
 
-    /** Returns whether the key's record would have replaced {@code expected}, had that been stored at its due time. */
-    public boolean reachesDueTime(VersionedValue expected) {
-        return stored.getTimestampMicros() >= getDueMicros(expected);
-    }
-
     /** Returns whether the key has no value, and a purge will remove its record or has done so. */
     public boolean isForgettable() {
         VersionedValue current = stored.value();
@@ -76,7 +71,7 @@ public final class JobRead {
     }
 
     /** Returns the time at which {@code expected} must count as written: its event time, or else the present. */
-    long getDueMicros(VersionedValue expected) {
+    public long getDueMicros(VersionedValue expected) {
         OptionalLong eventTimeMillis = getEventTimeMillis(expected);
         if (eventTimeMillis.isEmpty()) {
             return getPastMicros();
@@ -91,20 +86,19 @@ public final class JobRead {
 
     /**
      * Returns the lowest version for {@code expected} that exceeds the key's record, reaches its open reservations, and rejects
-     * the reports that {@code expected} rejected. It also reaches {@link #getDueMicros} if the key's record announces
-     * reservations, since a later SET or DEL then exceeds the reservation whatever its clock says.
+     * the reports that {@code expected} rejected. It is at least {@code minMicros}.
      */
-    Version chooseVersion(VersionedValue expected) {
+    Version chooseVersion(VersionedValue expected, long minMicros) {
         VersionedValue current = stored.value();
         boolean hasHistory = expected.version().hasReportHistory()
                 || (current != null && current.version().hasReportHistory());
         // A tombstone may remain on the third replica until its erasure, but it loses to every report history.
         long aboveRecordMicros = current == null && hasHistory ? 0 : stored.getTimestampMicros() + 1;
-        long timestampMicros =
-                Math.max(Math.max(aboveRecordMicros, reservations.getOpenMicros()), getReportBoundMicros(expected));
-        if (current != null && isAnnouncedByQuorum(current.version())) {
-            timestampMicros = Math.max(timestampMicros, getDueMicros(expected));
-        }
+        // An announcement for an absent key is below the purged round.
+        long abovePurgeMicros = !hasHistory && current != null && current.isTombstone() ? stored.purgedRound() + 1 : 0;
+        long timestampMicros = Math.max(
+                Math.max(Math.max(aboveRecordMicros, abovePurgeMicros), reservations.getOpenMicros()),
+                Math.max(getReportBoundMicros(expected), minMicros));
         byte[] value = expected.value();
         long hash = value == null ? 0 : Versions.hashContents(value, expected.expiresAtMillis());
         OptionalLong eventTimeMillis = getEventTimeMillis(expected);
@@ -122,15 +116,8 @@ public final class JobRead {
                         : Versions.createJobWriteId(hash));
     }
 
-    /** A read does not store an inherited report history again, so only one replica may have it. */
-    private static boolean isAnnouncedByQuorum(Version version) {
-        return Versions.announcesReservations(version)
-                && !version.isPendingErasure()
-                && version.getKind() != WriteKind.MERGED_WITH_REPORT;
-    }
-
     /** Returns a time that every coordinator's cluster time has passed. */
-    private long getPastMicros() {
+    public long getPastMicros() {
         return stored.time().earliestMicros() - ClusterClock.MAX_WRITER_SKEW_MICROS;
     }
 
@@ -152,8 +139,11 @@ public final class JobRead {
      * like their reservations, so the other job's store loses. Those with a report history need not be.
      */
     private static boolean mayTieWithAnotherJob(Version version) {
-        return Versions.isRestored(version)
-                || (version.getKind() == WriteKind.AFTER_REPORT && (version.writeId() & JOB_WRITE_BIT) != 0);
+        return Versions.isRestored(version) || isJobValueWithHistory(version);
+    }
+
+    static boolean isJobValueWithHistory(Version version) {
+        return version.getKind() == WriteKind.AFTER_REPORT && (version.writeId() & JOB_WRITE_BIT) != 0;
     }
 
     /** A tombstone is restored as a report that has expired. */

@@ -11,7 +11,6 @@ import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.store.WriteKind;
 import dev.tessaline.core.time.ClusterClock;
-import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.core.wire.Empty;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -35,9 +34,8 @@ import org.jspecify.annotations.Nullable;
  * also exceeds the purged round and the cluster time. A later job reads the reservation before the key. If it is open, the job
  * writes above it. If it is closed, the key has reached its timestamp.
  *
- * <p>A write must count as made at its event time, or else when the job ran, which may be far above the key's record. Step 2 chooses
- * that time only if the record {@linkplain Versions#announcesReservations announces reservations}, so that a SET or DEL reads them
- * too. Every record of a job does, so any other key is written twice: just above its record, and then at the due time.
+ * <p>A write must count as made at its event time, or else when the job ran, which may be far above the key's record. Step 2 then
+ * first stores an {@linkplain Announcements announcement}, so that a SET or DEL reads the reservation too.
  */
 public final class JobWriter {
     /** A value without an event time counts as written at most this long before its read, so a job first waits for as long. */
@@ -54,8 +52,8 @@ public final class JobWriter {
      * The version that a job may store, once it has proved that it ran after this reservation was made.
      *
      * @param sourceReplicatedRound of the read from which the version follows
-     * @param conclusive false if the version only reaches an open reservation or precedes the write's due time, since a higher one
-     *     could beat a later SET. The job must then write the key again.
+     * @param conclusive false if the version only reaches an open reservation, since a higher one could beat a later SET. The job
+     *     must then write the key again.
      */
     public record Reservation(Version version, long sourceReplicatedRound, boolean conclusive) {}
 
@@ -66,21 +64,24 @@ public final class JobWriter {
         this.localProcess = localProcess;
     }
 
-    /** Returns whether every member hides reservations from its clients, and orders their writes after a job's. */
-    boolean isSupportedByAllMembers() {
-        return localProcess.isActive(FeatureLevel.LEVEL_3);
-    }
-
     public void readKey(Key key, ClientCall<JobRead> call) {
         readKey(key, call, call);
     }
 
     /** Takes the deadline and the read budget from {@code limits}. */
     void readKey(Key key, ClientCall<?> limits, Callback<JobRead> callback) {
+        if (!localProcess.isActive(FeatureLevel.LEVEL_4)) {
+            // The SET of an earlier release reads no reservation, and a SCAN of 0.4.0 lists them.
+            callback.onFailure(new RequestException(
+                    RequestException.Kind.ERR,
+                    "import and restore --match need release 0.6.0 or later on every node; finish the upgrade first"));
+            return;
+        }
         Consumer<Reservations> readRecord = reservations -> {
             Consumer<StoredRecord> onRead = stored -> {
                 if (stored.time().isKnown()) {
-                    callback.onSuccess(new JobRead(stored, reservations, getMaxReportMicros(stored.time())));
+                    callback.onSuccess(new JobRead(
+                            stored, reservations, timeAdmission.getMaxEventTimeMillis(stored.time()) * 1000));
                 } else {
                     callback.onFailure(RequestException.createClusterTimeError());
                 }
@@ -92,15 +93,43 @@ public final class JobWriter {
         readReservations(key, limits.getDeadlineNanos(), Callback.of(readRecord, callback::onFailure));
     }
 
-    /** Reserves a version for {@code expected}, whose own version only tells its event time and report history. */
+    /**
+     * Reserves a version for {@code expected}, whose own version only tells its event time and report history.
+     *
+     * @param dueMicros the time at which it must count as written, up to {@link JobRead#getDueMicros}
+     */
     public void reserveVersion(
-            Key key, JobRead read, VersionedValue expected, long deadlineNanos, Callback<Reservation> callback) {
-        Version version = read.chooseVersion(expected);
+            Key key,
+            JobRead read,
+            VersionedValue expected,
+            long dueMicros,
+            long deadlineNanos,
+            Callback<Reservation> callback) {
+        Version version = read.chooseVersion(expected, dueMicros);
+        VersionedValue announcement =
+                dueMicros > read.chooseVersion(expected, 0).timestampMicros()
+                        ? Announcements.createAnnouncement(read, dueMicros > read.getPastMicros())
+                        : null;
+        if (announcement == null) {
+            openReservation(key, read, version, deadlineNanos, callback);
+        } else {
+            coordinator.storeRecord(
+                    key,
+                    announcement,
+                    read.getStoredRecord().sourceReplicatedRound(),
+                    createCall(
+                            deadlineNanos,
+                            _ -> openReservation(key, read, version, deadlineNanos, callback),
+                            callback::onFailure));
+        }
+    }
+
+    private void openReservation(
+            Key key, JobRead read, Version version, long deadlineNanos, Callback<Reservation> callback) {
         var reservation = new Reservation(
                 version,
                 read.getStoredRecord().sourceReplicatedRound(),
-                version.timestampMicros() > read.getReservations().getOpenMicros()
-                        && version.timestampMicros() >= read.getDueMicros(expected));
+                version.timestampMicros() > read.getReservations().getOpenMicros());
         storeReservation(
                 key,
                 version,
@@ -161,11 +190,6 @@ public final class JobWriter {
                 null,
                 Long.MAX_VALUE,
                 createCall(deadlineNanos, _ -> outcome.onComplete(null), _ -> outcome.onComplete(null)));
-    }
-
-    /** The SET or DEL of an earlier release reads no reservation, so only its cluster time puts it above a job's write. */
-    private long getMaxReportMicros(TimeBounds now) {
-        return localProcess.isActive(FeatureLevel.LEVEL_4) ? timeAdmission.getMaxEventTimeMillis(now) * 1000 : 0;
     }
 
     private void storeReservation(

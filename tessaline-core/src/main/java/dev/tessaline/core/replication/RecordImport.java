@@ -47,10 +47,6 @@ final class RecordImport {
     }
 
     void start() {
-        if (!writer.isSupportedByAllMembers()) {
-            reportError("import needs release 0.5.0 or later on every node; finish the upgrade first");
-            return;
-        }
         if (record.reservation().length == 0) {
             readKey();
             return;
@@ -97,7 +93,9 @@ final class RecordImport {
             reserveVersion(read, report);
         } else if (Expiry.mayBeExpired(found.expiresAtMillis(), now)) {
             reportFailure(RequestException.createClusterTimeError());
-        } else if (read.hasSameState(report) ? read.needsWrite(report) : !isLater(found.version(), eventTimeMillis)) {
+        } else if (read.hasSameState(report)
+                ? read.needsWrite(report)
+                : !isLater(found.version(), eventTimeMillis) || isEarlierLine(found.version(), eventTimeMillis)) {
             reserveVersion(read, report);
         } else {
             finishImport(read, read.hasSameState(report));
@@ -111,6 +109,11 @@ final class RecordImport {
                 : found.timestampMicros() > eventTimeMillis * 1000;
     }
 
+    /** In a repeated import, an earlier line of the key is stored microseconds above a report that is still in the future. */
+    private static boolean isEarlierLine(Version found, long eventTimeMillis) {
+        return JobRead.isJobValueWithHistory(found) && found.timestampMicros() / 1000 == eventTimeMillis;
+    }
+
     private void finishImport(JobRead read, boolean stored) {
         Completion reply = _ -> call.onSuccess(new ImportedRecord.Finished(stored));
         if (usedReservation != null && read.hasPassed(usedReservation)) {
@@ -121,7 +124,7 @@ final class RecordImport {
     }
 
     private void reserveVersion(JobRead read, VersionedValue expected) {
-        if (usedReservation != null && read.hasPassed(usedReservation) && read.reachesDueTime(expected)) {
+        if (usedReservation != null && read.hasPassed(usedReservation)) {
             // A client has written the key since, and may have read the imported value first.
             finishImport(read, true);
             return;
@@ -130,6 +133,7 @@ final class RecordImport {
                 key,
                 read,
                 expected,
+                read.getDueMicros(expected),
                 call.getDeadlineNanos(),
                 Callback.of(
                         reservation -> call.onSuccess(new ImportedRecord.Reserved(encodeReservation(reservation))),

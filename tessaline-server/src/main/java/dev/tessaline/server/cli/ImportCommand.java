@@ -1,5 +1,10 @@
 package dev.tessaline.server.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tessaline.core.ring.NodeAddress;
+import dev.tessaline.server.client.ClientException;
+import dev.tessaline.server.client.NodeClient;
 import dev.tessaline.server.config.TextFiles;
 import dev.tessaline.server.jsonlines.Importer;
 import dev.tessaline.server.jsonlines.TransferProgress;
@@ -8,6 +13,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -16,6 +23,9 @@ import picocli.CommandLine.Parameters;
         description =
                 "Store the keys of a JSON Lines file, replacing existing values. A record with an event time does not replace a later value.")
 final class ImportCommand extends JsonLinesCommand {
+    private static final int RELEASE_CHECK_TIMEOUT_MILLIS = 2000;
+    private static final Pattern OLD_RELEASE = Pattern.compile("tessaline_version:0\\.[0-5]\\.");
+
     @Parameters(paramLabel = "FILE", arity = "0..1", description = "Input file. Default: standard input.")
     private Path file = STANDARD_STREAM;
 
@@ -25,6 +35,7 @@ final class ImportCommand extends JsonLinesCommand {
 
     @Override
     void transferRecords(TransferSettings settings, TransferProgress progress) throws InterruptedException {
+        settings.addresses().forEach(address -> checkRelease(address, settings));
         try (InputStream input = file.equals(STANDARD_STREAM) ? System.in : Files.newInputStream(file)) {
             Importer.importRecords(settings, input, progress);
         } catch (IOException failure) {
@@ -32,6 +43,20 @@ final class ImportCommand extends JsonLinesCommand {
                     "cannot import %s: %s; stopped after %s"
                             .formatted(file, TextFiles.describeFailure(failure), progress.formatSummary()),
                     failure);
+        }
+    }
+
+    /** An upgraded node refuses an import during the upgrade, but an older one would backdate its writes. */
+    private static void checkRelease(NodeAddress address, TransferSettings settings) {
+        try (var client = new NodeClient(address, settings.clientSettings(), RELEASE_CHECK_TIMEOUT_MILLIS)) {
+            String info = new String((byte[]) Objects.requireNonNull(client.executeCommand("INFO", "server")), UTF_8);
+            if (OLD_RELEASE.matcher(info).find()) {
+                throw new CliException(
+                        "import needs release 0.6.0 or later on every node, and %s has an earlier one; finish the upgrade first"
+                                .formatted(address));
+            }
+        } catch (ClientException _) {
+            // The import fails over from such a host.
         }
     }
 }

@@ -39,8 +39,8 @@ final class ImportTimeFilter {
     }
 
     /**
-     * Waits until a report of the last seconds can be stored at its event time, since a job writes only at timestamps that every
-     * later SET exceeds. An event time in the future is not awaited. A value without one counts as written no earlier than the start.
+     * Waits until a value without an event time counts as written no earlier than the start of the import. A report of the last
+     * seconds waits too, and then needs no announcement. An event time in the future is not awaited.
      */
     void awaitEventTime(ExportedRecord record) throws InterruptedException {
         long ageMillis = getTimeMillis()

@@ -57,6 +57,7 @@ final class ConditionalWrite<T> extends ServiceCall<T> {
 
     private static <T> void submit(Request request, Operation<T> operation, Function<T, Reply> formatter) {
         request.checkKeyLength(1);
+        request.checkKeyWritable(1);
         Key key = Key.of(request.getBytes(1));
         request.getConnection().checkRedirect(request, key.getToken(), Redirector.Effect.WRITE);
         CommandAdmission admission = request.getConnection().getAdmission();

@@ -66,6 +66,9 @@ final class WriteCommands {
         if (request.getArgumentCount() % 2 == 0) {
             throw CommandException.createArityError("mset");
         }
+        for (int index = 1; index < request.getArgumentCount(); index += 2) {
+            request.checkKeyWritable(index);
+        }
         if (request.getArgumentCount() == 3) {
             SingleKeyCommand.store(request, 2, request.resetOptions());
         } else {

@@ -181,6 +181,8 @@ class RespServerTest {
                 encodeCommand("IMPORTRECORD", key, "", "v", "-1", "-1"))) {
             assertThat(client.runInline(command.stripTrailing())).endsWith("which is reserved");
         }
+        assertThat(client.runInline(encodeCommand("GET", key).stripTrailing())).isEqualTo("$-1");
+        assertThat(client.runInline(encodeCommand("DEL", key).stripTrailing())).isEqualTo(":0");
         assertThat(client.runInline(encodeCommand("SET", key + "x", "v").stripTrailing()))
                 .isEqualTo("+OK");
     }

@@ -89,6 +89,7 @@ public final class RestoreClient implements NodeObserver {
     private void startNextKey() {
         if (!stopped) {
             new KeyHistory(Key.of("restored-" + keyCount++)).start();
+            new KeyHistory(Key.of("restored-" + keyCount++)).startConcurrentWrite();
             scheduler.schedule(drawInterval(), this::startNextKey);
         }
     }
@@ -124,17 +125,53 @@ public final class RestoreClient implements NodeObserver {
         void start() {
             Runnable startJob = () -> startJob(_ -> writeAfterJob());
             long futureMillis = nodes.getSimulation().getTrueTimeMillis() + random.nextInt(MAX_EVENT_TIME_LEAD_MILLIS);
-            switch (random.nextInt(7)) {
+            switch (random.nextInt(5)) {
                 case 0 -> startJob.run();
                 case 1 -> writeValue(null, startJob);
                 case 2 -> writeValue(createValue(), startJob);
                 case 3 -> startJob(_ -> startJob.run());
-                case 4 -> writeDuringJob();
-                case 5 -> writeValueForVersion(createValue(), this::writeDuringLimitedRestore);
                 default -> sendReport(futureMillis, startJob);
             }
         }
 
+        void startConcurrentWrite() {
+            switch (random.nextInt(3)) {
+                case 0 -> writeDuringJob();
+                case 1 -> writeAfterReadingJobValue();
+                default -> writeValueForVersion(createValue(), this::writeDuringLimitedRestore);
+            }
+        }
+
+        /** One task takes effect once, so a SET that follows a read of its value stays. */
+        private void writeAfterReadingJobValue() {
+            long futureMillis = nodes.getSimulation().getTrueTimeMillis() + random.nextInt(MAX_EVENT_TIME_LEAD_MILLIS);
+            VersionedValue record =
+                    random.nextBoolean() ? createRecord() : new EventTimeWrite(futureMillis, createValue()).toRecord(0);
+            byte[] value = createValue();
+            Completion onEnded = Completions.joinAll(2, _ -> checkValue(value, READ_COUNT_AFTER_PAUSES));
+            startTasks(
+                    new SimulatedJob(
+                            drawKind(),
+                            new KeyedValue(key, record),
+                            client,
+                            this::deliverPermit,
+                            _ -> onEnded.onComplete(null)),
+                    1);
+            scheduler.schedule(
+                    drawWriteDelay(),
+                    () -> RestoreClient.this.<@Nullable VersionedValue>sendRequest(
+                            (service, call) -> service.get(key, call), found -> {
+                                if (found != null) {
+                                    writeValue(value, () -> onEnded.onComplete(null));
+                                }
+                            }));
+        }
+
+        private SimulatedJob.Kind drawKind() {
+            return random.nextInt(3) == 0 ? SimulatedJob.Kind.IMPORT : SimulatedJob.Kind.RESTORE;
+        }
+
+        /** Either may win, but neither may disturb the writes that follow. */
         private void writeDuringJob() {
             Completion onEnded = Completions.joinAll(2, _ -> writeAfterJob());
             startJob(_ -> onEnded.onComplete(null));
@@ -194,11 +231,7 @@ public final class RestoreClient implements NodeObserver {
             jobCount++;
             backups.add(!backups.isEmpty() && random.nextInt(3) == 0 ? backups.getFirst() : createRecord());
             var job = new SimulatedJob(
-                    random.nextInt(3) == 0 ? SimulatedJob.Kind.IMPORT : SimulatedJob.Kind.RESTORE,
-                    new KeyedValue(key, backups.getLast()),
-                    client,
-                    this::deliverPermit,
-                    onEnded);
+                    drawKind(), new KeyedValue(key, backups.getLast()), client, this::deliverPermit, onEnded);
             startTasks(job, 1 + random.nextInt(MAX_TASK_COUNT));
         }
 

@@ -135,7 +135,13 @@ class EndedJobTest {
         setValue("current");
         interruptJob(kind, createValue("wrong"));
         deleteAndPurge();
+        delayedPermits.removeLast().run();
+        cluster.runFor(Duration.ofSeconds(5));
 
+        assertThat(this.<VersionedValue>runRequest((service, call) -> service.get(KEY, call)))
+                .isNull();
+        // The node has tried again, and stored the tombstone of an announcement.
+        cluster.runFor(Duration.ofMinutes(3));
         assertThat(readAfterDelayedStores()).isNull();
     }
 
@@ -166,8 +172,10 @@ class EndedJobTest {
 
     @ParameterizedTest
     @EnumSource(Kind.class)
-    void itsSecondStoreLosesToASetAfterClusterTimeHasSteppedBack(Kind kind) {
-        interruptSecondStore(kind, createValue("wrong"));
+    void losesToASetOfAnExistingKeyAfterClusterTimeHasSteppedBack(Kind kind) {
+        setValue("current");
+        cluster.runFor(Duration.ofSeconds(30));
+        interruptJob(kind, createValue("wrong"));
         skewAllClocks(Duration.ofHours(-1));
         setValue("good");
 
@@ -176,8 +184,101 @@ class EndedJobTest {
 
     @ParameterizedTest
     @EnumSource(Kind.class)
-    void itsFutureReportLosesToASetAlthoughAReportHasReplacedItsFirstStore(Kind kind) {
-        interruptSecondStore(kind, createReport(getTimeMillis() + 120_000, "wrong"));
+    void losesToASetAfterItsAnnouncementIsPurgedAndClusterTimeHasSteppedBack(Kind kind) {
+        interruptJob(kind, createValue("wrong"));
+        cluster.runFor(Duration.ofMinutes(3));
+        assertThat(cluster.getNode("a1").getStoredValue(KEY)).isNull();
+        skewAllClocks(Duration.ofHours(-1));
+        setValue("good");
+
+        assertThat(readAfterDelayedStores()).isEqualTo("good");
+    }
+
+    @ParameterizedTest
+    @EnumSource(Kind.class)
+    void aSetAfterAReadOfItsValueStays(Kind kind) {
+        for (VersionedValue value : List.of(createValue("job"), createReport(getTimeMillis() + 120_000, "job"))) {
+            SimulatedJob job = startJob(kind, value);
+            delayedPermits.removeLast().run();
+            cluster.runFor(Duration.ofSeconds(1));
+            assertThat(cluster.getNode("a1").getStoredValue(KEY).value())
+                    .asString(UTF_8)
+                    .isEqualTo("job");
+            setValue("client");
+            cluster.runFor(Duration.ofSeconds(10));
+            finishJob(job);
+
+            assertThat(readAfterDelayedStores()).isEqualTo("client");
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(Kind.class)
+    void aJobThatEndsBeforeItsStoreChangesNoAnswer(Kind kind) {
+        setValue("current");
+        long setMillis = getTimeMillis();
+        cluster.runFor(Duration.ofSeconds(30));
+        interruptJob(kind, createValue("wrong"));
+        delayedPermits.clear();
+
+        assertThat(readAfterDelayedStores()).isEqualTo("current");
+        sendReport(setMillis + 1000, "late");
+        assertThat(readAfterDelayedStores()).isEqualTo("late");
+    }
+
+    @Test
+    void aRestoreLeavesTheTimeOfAnUnchangedKey() {
+        sendReport(1000, "old");
+        runJob(Kind.IMPORT, createValue("good"));
+        long importMillis = getTimeMillis();
+        cluster.runFor(Duration.ofSeconds(30));
+        assertThat(replaceKey(KeyReplacer.Selection.ALL).replacedCount()).isZero();
+        sendReport(importMillis + 1000, "late");
+
+        assertThat(readAfterDelayedStores()).isEqualTo("late");
+    }
+
+    @Test
+    void theTimesOfARestoreFindARestoredReportByItsEventTime() {
+        sendReport(9000, "replaced");
+        runJob(Kind.RESTORE, createReport(1000, "wrong"));
+
+        assertThat(replaceKey(new KeyReplacer.Selection(500_000, 1_500_000, false, getTimeMillis() * 1000))
+                        .replacedCount())
+                .isOne();
+    }
+
+    @Test
+    void aRepeatedImportEndsWithTheSameFutureReport() {
+        VersionedValue report = createReport(getTimeMillis() + 120_000, "second line");
+        for (int index = 0; index < 2; index++) {
+            runJob(Kind.IMPORT, createValue("first line"));
+            runJob(Kind.IMPORT, report);
+
+            assertThat(readAfterDelayedStores()).isEqualTo("second line");
+        }
+    }
+
+    @Test
+    void aDeletedKeyKeepsItsTimeWhileARestoreSuspendsPurges() {
+        long startMicros = (getTimeMillis() - 500) * 1000;
+        RestoreDriver.getRestore(cluster.getNode("c1")).setPurgesSuspended(1, true);
+        this.<WriteResult>runRequest((service, call) -> service.delete(KEY, call));
+        cluster.runFor(Duration.ofMinutes(3));
+
+        assertThat(replaceKey(new KeyReplacer.Selection(0, 1, false, startMicros))
+                        .replacedCount())
+                .isZero();
+        cluster.runFor(Duration.ofMinutes(10));
+        assertThat(cluster.getNode("a1").getStoredValue(KEY))
+                .as("after the command has been silent")
+                .isNull();
+    }
+
+    @ParameterizedTest
+    @EnumSource(Kind.class)
+    void itsFutureReportLosesToASetAlthoughAReportHasReplacedItsAnnouncement(Kind kind) {
+        interruptJob(kind, createReport(getTimeMillis() + 120_000, "wrong"));
         sendReport(getTimeMillis(), "between");
         setValue("good");
 
@@ -233,7 +334,7 @@ class EndedJobTest {
 
     @ParameterizedTest
     @EnumSource(Kind.class)
-    void aSetBetweenTheTwoStoresOfAJobStays(Kind kind) {
+    void aSetBetweenTheReservationAndTheStoreOfAJobStays(Kind kind) {
         SimulatedJob job = startJob(kind, createValue("job"));
         setValue("client");
         finishJob(job);
@@ -247,13 +348,16 @@ class EndedJobTest {
     void aRestoreThatReadsAKeyAgainLeavesAReportFromAfterItsTimes() {
         setValue("bad");
         cluster.runFor(Duration.ofSeconds(30));
-        // The open reservation makes the next job write twice.
-        interruptJob(Kind.RESTORE, createValue("ended"));
+        // An open reservation that is not older than the due time makes the next job write twice.
+        interruptJob(Kind.RESTORE, createReport(getTimeMillis() + 1000, "ended"));
         delayedPermits.clear();
         SimulatedJob job = createDelayedJob(Kind.RESTORE, createValue("backup"));
         job.setChangedBefore((getTimeMillis() - 20_000) * 1000);
         runUntilPermit(() -> job.startTask(cluster.getNode("b1")));
-        sendReport(getTimeMillis() - 10_000, "good");
+        sendReport(getTimeMillis() + 2000, "good");
+        // With this reservation above the report, only the times tell the job to leave the key.
+        interruptJob(Kind.RESTORE, createReport(getTimeMillis() + 60_000, "ended"));
+        delayedPermits.removeLast();
         finishJob(job);
 
         assertThat(readAfterDelayedStores()).isEqualTo("good");
@@ -417,12 +521,6 @@ class EndedJobTest {
 
     private void interruptJob(Kind kind, VersionedValue value) {
         startJob(kind, value).endJob(false);
-    }
-
-    private void interruptSecondStore(Kind kind, VersionedValue value) {
-        SimulatedJob job = startJob(kind, value);
-        runUntilPermit(delayedPermits.removeLast());
-        job.endJob(false);
     }
 
     private void runJob(Kind kind, VersionedValue value) {

@@ -43,6 +43,12 @@ class BatchTest extends CoordinatorFixture {
                 .toList()
                 .forEach(cluster::awaitResult);
         assertThat(queries).hasSize(1);
+
+        queries.clear();
+        createKeys(100).stream().map(key -> first.set(key, "value")).toList().forEach(cluster::awaitResult);
+        assertThat(queries)
+                .as("the messages of 300 queries, for keys with reports and their reservations")
+                .hasSizeLessThan(10);
     }
 
     @Test

@@ -23,10 +23,8 @@ class ImportTest extends CoordinatorFixture {
         var outcome = startImport(first, "imported", reserveVersion(first, "imported"));
         var value = first.get(KEY);
 
+        assertThat(cluster.awaitResult(outcome)).isEqualTo(new ImportedRecord.Finished(true));
         assertThat(cluster.awaitResult(value)).isEqualTo("imported");
-        byte[] secondReservation = ((ImportedRecord.Reserved) cluster.awaitResult(outcome)).reservation();
-        assertThat(cluster.awaitResult(startImport(first, "imported", secondReservation)))
-                .isEqualTo(new ImportedRecord.Finished(true));
     }
 
     @Test

@@ -10,6 +10,8 @@ import dev.tessaline.core.store.MetadataBatch;
 import dev.tessaline.core.store.MetadataStore;
 import dev.tessaline.core.wire.WireReader;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RestoreMarker {
     private static final Duration ACTIVITY_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration SUSPENSION_TIMEOUT = Duration.ofMinutes(10);
     private static final String KEY = "repair/v1/restore";
     private static final String ENDED_KEY = "repair/v1/ended-restore";
 
@@ -49,6 +52,10 @@ public final class RestoreMarker {
     private RangeSet loadedRanges = RangeSet.EMPTY;
     private boolean durable;
     private long changeCount;
+
+    /** When each {@code restore --match} last asked to suspend purging, by its id. */
+    private final Map<Long, Long> suspensionNanosById = new HashMap<>();
+
     private long epoch;
     private long writeCount;
     private long lastActivityNanos;
@@ -77,6 +84,22 @@ public final class RestoreMarker {
     /** Returns the number of the latest restore that is known to have ended, or 0. */
     public long getEndedNumber() {
         return endedNumber;
+    }
+
+    /** Refuses purges until {@link #resumePurges}, or until the command {@code id} has been silent for ten minutes. */
+    public void suspendPurges(long id) {
+        suspensionNanosById.put(id, clock.getTimeNanos());
+    }
+
+    public void resumePurges(long id) {
+        suspensionNanosById.remove(id);
+    }
+
+    public boolean allowsPurges() {
+        suspensionNanosById
+                .values()
+                .removeIf(timeNanos -> clock.getTimeNanos() - timeNanos > SUSPENSION_TIMEOUT.toNanos());
+        return restore == null && suspensionNanosById.isEmpty();
     }
 
     /** Returns null if this node knows of no restore. */

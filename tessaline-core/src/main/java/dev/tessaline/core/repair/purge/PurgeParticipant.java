@@ -100,7 +100,7 @@ public final class PurgeParticipant {
                 Intervals.select(context.publishedRanges().getSnapshot(), request.ranges());
         if (states.stream().map(Interval::value).allMatch(PurgeProtocol::isStable)
                 && PurgeProtocol.hashDescriptors(states) == request.descriptorsHash()
-                && restoreMarker.getBackupId() == null
+                && restoreMarker.allowsPurges()
                 && getBounds(request).allMatch(condition)) {
             action.run();
         } else {

@@ -143,12 +143,12 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
     public static List<String> abandonRestores(BackupCluster cluster) throws IOException, InterruptedException {
         var control = new RestoreControl(cluster);
         Collection<ReplicaSummary> summaries = fetchAllSummaries(cluster, control::inspectMember);
-        if (summaries.stream().anyMatch(summary -> summary.mergedRanges() == null)) {
+        if (summaries.stream().anyMatch(summary -> summary.restoreRunId() == null)) {
             if (findRestoringIds(summaries).isEmpty()) {
                 return List.of();
             }
             throw new JobException(
-                    "abandon-restore needs release 0.5.0 or later on every node; finish the upgrade first");
+                    "abandon-restore needs release 0.6.0 or later on every node; finish the upgrade first");
         }
         // This also ends a restore that has inspected the members, and has yet to begin.
         List<String> backupIds =
@@ -170,6 +170,17 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
 
     /** Gives the keys of {@code backup} that match {@code pattern} the state that they have there. */
     public KeyReplacer.Result restoreKeys(
+            BackupCluster cluster, Manifest backup, String pattern, KeyReplacer.Selection selection)
+            throws InterruptedException {
+        if (selection.dryRun() || selection.maxTimestampMicros() == Long.MAX_VALUE) {
+            return replaceKeys(cluster, backup, pattern, selection);
+        }
+        try (var _ = new PurgeSuspension(cluster)) {
+            return replaceKeys(cluster, backup, pattern, selection);
+        }
+    }
+
+    private KeyReplacer.Result replaceKeys(
             BackupCluster cluster, Manifest backup, String pattern, KeyReplacer.Selection selection)
             throws InterruptedException {
         long startNanos = System.nanoTime();

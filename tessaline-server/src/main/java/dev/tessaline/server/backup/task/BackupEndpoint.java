@@ -69,6 +69,11 @@ public final class BackupEndpoint implements Closeable {
                 String backupId = requireBackupId(request);
                 yield runRestoreStep(request, completion -> restore.finish(backupId, completion));
             }
+            case SUSPEND_PURGES, RESUME_PURGES ->
+                summarizeAfter(completion -> {
+                    restore.setPurgesSuspended(request.runId(), request.kind() == BackupRequest.Kind.SUSPEND_PURGES);
+                    completion.onComplete(null);
+                });
             case RECORD_BACKUP ->
                 summarizeAfter(completion ->
                         node.getBackupService().getLastBackupTime().recordBackup(request.startSeconds(), completion));
@@ -136,7 +141,7 @@ public final class BackupEndpoint implements Closeable {
     private ReplicaSummary createSummary(boolean empty) {
         return new ReplicaSummary(
                 "%016x".formatted(localProcess.getClusterId()),
-                localProcess.isActive(FeatureLevel.LEVEL_3),
+                localProcess.isActive(FeatureLevel.LEVEL_4),
                 settings.slotCount(),
                 Runtime.getRuntime().availableProcessors(),
                 empty,

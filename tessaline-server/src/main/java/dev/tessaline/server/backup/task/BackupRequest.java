@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param task for RUN_TASK
  * @param answeredChallenge for RUN_TASK, the {@link TaskStatus#permitChallenge} of the last reply, or 0; null from release 0.4.0
  * @param startSeconds for RECORD_BACKUP, the Unix time at which a backup began that is now complete
- * @param runId for the requests that begin, abandon or finish a restore, the {@link RestoreRun} of the command; 0 from release 0.5.0
+ * @param runId for the requests that begin, abandon or finish a restore, the {@link RestoreRun} of the command; 0 from release 0.5.0.
+ *     For those that suspend or resume purges, any id of the command.
  * @param previousRunId the run that {@code runId} may take over from
  */
 public record BackupRequest(
@@ -59,13 +60,15 @@ public record BackupRequest(
     public enum Kind {
         /** Replies with a {@link MemberList}. */
         LIST_MEMBERS,
-        /** Replies with a {@link ReplicaSummary}, as the next five do. */
+        /** Replies with a {@link ReplicaSummary}, as the next seven do. */
         INSPECT,
         BEGIN_RESTORE,
         STOP_LOADS,
         MERGE_LOADS,
         FINISH_RESTORE,
         RECORD_BACKUP,
+        SUSPEND_PURGES,
+        RESUME_PURGES,
         /** Starts the task unless it is running. Replies with a {@link TaskStatus} when it ends or needs a permit, or after a second. */
         RUN_TASK
     }

@@ -130,13 +130,16 @@ public final class Request implements UnansweredCommand {
         return value.getAsLong();
     }
 
-    /** Refuses a key that is too long, or that has the form of the records which scans omit. */
-    public void checkKeyLength(int index) {
+    /** Refuses a value for a key in the form of the records that scans omit. One from an earlier release can be read and deleted. */
+    public void checkKeyWritable(int index) {
         if (ReservationKeys.isReservationKey(
                 arguments.getArray(index), arguments.getOffset(index), arguments.getLength(index))) {
             throw new CommandException(
                     "ERR a key of 43 bytes must not start with \\0tessaline-reservation{, which is reserved");
         }
+    }
+
+    public void checkKeyLength(int index) {
         if (arguments.getLength(index) <= Key.MAX_BYTES) {
             return;
         }

@@ -56,6 +56,7 @@ public final class SingleKeyCommand extends KeyRequest implements UnansweredComm
     }
 
     public static void store(Request request, int valueIndex, WriteOptions options) {
+        request.checkKeyWritable(1);
         SingleKeyCommand write = acquire(request);
         options.prepareRequest(write);
         request.getRawArguments().copyValue(valueIndex, write.getRecord());
