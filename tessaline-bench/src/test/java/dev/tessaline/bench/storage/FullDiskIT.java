@@ -64,15 +64,7 @@ class FullDiskIT {
     @Test
     void handsRangesToAJoinerAndAcceptsLeaveCancelAndRemove() throws Exception {
         NodeProcess joiner = joinRackOfFullNode();
-        // A joiner is NORMAL before it has confirmed its last ranges to their former owner, and `cancel` waits for
-        // those too.
-        Polling.waitUntil(
-                fullNode + " has ended its handoffs",
-                TIMEOUT,
-                () -> NodeHttp.fetchStatus(fullNode.getAddress())
-                        .flatMap(status -> status.findNode(fullNode.getName()))
-                        .filter(node -> node.moveCount() == 0)
-                        .isPresent());
+
         cluster.retireNode(joiner);
         cluster.waitUntilDown(fullNode, joiner, TIMEOUT);
 
