@@ -30,8 +30,11 @@ import java.util.stream.Collectors;
  */
 final class FailureDetector {
     private static final int TICKS_PER_HEARTBEAT = 2;
-    /** The nodes of a large cluster start slowly on their crowded hosts, so a new process waits longer before it accuses any. */
+    /** The nodes of a large cluster start slowly on their crowded hosts, so a new process waits longer for their first heartbeats. */
     private static final int MEMBERS_PER_STARTUP_INTERVAL = 50;
+
+    /** During that time, a subject that has been heard may be silent for this many intervals beyond the pause allowance. */
+    private static final int STARTUP_SILENCE_INTERVALS = 4;
 
     private final LivenessSettings settings;
     private final Transport transport;
@@ -39,6 +42,7 @@ final class FailureDetector {
     private final Clock clock;
     private final long startNanos;
     private final long startupNanos;
+    private final long startupSilenceNanos;
     private final RunningClock runningClock;
     private final ContactTracker contact;
     private final FlapDamper refutationDamper;
@@ -62,6 +66,9 @@ final class FailureDetector {
                 new RunningClock(clock, getTickInterval().multipliedBy(5).dividedBy(4));
         this.startupNanos =
                 settings.heartbeatInterval().toNanos() * table.getEntryCount() / MEMBERS_PER_STARTUP_INTERVAL;
+        this.startupSilenceNanos = settings.pauseAllowance()
+                .plus(settings.heartbeatInterval().multipliedBy(STARTUP_SILENCE_INTERVALS))
+                .toNanos();
         this.contact = new ContactTracker(settings, startupNanos);
         this.refutationDamper = new FlapDamper(settings);
         this.probes = new ProbeTracker(settings);
@@ -120,7 +127,8 @@ final class FailureDetector {
         monitors.values().removeIf(this::isObsolete);
         List<Accusation> accusations = new ArrayList<>();
         for (SubjectMonitor monitor : monitors.values()) {
-            monitor.evaluateSilence(nowNanos, nowNanos >= startupNanos && contact.hasSteadyContact(nowNanos));
+            boolean startupOver = nowNanos >= startupNanos || monitor.getSilenceNanos(nowNanos) >= startupSilenceNanos;
+            monitor.evaluateSilence(nowNanos, startupOver && contact.hasSteadyContact(nowNanos));
             if (monitor.isHeartbeatOverdue(nowNanos) && (heartbeatDue || !monitor.isSilent())) {
                 transport.send(Lane.DATAGRAM, monitor.getSubject().member().address(), createHeartbeat(true));
             }

@@ -79,6 +79,10 @@ final class SubjectMonitor {
         return nowNanos - lastHeardNanos > settings.heartbeatInterval().toNanos() * 3 / 2;
     }
 
+    long getSilenceNanos(long nowNanos) {
+        return nowNanos - lastHeardNanos;
+    }
+
     boolean isSilent() {
         return silent;
     }

@@ -37,11 +37,18 @@ final class StatusReporter {
     /** A handoff that was aborted twice counts as blocked until a retry has lasted this long. */
     private static final Duration ABORT_MEMORY = Duration.ofMinutes(1);
 
+    /** Every status poll of every member asks for the moves, so a list this long is shared by the polls of one interval. */
+    private static final int MIN_SHARED_MOVE_COUNT = 100;
+
+    private static final Duration SHARING_INTERVAL = Duration.ofMillis(100);
+
     private final OwnershipContext context;
     private final RangeTable table;
     private final RangeCommitter committer;
     private final PublishedRanges publishedRanges;
     private final DelayedConfirmation confirmation;
+    private List<MoveStatus> latestMoves = List.of();
+    private long latestMovesNanos;
 
     StatusReporter(
             OwnershipContext context,
@@ -146,6 +153,18 @@ final class StatusReporter {
     }
 
     private List<MoveStatus> listMoves() {
+        if (latestMoves.size() < MIN_SHARED_MOVE_COUNT
+                || context.getUptimeNanos() - latestMovesNanos >= SHARING_INTERVAL.toNanos()) {
+            // The sort is stable, and makes that of each poll linear.
+            latestMoves = describeMoves().stream()
+                    .sorted(MoveStatus.MOST_URGENT_FIRST)
+                    .toList();
+            latestMovesNanos = context.getUptimeNanos();
+        }
+        return latestMoves;
+    }
+
+    private List<MoveStatus> describeMoves() {
         List<MoveStatus> moves = new ArrayList<>();
         for (LocalRange range : table.getActiveRanges()) {
             RangeWork.Wait wait = findWait(range);

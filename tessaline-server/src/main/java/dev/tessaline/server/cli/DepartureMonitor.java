@@ -17,6 +17,8 @@ final class DepartureMonitor {
     /** How long gossip may take to tell a peer that the node has left. */
     private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(30);
 
+    private static final Duration POLL_INTERVAL_PER_LEAVER = Duration.ofMillis(50);
+
     private final Supplier<Optional<StatusDocument>> nodeStatusSource;
     private final Function<NodeAddress, Optional<StatusDocument>> peerStatusSource;
     private final String nodeName;
@@ -45,8 +47,15 @@ final class DepartureMonitor {
     }
 
     void waitUntilLeft(ProgressWaiter waiter) throws InterruptedException {
-        waiter.waitUntilDone(this::describeRemainingWork);
+        waiter.waitUntilDone(this::describeRemainingWork, this::getPollInterval);
         System.out.printf("%s has left the cluster and stopped. Its data directory can be deleted.%n", nodeName);
+    }
+
+    /** Each poll asks every member, so the commands of all leaving nodes together keep to a fixed rate. */
+    Duration getPollInterval() {
+        return POLL_INTERVAL_PER_LEAVER.multipliedBy(lastStatus.nodes().stream()
+                .filter(node -> node.state() == NodeState.LEAVING)
+                .count());
     }
 
     Optional<String> describeRemainingWork() {

@@ -25,6 +25,12 @@ final class ProgressWaiter {
 
     /** Polls {@code remainingWork}, which describes what is still to be done, until it is empty. */
     void waitUntilDone(Supplier<Optional<String>> remainingWork) throws InterruptedException {
+        waitUntilDone(remainingWork, () -> POLL_INTERVAL);
+    }
+
+    /** As above, but pauses for {@code pollInterval} if that is longer than the default. */
+    void waitUntilDone(Supplier<Optional<String>> remainingWork, Supplier<Duration> pollInterval)
+            throws InterruptedException {
         String lastReport = "";
         Duration nextReportTime = Duration.ZERO;
         for (Optional<String> work = remainingWork.get(); work.isPresent(); work = remainingWork.get()) {
@@ -37,7 +43,7 @@ final class ProgressWaiter {
                 nextReportTime = elapsedTime.plus(MIN_REPORT_INTERVAL);
                 System.err.printf("[%3d s] %s%n", elapsedTime.toSeconds(), lastReport);
             }
-            Thread.sleep(POLL_INTERVAL);
+            Thread.sleep(Math.max(POLL_INTERVAL.toMillis(), pollInterval.get().toMillis()));
         }
     }
 }

@@ -40,7 +40,12 @@ final class MembershipCluster {
         this(seed, nodeCount, MembershipSettings.DEFAULT);
     }
 
+    /** A new process allows one second per 50 members for first heartbeats, so faults begin after that. */
     MembershipCluster(long seed, int nodeCount, MembershipSettings settings) {
+        this(seed, nodeCount, settings, WARM_UP_TIME.plusSeconds(nodeCount / 50));
+    }
+
+    MembershipCluster(long seed, int nodeCount, MembershipSettings settings, Duration warmUpTime) {
         this.simulation = new Simulation(seed);
         this.random = simulation.createRandom();
         this.settings = SharedTokenMaps.addTo(settings);
@@ -52,8 +57,7 @@ final class MembershipCluster {
         }
         MetadataBatch memberTable = createMemberTable(founders);
         nodes.forEach(node -> node.startFromTable(memberTable));
-        // A new process accuses nobody during its first second per 50 members, so faults begin after that.
-        simulation.runFor(WARM_UP_TIME.plusSeconds(nodeCount / 50));
+        simulation.runFor(warmUpTime);
     }
 
     static MetadataBatch createMemberTable(Collection<Member> members) {

@@ -8,19 +8,25 @@ import static dev.tessaline.core.ownership.OwnershipScenario.matchGossip;
 import static dev.tessaline.core.ownership.OwnershipScenario.matchRangeMessages;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.ownership.status.OwnershipEvent;
+import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.simulator.client.Call;
 import dev.tessaline.simulator.client.Workload;
 import dev.tessaline.simulator.client.WorkloadSettings;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.environment.NetworkRule;
+import dev.tessaline.simulator.node.ClusterSettings;
 import dev.tessaline.simulator.node.SimulatedNode;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -163,5 +169,27 @@ class MembershipChangeScenarioTest {
         cluster.awaitSettled();
 
         assertThat(joiner.isRunning()).isFalse();
+    }
+
+    /** Each waiting `leave` command polls every member, so the cost of an answer must not follow the number of queued ranges. */
+    @Test
+    void statusOfAReceiverIsNotRebuiltForEachPoll() {
+        SimulatedCluster large = new SimulatedCluster(1, ClusterSettings.DEFAULT.withTokenCount(256));
+        large.initialize(6, TokenScheme.INDEPENDENT);
+        large.awaitSettled();
+        large.getNetwork().drop(packet -> packet.lane() == Lane.BULK);
+        large.leave("a2");
+        large.runFor(Duration.ofSeconds(3));
+        SimulatedNode receiver = large.getNode("a1");
+        int moveCount = large.getStatus("a1").nodes().getFirst().report().moveCount();
+        assertThat(moveCount).isGreaterThan(100);
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+        IntStream.range(0, 100).forEach(_ -> receiver.isReady());
+
+        assertThat((threads.getCurrentThreadAllocatedBytes() - startBytes) / 100 / moveCount)
+                .as("bytes per move and poll")
+                .isLessThan(500);
     }
 }

@@ -2,6 +2,7 @@ package dev.tessaline.simulator.scale;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessaline.core.liveness.MembershipSettings;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.environment.SimulatedHost;
@@ -201,5 +202,15 @@ class FailureDetectionTest {
         }
         victims.forEach(MembershipNode::restart);
         assertThat(large.waitUntilAllUp()).isLessThan(DETECTION_LIMIT);
+    }
+
+    @Test
+    void crashJustAfterTheStartOfALargeClusterIsDetectedInTime() {
+        MembershipCluster large = new MembershipCluster(1, 600, MembershipSettings.DEFAULT, Duration.ofSeconds(2));
+        List<MembershipNode> victims = large.drawNodes(1);
+
+        victims.getFirst().crash();
+
+        assertThat(large.waitUntilDown(large.listRunningNodes(), victims)).isLessThan(DETECTION_LIMIT);
     }
 }
