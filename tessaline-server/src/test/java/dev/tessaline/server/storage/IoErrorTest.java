@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,7 +40,8 @@ class IoErrorTest {
         BAD_BLOCK_OF_A_TABLE,
         BAD_BLOCK_OF_THE_LOG,
         UNREADABLE_TABLES_AT_A_START,
-        UNREADABLE_TABLES_WHILE_RUNNING
+        UNREADABLE_TABLES_WHILE_RUNNING,
+        ONE_OF_MANY_TABLES_CANNOT_BE_OPENED
     }
 
     @ParameterizedTest
@@ -70,6 +72,7 @@ class IoErrorTest {
                 case BAD_BLOCK_OF_A_TABLE -> child.failBlockOfTable();
                 case BAD_BLOCK_OF_THE_LOG -> child.failBlockOfLog();
                 case UNREADABLE_TABLES_AT_A_START -> child.failTablesAtStart();
+                case ONE_OF_MANY_TABLES_CANNOT_BE_OPENED -> child.failOpeningOfTable();
                 case UNREADABLE_TABLES_WHILE_RUNNING -> child.failTablesWhileRunning();
             }
         }
@@ -140,6 +143,44 @@ class IoErrorTest {
                 assertThat(store.scanAll()).isEqualTo(RECORDS);
             }
             assertRecordsAreIntact();
+        }
+
+        /** RocksDB opens only the first 16 tables at a start. */
+        private void failOpeningOfTable() throws Exception {
+            try (var store = new TestStore(dataDirectory)) {
+                for (int start = 0; start < 60; start++) {
+                    store.loadRecords(TokenRange.ALL, RECORDS.subList(start, start + 1));
+                }
+                store.loadRecords(TokenRange.ALL, RECORDS.subList(60, RECORDS.size()));
+            }
+            Path table = findUnopenedTable();
+            String rule = "open " + table.getFileName() + ALL_BLOCKS;
+
+            Files.writeString(ruleFile, rule);
+            assertThatThrownBy(() -> new TestStore(dataDirectory).close())
+                    .hasMessageContaining(table.getFileName().toString());
+            Files.delete(ruleFile);
+
+            try (var store = new TestStore(dataDirectory)) {
+                Files.writeString(ruleFile, rule);
+                assertThatThrownBy(store::scanAll).hasMessageContaining("Input/output error");
+                store.waitUntilWritable(false);
+                Files.delete(ruleFile);
+                store.waitUntilWritable(true);
+            }
+            assertRecordsAreIntact();
+        }
+
+        /** Returns the largest table that a start does not open. */
+        private Path findUnopenedTable() throws IOException {
+            try (var _ = new TestStore(dataDirectory);
+                    Stream<Path> files =
+                            Files.list(dataDirectory.resolve("records/tables").toRealPath())) {
+                List<Path> openFiles = TestFiles.listOpenFiles();
+                return files.filter(file -> file.toString().endsWith(".sst") && !openFiles.contains(file))
+                        .max(Comparator.comparingLong(file -> file.toFile().length()))
+                        .orElseThrow();
+            }
         }
 
         private TestStore openWithTables() throws IOException {

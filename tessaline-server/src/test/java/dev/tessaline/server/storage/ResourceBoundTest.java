@@ -17,7 +17,6 @@ import dev.tessaline.server.storage.format.LogChange;
 import dev.tessaline.server.storage.memory.StorageSettings;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import dev.tessaline.server.transport.DescriptorLimits;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -128,7 +127,9 @@ class ResourceBoundTest {
                             .items())
                     .containsExactlyInAnyOrderElementsOf(records);
 
-            assertThat(countOpenBlobFiles()).isLessThan(100);
+            assertThat(TestFiles.listOpenFiles())
+                    .filteredOn(file -> file.toString().endsWith(".blob"))
+                    .hasSizeLessThan(100);
         } finally {
             setDescriptorLimit(descriptorLimit);
         }
@@ -136,14 +137,6 @@ class ResourceBoundTest {
 
     private static void setDescriptorLimit(long limit) throws IOException {
         TestFiles.runProgram("prlimit", "--pid=" + ProcessHandle.current().pid(), "--nofile=" + limit + ":");
-    }
-
-    private static int countOpenBlobFiles() throws IOException {
-        int count = 0;
-        for (File link : new File("/proc/self/fd").listFiles()) {
-            count += link.getCanonicalPath().endsWith(".blob") ? 1 : 0;
-        }
-        return count;
     }
 
     static final class KeyCountCheck {

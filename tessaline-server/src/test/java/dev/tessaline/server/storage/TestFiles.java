@@ -11,7 +11,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** Copies and damages files. */
@@ -47,6 +49,14 @@ final class TestFiles {
                     .max(Comparator.comparingLong(file -> file.toFile().length()))
                     .orElseThrow();
         }
+    }
+
+    static List<Path> listOpenFiles() throws IOException {
+        List<Path> files = new ArrayList<>();
+        for (File link : new File("/proc/self/fd").listFiles()) {
+            files.add(Path.of(link.getCanonicalPath()));
+        }
+        return files;
     }
 
     static Path findManifest(Path databaseDirectory) throws IOException {

@@ -8,8 +8,10 @@ import dev.tessaline.server.storage.format.ColdFamily;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,6 +74,8 @@ public final class RocksDatabase implements Closeable {
 
     private static final Pattern READ_FAILURE_PATTERN =
             Pattern.compile("While pread offset (\\d+) len (\\d+): (/.+?\\.(?:sst|blob)): ");
+    private static final Pattern OPEN_FAILURE_PATTERN =
+            Pattern.compile("While open a file for random read: (/.+?\\.(?:sst|blob)): ");
     private static final Pattern TABLE_NAME_PATTERN = Pattern.compile("\\d+\\.sst");
     private static final String MISSING_FILE_MESSAGE = "No such file or directory";
     private static final long STALL_CHECK_INTERVAL_MILLIS = 250;
@@ -329,6 +333,7 @@ public final class RocksDatabase implements Closeable {
             database = opener.open(options, directory.toString());
             // With a limit on open files, RocksDB opens only a few tables at first.
             checkLiveFilesExist();
+            checkLiveFilesAccessible();
         } catch (RocksDBException e) {
             throw translateError(e);
         } catch (IOException e) {
@@ -360,6 +365,16 @@ public final class RocksDatabase implements Closeable {
                 if (missingFiles.contains(file)) {
                     throw new CorruptionException(file, MISSING_FILE_MESSAGE);
                 }
+            }
+        }
+    }
+
+    private void checkLiveFilesAccessible() throws IOException {
+        for (Path file : listLiveFiles()) {
+            try {
+                FileChannel.open(file).close();
+            } catch (NoSuchFileException e) {
+                LOGGER.debug("A compaction has deleted {}", file, e);
             }
         }
     }
@@ -415,6 +430,10 @@ public final class RocksDatabase implements Closeable {
                     error);
         }
         boolean missing = message.contains(MISSING_FILE_MESSAGE) && message.contains(directory.toString());
+        Matcher failedOpening = OPEN_FAILURE_PATTERN.matcher(message);
+        if (!missing && failedOpening.find()) {
+            return new ReadFailureException(Path.of(failedOpening.group(1)), 0, 1, message, error);
+        }
         boolean corrupt = status != null
                 && status.getCode() == Status.Code.Corruption
                 && !ACCESS_FAILURE_PATTERN.matcher(message).find();

@@ -3,7 +3,7 @@ package dev.tessaline.server.storage.directory;
 import java.io.IOException;
 import java.nio.file.Path;
 
-/** A read of an open file failed. Only a {@link BadBlockCheck} can tell whether the data is lost, or unreadable for now. */
+/** A read of a file failed. Only a {@link BadBlockCheck} can tell whether the data is lost, or unreadable for now. */
 public final class ReadFailureException extends IOException {
     private final transient Path file;
     private final long offset;
