@@ -10,8 +10,11 @@
 write-ahead log, which a clean-up of `*.log` also deletes. Only ENOENT for a file that is still listed afterwards, or another inode, counts as corruption.
 The same mistake was in the reopening after a failed write: it accepted metadata without its write-ahead log, and would have created empty tables without `CURRENT`.
 
+A tester then found that `truncate -s 0 ring.log` went unnoticed. The log's size is now checked every second and before each write (`stopsServingWhenTheLogIsTruncated`). A truncation between that check and
+its write, or of a table, is left to reads and the scrub.
+
 **Not built.** The node could copy the open log back to its path. That needs as much space as the log, and the likely reason for the deletion is a full disk.
 
-**Cost.** One `stat` per table file and second. Deleting the logs of all three replicas now loses their records at once, and not at their next starts.
+**Cost.** One `stat` per table file and second, and per frame of the log. Deleting the logs of all three replicas now loses their records at once, and not at their next starts.
 
 **Tests.** `DiskFaultTest.stopsServingWhenAnOpenFileIsDeleted`, `stopsServingWhenTheLogIsReplacedByACopy` and `reportsMetadataThatAReopeningLost`. All failed before the fix.

@@ -107,7 +107,8 @@ final class NodeRuntime {
                 new StorageSettings(options.getStorageMemoryBytes()),
                 proofOpener,
                 metrics,
-                corruption -> stopListener.accept(new StopCause.Corruption(String.valueOf(corruption.getMessage())))));
+                corruption -> stopListener.accept(new StopCause.Corruption(String.valueOf(corruption.getMessage()))),
+                fatalErrorHandler::accept));
         if (options.getMaxWarmUpDuration().isPositive()) {
             storage.populateMemory();
         }

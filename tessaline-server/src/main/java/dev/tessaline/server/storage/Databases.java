@@ -61,6 +61,12 @@ record Databases(
         records.cold().checkFilesExist();
     }
 
+    /** Makes a closing leave the files at the directory's paths alone. */
+    void abandon() {
+        metadata.abandon();
+        records.cold().abandon();
+    }
+
     @Override
     public void close() throws IOException {
         try (metadata) {

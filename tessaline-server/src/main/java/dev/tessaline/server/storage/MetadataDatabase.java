@@ -131,6 +131,11 @@ final class MetadataDatabase implements Closeable {
         syncListener = listener;
     }
 
+    /** See {@link RocksDatabase#abandon}. */
+    void abandon() {
+        database.abandon();
+    }
+
     /** See {@link RocksDatabase#checkFilesExist}. */
     void checkFilesExist() throws IOException {
         database.checkFilesExist(true);

@@ -13,6 +13,7 @@ import dev.tessaline.server.storage.cold.TokenFilterBuilder;
 import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.directory.DirectoryMarker;
+import dev.tessaline.server.storage.directory.DirectoryReplacedException;
 import dev.tessaline.server.storage.directory.DiskLease;
 import dev.tessaline.server.storage.directory.DiskProof;
 import dev.tessaline.server.storage.directory.ResourceScope;
@@ -64,14 +65,19 @@ public final class StorageEngine implements Closeable {
             Databases databases,
             StorageSettings settings,
             Metrics metrics,
-            Consumer<CorruptionException> onCorruption)
+            Consumer<CorruptionException> onCorruption,
+            Consumer<DirectoryReplacedException> onReplaced)
             throws IOException {
         this.directory = directory;
         this.proof = proof;
         this.lease = lease;
         this.databases = databases;
         unacknowledgedCondition = databases.condition();
-        var health = new StorageHealth(directory, lease, onCorruption);
+        var health = new StorageHealth(directory, lease, onCorruption, cause -> {
+            databases.abandon();
+            onReplaced.accept(cause);
+        });
+        directory.recordSubdirectories();
         Path loadDirectory = directory.getSpace().callWithReserve(directory::resetLoadDirectory);
         var committer = new Committer(directory, databases, health, settings, metrics);
         backend = new StorageSession.Backend(
@@ -91,8 +97,10 @@ public final class StorageEngine implements Closeable {
         var filterBuilder = new TokenFilterBuilder(databases.records().cold());
         var _ = maintenanceThread.scheduleWithFixedDelay(
                 () -> {
-                    checkDisk(settings);
-                    checkFiles();
+                    if (health.verifyDirectory()) {
+                        checkDisk(settings);
+                        checkFiles();
+                    }
                     buildTokenFilters(filterBuilder);
                 },
                 0,
@@ -111,6 +119,8 @@ public final class StorageEngine implements Closeable {
      * @param proofOpener opens the proof for the real path of the directory, once that is locked
      * @param onCorruption called at most once, on any thread, when damage is found later. Every operation fails from
      *     then on; the caller closes the engine from another thread and opens the directory again.
+     * @param onReplaced called at most once, on any thread, when the path leads to another directory. The caller should end the process
+     *     at once, because a running flush still writes by path.
      * @throws IOException with a message for the operator, if the directory is locked, unwritable or of another format
      */
     public static StorageEngine open(
@@ -118,9 +128,10 @@ public final class StorageEngine implements Closeable {
             StorageSettings settings,
             Function<Path, DiskProof> proofOpener,
             Metrics metrics,
-            Consumer<CorruptionException> onCorruption)
+            Consumer<CorruptionException> onCorruption,
+            Consumer<DirectoryReplacedException> onReplaced)
             throws IOException {
-        return open(path, settings, proofOpener, metrics, onCorruption, DiskLease.SYSTEM_CLOCK);
+        return open(path, settings, proofOpener, metrics, onCorruption, onReplaced, DiskLease.SYSTEM_CLOCK);
     }
 
     static StorageEngine open(
@@ -129,6 +140,7 @@ public final class StorageEngine implements Closeable {
             Function<Path, DiskProof> proofOpener,
             Metrics metrics,
             Consumer<CorruptionException> onCorruption,
+            Consumer<DirectoryReplacedException> onReplaced,
             Clock leaseClock)
             throws IOException {
         try (var resources = new ResourceScope()) {
@@ -140,7 +152,8 @@ public final class StorageEngine implements Closeable {
             DiskLease lease = resources.add(
                     directory.getSpace().callWithReserve(() -> new DiskLease(directory, proof, leaseClock)));
             lease.startRenewals();
-            var engine = new StorageEngine(directory, proof, lease, databases, settings, metrics, onCorruption);
+            var engine =
+                    new StorageEngine(directory, proof, lease, databases, settings, metrics, onCorruption, onReplaced);
             resources.release();
             return engine;
         }
@@ -185,6 +198,7 @@ public final class StorageEngine implements Closeable {
                 proof;
                 lease;
                 databases) {
+            backend.health().verifyDirectory();
             backend.committer().close();
             backend.loaders().close();
             backend.pointReader().close();
@@ -271,7 +285,7 @@ public final class StorageEngine implements Closeable {
                 unacknowledgedCondition,
                 databases.records().getPosition(),
                 databases.metadata().getPosition());
-        if (marker.equals(lastMarker) || lease.isRevoked()) {
+        if (marker.equals(lastMarker) || lease.isRevoked() || !backend.health().verifyDirectory()) {
             return;
         }
         try {

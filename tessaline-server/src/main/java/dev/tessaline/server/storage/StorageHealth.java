@@ -4,10 +4,12 @@ import dev.tessaline.core.store.StorageException;
 import dev.tessaline.server.storage.directory.BadBlockCheck;
 import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.DataDirectory;
+import dev.tessaline.server.storage.directory.DirectoryReplacedException;
 import dev.tessaline.server.storage.directory.DiskLease;
 import dev.tessaline.server.storage.directory.DiskSpace;
 import dev.tessaline.server.storage.directory.ReadFailureException;
 import java.io.IOException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,19 +23,26 @@ final class StorageHealth {
     private final DataDirectory directory;
     private final @Nullable DiskLease lease;
     private final Consumer<CorruptionException> onCorruption;
+    private final Consumer<DirectoryReplacedException> onReplaced;
+    private final AtomicBoolean replaced = new AtomicBoolean();
     private final AtomicReference<@Nullable StorageException> permanentFailure = new AtomicReference<>();
 
     /** The first failed read that has not succeeded since. */
     private final AtomicReference<@Nullable BadBlockCheck> failedRead = new AtomicReference<>();
 
     StorageHealth(DataDirectory directory, Consumer<CorruptionException> onCorruption) {
-        this(directory, null, onCorruption);
+        this(directory, null, onCorruption, _ -> {});
     }
 
     /** @param lease null if no read of this directory answers a peer or a client */
-    StorageHealth(DataDirectory directory, @Nullable DiskLease lease, Consumer<CorruptionException> onCorruption) {
+    StorageHealth(
+            DataDirectory directory,
+            @Nullable DiskLease lease,
+            Consumer<CorruptionException> onCorruption,
+            Consumer<DirectoryReplacedException> onReplaced) {
         this.directory = directory;
         this.lease = lease;
+        this.onReplaced = onReplaced;
         this.onCorruption = onCorruption;
     }
 
@@ -75,9 +84,13 @@ final class StorageHealth {
                 && failedRead.compareAndSet(null, new BadBlockCheck(readFailure))) {
             LOGGER.error("A read failed, and is retried: {}", cause.getMessage());
         }
-        if (cause instanceof CorruptionException corruption && permanentFailure.compareAndSet(null, failure)) {
+        if (cause instanceof CorruptionException corruption
+                && verifyDirectory()
+                && permanentFailure.compareAndSet(null, failure)) {
             try {
-                directory.writeDamageReport(corruption);
+                if (!corruption.isMissingFile()) {
+                    directory.writeDamageReport(corruption);
+                }
             } catch (IOException e) {
                 // Safe without the report: the checksum fails again whenever the damaged data is read.
                 LOGGER.warn("Cannot write the damage report in {}: {}", directory.getRoot(), e.toString());
@@ -85,6 +98,25 @@ final class StorageHealth {
             onCorruption.accept(corruption);
         }
         return failure;
+    }
+
+    /**
+     * Returns whether the paths are known to lead to the directory that was opened, which must precede a write by path. Once they
+     * have led elsewhere, no operation may run. May block.
+     */
+    boolean verifyDirectory() {
+        try {
+            directory.checkNotReplaced();
+            return !replaced.get();
+        } catch (DirectoryReplacedException e) {
+            if (!replaced.getAndSet(true)) {
+                onReplaced.accept(e);
+                permanentFailure.set(new StorageException(String.valueOf(e.getMessage()), e));
+            }
+        } catch (IOException e) {
+            LOGGER.debug("Cannot examine {}", directory.getRoot(), e);
+        }
+        return false;
     }
 
     /** Returns whether a failed read has failed again, so that this node may lack a record. */

@@ -127,6 +127,71 @@ class DiskFaultTest {
         }
     }
 
+    /** The renames stand for a volume that is mounted over the directory of a blank node. */
+    @ParameterizedTest
+    @CsvSource({"'', true", "records, true", "metadata, true", "'', false"})
+    void changesNothingInADirectoryThatTakesThePathOfItsOwn(String part, boolean waitsForCheck) throws Exception {
+        Path volume = directory.resolve("volume");
+        Path blank = directory.resolve("blank");
+        for (int index = 0; index < 3; index++) {
+            try (var store = new TestStore(volume)) {
+                store.writeMetadata("node/" + index, 1);
+                store.loadRecords(TokenRange.ALL, RECORDS.subList(index, index + 1));
+                store.writeAll(RECORDS.subList(3, RECORDS.size()));
+            }
+        }
+
+        try (var store = new TestStore(blank)) {
+            store.writeAll(TestStore.createRecords(100, 50, 3000));
+            // Otherwise the first refresh of the marker could be between its check and its write.
+            while (DirectoryMarker.read(blank.resolve("MARKER")).equals(DirectoryMarker.EMPTY)) {
+                Thread.sleep(10);
+            }
+            Files.move(blank.resolve(part), directory.resolve("hidden"));
+            Files.move(volume.resolve(part), blank.resolve(part));
+            if (waitsForCheck) {
+                store.waitUntilWritable(false);
+            }
+        }
+        Files.move(blank.resolve(part), volume.resolve(part));
+
+        assertThat(blank.resolve("DAMAGE")).doesNotExist();
+        try (var store = new TestStore(volume)) {
+            assertThat(store.getCondition()).isEqualTo(DiskCondition.INTACT);
+            assertThat(store.metadata.load("node/")).hasSize(3);
+            assertThat(store.scanAll()).containsExactlyInAnyOrderElementsOf(RECORDS);
+        }
+    }
+
+    @Test
+    void keepsItsRecordsIfAMissingFileIsBackAtTheNextOpening() throws Exception {
+        try (var store = new TestStore(directory)) {
+            store.writeAll(RECORDS);
+            Files.move(getLogFile(), directory.resolve("moved"));
+            store.waitUntilWritable(false);
+        }
+        Files.move(directory.resolve("moved"), getLogFile());
+
+        try (var store = new TestStore(directory)) {
+            assertThat(store.scanAll()).containsExactlyInAnyOrderElementsOf(RECORDS);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void stopsServingWhenTheLogIsTruncated(boolean writes) throws Exception {
+        try (var store = new TestStore(directory)) {
+            store.writeAll(RECORDS);
+            TestFiles.truncate(getLogFile(), 0);
+            if (writes) {
+                assertThatThrownBy(() -> store.writeAll(TestStore.createRecords(100, 100, 3000)))
+                        .hasCauseInstanceOf(StorageException.class);
+            }
+
+            assertThat(store.corruption.get(10, TimeUnit.SECONDS)).hasMessageContaining("ring.log");
+        }
+    }
+
     @Test
     void stopsServingWhenTheLogIsReplacedByACopy() throws Exception {
         try (var store = new TestStore(directory)) {

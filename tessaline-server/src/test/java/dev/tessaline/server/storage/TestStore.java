@@ -71,7 +71,14 @@ final class TestStore implements Closeable {
 
     TestStore(Path directory, StorageSettings settings, Function<Path, DiskProof> proofOpener, Clock leaseClock)
             throws IOException {
-        engine = StorageEngine.open(directory, settings, proofOpener, Metrics.NONE, corruption::complete, leaseClock);
+        engine = StorageEngine.open(
+                directory,
+                settings,
+                proofOpener,
+                Metrics.NONE,
+                corruption::complete,
+                corruption::completeExceptionally,
+                leaseClock);
         EventLoop loop = createLoop(Runnable::run);
         session = engine.openSession(loop);
         metadata = engine.openMetadata(loop);

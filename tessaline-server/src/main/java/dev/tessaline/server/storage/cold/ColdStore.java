@@ -136,6 +136,11 @@ public final class ColdStore implements Closeable {
         return database.isClosed();
     }
 
+    /** See {@link RocksDatabase#abandon}. */
+    public void abandon() {
+        database.abandon();
+    }
+
     /** See {@link RocksDatabase#checkFilesExist}. */
     public void checkFilesExist() throws IOException {
         database.checkFilesExist(false);

@@ -89,6 +89,7 @@ public final class RocksDatabase implements Closeable {
     private final ScheduledThreadPoolExecutor stallMonitor = createStallMonitor();
     private @Nullable RocksDB database;
     private volatile boolean writeFailed;
+    private volatile boolean abandoned;
 
     /** Opens or creates the instance, and takes ownership of {@code options} and of the descriptors' options. */
     public RocksDatabase(
@@ -185,6 +186,9 @@ public final class RocksDatabase implements Closeable {
 
     /** Runs a modifying action. Callers must not overlap. */
     public void write(Action action) throws IOException {
+        if (abandoned) {
+            throw new IOException("database %s is closed".formatted(directory));
+        }
         if (writeFailed) {
             cancelBackgroundWork();
             reopen();
@@ -239,7 +243,8 @@ public final class RocksDatabase implements Closeable {
             if (!writeFailed) {
                 checkLiveFilesExist();
                 if (usesWriteAheadLog && listWriteAheadLogs(directory).isEmpty()) {
-                    throw new CorruptionException(directory, "the write-ahead log was deleted while it was open");
+                    throw CorruptionException.createForMissingFile(
+                            directory, "the write-ahead log was deleted while it was open");
                 }
             }
         } finally {
@@ -264,6 +269,19 @@ public final class RocksDatabase implements Closeable {
     /** Ensures that the loss of any flush or ingestion so far is reported as damage, and not taken for a torn write. */
     void recordManifestSize() throws IOException {
         new RocksManifest(directory).writeDurableSize(read((rocks, _) -> rocks.getLiveFiles(false)));
+    }
+
+    /**
+     * Ends all changes by path, in a process that is about to exit. The native instance is then never closed, because that deletes
+     * each table in the directory that it does not list, even with deletions disabled.
+     */
+    public void abandon() {
+        abandoned = true;
+        var _ = tryRead((rocks, _) -> {
+            rocks.disableFileDeletions();
+            return true;
+        });
+        cancelBackgroundWork();
     }
 
     void cancelBackgroundWork() {
@@ -326,7 +344,7 @@ public final class RocksDatabase implements Closeable {
         closeInstance();
         // RocksDB would create an empty database, and delete the tables.
         if (writeFailed && Files.notExists(directory.resolve("CURRENT"))) {
-            throw new CorruptionException(directory.resolve("CURRENT"), MISSING_FILE_MESSAGE);
+            throw CorruptionException.createForMissingFile(directory.resolve("CURRENT"), MISSING_FILE_MESSAGE);
         }
         try {
             optionsUpdate.apply(options);
@@ -363,7 +381,7 @@ public final class RocksDatabase implements Closeable {
         if (!missingFiles.isEmpty()) {
             for (Path file : listLiveFiles()) {
                 if (missingFiles.contains(file)) {
-                    throw new CorruptionException(file, MISSING_FILE_MESSAGE);
+                    throw CorruptionException.createForMissingFile(file, MISSING_FILE_MESSAGE);
                 }
             }
         }
@@ -406,7 +424,9 @@ public final class RocksDatabase implements Closeable {
 
     private void closeInstance() {
         if (database != null) {
-            database.close();
+            if (!abandoned) {
+                database.close();
+            }
             database = null;
             families.clear();
         }
@@ -437,7 +457,10 @@ public final class RocksDatabase implements Closeable {
         boolean corrupt = status != null
                 && status.getCode() == Status.Code.Corruption
                 && !ACCESS_FAILURE_PATTERN.matcher(message).find();
-        return missing || corrupt
+        if (missing) {
+            return CorruptionException.createForMissingFile(directory, message);
+        }
+        return corrupt
                 ? new CorruptionException(DamagedTables.findSource(directory, message), message)
                 : new IOException(message, error);
     }

@@ -7,10 +7,14 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -24,12 +28,17 @@ public final class DataDirectory implements Closeable {
     private static final List<String> FORMATS =
             List.of("tessaline-data 1", "tessaline-data 2", "tessaline-data 3", "tessaline-data 4", "tessaline-data 5");
 
+    private static final String LOCK_NAME = "LOCK";
     private static final String DAMAGED_NAME = "damaged";
     private static final Set<Path> LOCKED_PATHS = ConcurrentHashMap.newKeySet();
 
     private final Path root;
     private final FileChannel lockChannel;
     private final DiskSpace space;
+
+    /** The device and inode of the lock file and of the open subdirectories. */
+    private final Map<Path, Object> fileKeys = new ConcurrentHashMap<>();
+
     private volatile int formatIndex;
 
     private DataDirectory(Path root, FileChannel lockChannel) {
@@ -49,12 +58,13 @@ public final class DataDirectory implements Closeable {
             throw createLockedError(root);
         }
         var directory = new DataDirectory(
-                root, FileChannel.open(root.resolve("LOCK"), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
+                root, FileChannel.open(root.resolve(LOCK_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
         try {
             if (directory.lockChannel.tryLock() == null) {
                 throw createLockedError(root);
             }
             LOCKED_PATHS.add(root);
+            directory.recordFileKey(root.resolve(LOCK_NAME));
             directory.checkFormat();
             return directory;
         } catch (IOException e) {
@@ -106,6 +116,37 @@ public final class DataDirectory implements Closeable {
     /** Returns whether the format allows the frames of the log to state different capacities. */
     public boolean hasResizableLog() {
         return formatIndex >= FeatureLevel.LEVEL_3.getNumber();
+    }
+
+    /** Includes the subdirectories in {@link #checkNotReplaced}. Call it once the databases are open. */
+    public void recordSubdirectories() throws IOException {
+        for (Path path : List.of(getMetadataDirectory(), getRecordsDirectory(), getTablesDirectory())) {
+            recordFileKey(path);
+        }
+    }
+
+    /**
+     * Throws {@link DirectoryReplacedException} if writes by path could reach another directory. An absent subdirectory was deleted,
+     * since an unmount leaves its mount point. For any thread.
+     */
+    public void checkNotReplaced() throws IOException {
+        for (Map.Entry<Path, Object> entry : fileKeys.entrySet()) {
+            try {
+                if (!entry.getValue().equals(readFileKey(entry.getKey()))) {
+                    throw new DirectoryReplacedException(entry.getKey());
+                }
+            } catch (NoSuchFileException e) {
+                if (entry.getKey().endsWith(LOCK_NAME)) {
+                    throw new DirectoryReplacedException(root);
+                }
+            }
+        }
+    }
+
+    /** Returns the device and inode of {@code path}. */
+    public static Object readFileKey(Path path) throws IOException {
+        return Objects.requireNonNull(
+                Files.readAttributes(path, BasicFileAttributes.class).fileKey());
     }
 
     /** Returns an empty directory for table files that are being written. */
@@ -180,6 +221,10 @@ public final class DataDirectory implements Closeable {
         Directories.deleteRecursively(target);
         Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
         DurableFiles.syncParentDirectory(path);
+    }
+
+    private void recordFileKey(Path path) throws IOException {
+        fileKeys.put(path, readFileKey(path));
     }
 
     private Path getDamageReportFile() {

@@ -69,6 +69,9 @@ public final class DiskLease implements Closeable {
     /** When a read first found the present lease lapsed. Guarded by this. */
     private @Nullable Long lapseNanos;
 
+    /** A read logs the lapse, since the probe of a hung disk never returns. Guarded by this. */
+    private boolean lapseLogged;
+
     /** The wall clock covers a suspension, and the pause of a virtual machine, which the monotonic clock may omit. */
     private record Time(long monotonicNanos, long wallMicros) {}
 
@@ -135,6 +138,7 @@ public final class DiskLease implements Closeable {
     private synchronized boolean awaitRenewal() {
         if (lapseNanos == null && !isValid()) {
             lapseNanos = System.nanoTime();
+            lapseLogged = false;
             LockSupport.unpark(prober);
         }
         try {
@@ -144,21 +148,20 @@ public final class DiskLease implements Closeable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
-        return isValid();
+        boolean valid = isValid();
+        if (!valid && !lapseLogged) {
+            lapseLogged = true;
+            LOGGER.error("Storage refuses reads: {}", createLapseError().getMessage());
+        }
+        return valid;
     }
 
     private void probeUntilClosed() {
-        boolean lapseLogged = false;
         while (!closed && !revoked) {
             try {
                 proof.renewAfter(this::probeVolume);
-                lapseLogged = false;
             } catch (IOException e) {
-                if (!lapseLogged && !isValid()) {
-                    lapseLogged = true;
-                    LOGGER.error(
-                            "Storage refuses reads: {}: {}", createLapseError().getMessage(), e.getMessage());
-                }
+                LOGGER.debug("Cannot renew the lease in {}", path, e);
             }
             LockSupport.parkNanos(PROBE_INTERVAL.toNanos());
         }
@@ -179,7 +182,10 @@ public final class DiskLease implements Closeable {
             writeBlock(0);
         } else if (storedId.getAsLong() != openingId) {
             revoked = true;
-            throw new IOException("restart this node if that process has ended");
+            LOGGER.error(
+                    "Storage refuses all requests: {}; restart this node if that process has ended",
+                    createLapseError().getMessage());
+            throw new IOException("the lease is revoked");
         }
         renewLease(startTime);
     }

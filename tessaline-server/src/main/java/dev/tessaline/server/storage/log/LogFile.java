@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.tessaline.server.storage.directory.CorruptionException;
+import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.directory.DirectIo;
 import dev.tessaline.server.storage.directory.DurableFiles;
 import dev.tessaline.server.storage.directory.ReadFailureException;
@@ -17,9 +18,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,8 +36,8 @@ public final class LogFile implements Closeable {
     private final Path path;
     private final FileChannel channel;
     private final boolean directIo;
-    private final @Nullable Object fileKey;
-    private long sizeBytes;
+    private final Object fileKey;
+    private volatile long sizeBytes;
 
     LogFile(Path path) throws IOException {
         this.path = path;
@@ -56,7 +54,7 @@ public final class LogFile implements Closeable {
             // A killed process may have left its last write in the disk's volatile cache.
             channel.force(true);
             sizeBytes = channel.size();
-            fileKey = readFileKey(path);
+            fileKey = DataDirectory.readFileKey(path);
             resources.release();
         }
     }
@@ -100,6 +98,8 @@ public final class LogFile implements Closeable {
                 alignUp(end, end > sizeBytes && length < MAX_PADDED_BYTES ? GROWTH_BYTES : BLOCK_BYTES), maxEnd);
         blocks.asSlice(length, alignedEnd - end).fill((byte) 0);
         ByteBuffer buffer = blocks.asSlice(0, alignedEnd - offset).asByteBuffer();
+        // This write could extend a truncated file again, and leave a hole that only the scrub would find.
+        checkSize();
         try {
             while (buffer.hasRemaining()) {
                 channel.write(buffer, offset + buffer.position());
@@ -113,15 +113,25 @@ public final class LogFile implements Closeable {
     /** Throws {@link CorruptionException} if the next opening would not find this file at its path. For any thread. */
     void checkLinked() throws IOException {
         try {
-            if (!Objects.equals(fileKey, readFileKey(path))) {
-                throw new CorruptionException(path, "the file was replaced while it was open");
+            if (!fileKey.equals(DataDirectory.readFileKey(path))) {
+                throw CorruptionException.createForMissingFile(path, "the file was replaced while it was open");
             }
         } catch (NoSuchFileException e) {
-            throw new CorruptionException(path, "the file was deleted while it was open");
+            throw CorruptionException.createForMissingFile(path, "the file was deleted while it was open");
         }
     }
 
-    void truncate(long newSizeBytes) throws IOException {
+    /** Throws {@link CorruptionException} if another program has shortened the file. For any thread. */
+    synchronized void checkSize() throws IOException {
+        long expectedBytes = sizeBytes;
+        long actualBytes = channel.size();
+        if (actualBytes < expectedBytes) {
+            throw new CorruptionException(
+                    path, "the file has %d bytes, but %d were written".formatted(actualBytes, expectedBytes));
+        }
+    }
+
+    synchronized void truncate(long newSizeBytes) throws IOException {
         sizeBytes = newSizeBytes;
         channel.truncate(newSizeBytes);
     }
@@ -129,9 +139,5 @@ public final class LogFile implements Closeable {
     @Override
     public void close() throws IOException {
         channel.close();
-    }
-
-    private static @Nullable Object readFileKey(Path path) throws IOException {
-        return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
     }
 }

@@ -100,9 +100,10 @@ public final class RingLog implements Closeable {
         return file.isDirectIo();
     }
 
-    /** Throws {@link CorruptionException} if the file was deleted or replaced. For any thread. */
+    /** Throws {@link CorruptionException} if the file was deleted, replaced or truncated. For any thread. */
     public void checkFileExists() throws IOException {
         file.checkLinked();
+        file.checkSize();
     }
 
     /** Returns a reader of the frames that are durable now, which loads at least {@code readAheadBytes} at a time. */
