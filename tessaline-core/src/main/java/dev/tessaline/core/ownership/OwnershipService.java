@@ -141,6 +141,7 @@ public final class OwnershipService {
                 clusterView,
                 new OwnershipEvents(environment, clusterView),
                 new StoreMonitor(environment.loop(), metadataStore, barrier),
+                bootClock,
                 localProcess,
                 new ProcessRef(local.id(), local.processId()),
                 local.rack(),
@@ -166,7 +167,7 @@ public final class OwnershipService {
                 rangeTransfer,
                 membershipControl)::reconcileRanges);
         committer.runAfterCommit(onDurable);
-        new DisputedProof(context, table, committer).startVerification(bootClock);
+        new DisputedProof(context, table, committer, confirmation).startVerification(mode);
         if (settings.diskTrust() == DiskTrust.ALWAYS) {
             confirmation.confirmDisk();
         }

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Tells a jump of this machine's wall clock from a pause of its boot clock, which look alike from the inside. It persists the
@@ -25,6 +26,8 @@ import java.util.function.BooleanSupplier;
  * processes and any step of a wall clock, so if it is unchanged, this machine was not paused. Confined to the control loop.
  *
  * <p>Two machines may have been paused together. One rack therefore suffices only if its wall clock has not made the same jump.
+ *
+ * <p>A pause that stops the wall clock too does not show from the inside at all, so {@link #detectPause} looks for it in the same offsets.
  */
 public final class BootClockCheck {
     private static final String KEY = "time/v1/references";
@@ -43,6 +46,8 @@ public final class BootClockCheck {
     private final MetadataStore metadata;
     private final Map<NodeId, Reference> references = new TreeMap<>();
     private boolean verifying;
+    private boolean detectingPause;
+    private boolean otherRackAnswered;
     private boolean unsaved;
     private boolean saving;
 
@@ -54,6 +59,14 @@ public final class BootClockCheck {
 
         boolean matchesBootClock(Reference other, long toleranceMicros) {
             return Math.abs(bootOffsetMicros - other.bootOffsetMicros) <= toleranceMicros;
+        }
+
+        /** A reboot or a pause of the peer sets its boot clock back, which leaves only the wall clocks to compare. */
+        boolean showsLocalPauseSince(Reference saved) {
+            long toleranceMicros = ClusterClock.TOLERANCE.toNanos() / 1000;
+            return !matchesBootClock(saved, toleranceMicros)
+                    && (bootOffsetMicros > saved.bootOffsetMicros
+                            || wallOffsetMicros - saved.wallOffsetMicros > toleranceMicros);
         }
 
         boolean matchesWallClock(Reference other, long toleranceMicros) {
@@ -92,22 +105,64 @@ public final class BootClockCheck {
         if (!verifying) {
             return;
         }
-        List<Member> peers = references.keySet().stream()
-                .filter(this::isMember)
-                .map(cluster::getMember)
-                .toList();
         new ClockPoll(this::isVerified, samples -> {
                     if (isVerified(samples)) {
                         onVerified.run();
                     }
                     environment.loop().schedule(RETRY_DELAY, () -> verifyBootClock(isRequired, onVerified));
                 })
+                .start(environment, rpc, listReferencePeers());
+    }
+
+    /**
+     * Tells {@code onResult} whether a peer shows that this machine has been paused since the offsets were saved. The answer is false if
+     * other racks answer, but none of those peers. This must be called before the first round of this process ends. The offsets stay as
+     * they are until {@link #endPauseDetection}, so a later process can repeat the check.
+     */
+    public void detectPause(Consumer<Boolean> onResult) {
+        detectingPause = true;
+        Map<Integer, Member> peersByRack = new TreeMap<>();
+        listReferencePeers().forEach(peer -> peersByRack.putIfAbsent(peer.rack(), peer));
+        pollForPause(List.copyOf(peersByRack.values()), peersByRack.isEmpty(), onResult);
+    }
+
+    private void pollForPause(List<Member> peers, boolean lastAttempt, Consumer<Boolean> onResult) {
+        new ClockPoll(samples -> !measureOffsets(samples).isEmpty(), samples -> {
+                    List<Reference> offsets = measureOffsets(samples);
+                    if (offsets.isEmpty() && !lastAttempt) {
+                        environment
+                                .loop()
+                                .schedule(
+                                        RETRY_DELAY,
+                                        () -> pollForPause(listReferencePeers(), otherRackAnswered, onResult));
+                    } else {
+                        onResult.accept(
+                                offsets.stream().anyMatch(current -> current.showsLocalPauseSince(getSaved(current))));
+                    }
+                })
                 .start(environment, rpc, peers);
+    }
+
+    public void endPauseDetection() {
+        detectingPause = false;
+    }
+
+    /** Returns true from {@link #detectPause} until {@link #endPauseDetection}. */
+    public boolean isDetectingPause() {
+        return detectingPause;
+    }
+
+    private List<Member> listReferencePeers() {
+        return references.keySet().stream()
+                .filter(this::isMember)
+                .map(cluster::getMember)
+                .toList();
     }
 
     /** Takes the samples of a routine round, unless the saved offsets are still needed. */
     void updateReferences(List<ClockSample> samples, int localRack) {
-        if (verifying) {
+        otherRackAnswered |= samples.stream().anyMatch(sample -> sample.rack() != localRack);
+        if (verifying || detectingPause) {
             return;
         }
         unsaved |= references.keySet().removeIf(node -> !isMember(node));

@@ -3,19 +3,22 @@ package dev.tessaline.core.ownership;
 import static dev.tessaline.core.ownership.OwnershipScenario.LONG_WAIT;
 
 import dev.tessaline.core.node.status.ConfirmationOutcome;
+import dev.tessaline.simulator.check.CheckFailure;
 import dev.tessaline.simulator.disk.SimulatedDisk;
 import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Restarts after which the proof has lapsed by the wall clock, but not by the boot clock. */
+/** Restarts after which the proof has not lapsed by the boot clock, although the wall clock or the peers suggest that it has. */
 class DisputedProofScenarioTest {
     private static final Duration JUMP = Duration.ofMinutes(3);
 
@@ -84,6 +87,49 @@ class DisputedProofScenarioTest {
     @CsvSource({"false, PT0S", "false, PT1H", "true, PT0S"})
     void snapshotServesNoOldValueOnAMachineThatWasPausedWhileItsDiskRanElsewhere(
             boolean witnessWasPausedToo, Duration witnessSkew) {
+        assertSnapshotServesNoOldValue(pause -> {
+            nodeB.getHost().delayBootClock(witnessWasPausedToo ? pause : Duration.ZERO);
+            nodeB.getHost().setClockSkew(witnessSkew);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void snapshotServesNoOldValueOnAMachineThatWasPausedWithAllItsClocks(boolean witnessHasRebooted) {
+        assertSnapshotServesNoOldValue(pause -> {
+            nodeA.getHost().setClockSkew(pause.negated());
+            if (witnessHasRebooted) {
+                nodeB.getHost().reboot();
+            }
+        });
+    }
+
+    /** Each running node reads what it would read after a plain restart beside a dead rack. */
+    @Test
+    @ExpectedToFail(
+            value = "No clock shows a pause of the former machine and its only witness",
+            withExceptions = CheckFailure.class)
+    void snapshotServesNoOldValueAfterItsWitnessWasPausedEquallyLong() {
+        assertSnapshotServesNoOldValue(pause -> {
+            nodeB.getHost().delayBootClock(pause);
+            List.of(nodeA, nodeB).forEach(node -> node.getHost().setClockSkew(pause.negated()));
+        });
+    }
+
+    @Test
+    void nodeServesWithOneWitnessWhoseMachineWasPaused() {
+        nodeC.crash();
+        nodeA.crash();
+        Runnable resume = nodeB.getHost().suspendWithWallClock();
+        scenario.cluster.runFor(Duration.ofSeconds(2));
+        resume.run();
+        nodeA.start();
+        scenario.cluster.runFor(LONG_WAIT);
+        scenario.assertReadable(nodeB, valueIds);
+    }
+
+    /** The boot clock of the former machine stops while its disk runs elsewhere. {@code clockFault} gets the duration of that pause. */
+    private void assertSnapshotServesNoOldValue(Consumer<Duration> clockFault) {
         scenario.writeKey(nodeA);
         nodeA.crash();
         nodeB.crash();
@@ -98,8 +144,7 @@ class DisputedProofScenarioTest {
         Duration pause =
                 scenario.cluster.getSimulation().getScheduler().getTime().minus(pauseStart);
         nodeA.getHost().delayBootClock(pause);
-        nodeB.getHost().delayBootClock(witnessWasPausedToo ? pause : Duration.ZERO);
-        nodeB.getHost().setClockSkew(witnessSkew);
+        clockFault.accept(pause);
         restoreOnFormerMachine.run();
         nodeA.start();
         startAndConfirmDisk(nodeB);

@@ -113,7 +113,7 @@ final class RestartCatchUp implements RangeProcedure {
         }
     }
 
-    private static boolean allowsOneWitness(LocalRange range) {
-        return !range.getRecord().isUnproved();
+    private boolean allowsOneWitness(LocalRange range) {
+        return !range.getRecord().isUnproved() && !context.bootClock().isDetectingPause();
     }
 }

@@ -8,6 +8,7 @@ import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.runtime.Environment;
+import dev.tessaline.core.time.BootClockCheck;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ public record OwnershipContext(
         ClusterView clusterView,
         OwnershipEvents events,
         StoreMonitor store,
+        BootClockCheck bootClock,
         LocalProcess localProcess,
         ProcessRef process,
         int rack,
