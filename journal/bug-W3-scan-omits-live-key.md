@@ -9,9 +9,6 @@ be uncertain above a delete. It also ignored a pending node, which a read does n
 
 **Fix.** Headers decide a key only where a read needs no write-back: both are equal and no node is pending, or they are pending erasure. Every other key is read.
 
-A model tester of this fix then got `NOQUORUM` from scans of 8 MiB values during a handoff. A page started 32 reads, and large ones run one at a time, so they outlasted its deadline.
-A page now ends before a large value whose turn comes late.
-
 **Cost.** A scan reads the keys that are being written, and every key of a range while that is handed off, so it is slower there.
 
-**Tests.** All of `UncertainWriteScanTest` failed before their fixes.
+**Tests.** All of `UncertainWriteScanTest` failed before their fixes. The fix caused [H39](bug-H39-scan-of-large-values.md).

@@ -91,7 +91,6 @@ final class UndecidedKeyReader {
         private final Key key;
         private int maxReadBytes = Math.ceilDiv(scanCall.getMaxReadBytes(), MAX_CONCURRENT_READS);
         private Runnable reservation = () -> {};
-        private boolean postponed;
 
         Read(Key key) {
             this.key = key;
@@ -112,9 +111,7 @@ final class UndecidedKeyReader {
             maxReadBytes = valueBytes;
             reservation = () -> {
                 if (isLate() && key.getToken() > firstToken) {
-                    // Large values are read one at a time, so the page ends before this key.
-                    postponed = true;
-                    lastScannedToken = Math.min(lastScannedToken, key.getToken() - 1);
+                    // Large values are read one at a time, so this one is left to the next page.
                     loop.execute(() -> completion.onComplete(new RequestException(RequestException.Kind.OVERLOADED)));
                 } else {
                     scanCall.reserveReadBytes(valueBytes, completion);
@@ -138,7 +135,11 @@ final class UndecidedKeyReader {
 
         @Override
         public void onFailure(Exception cause) {
-            if (!finished && !postponed) {
+            if (key.getToken() > firstToken) {
+                // The next page starts at this key, and reports the failure if that lasts.
+                lastScannedToken = Math.min(lastScannedToken, key.getToken() - 1);
+                unreadKeys.removeIf(unread -> unread.getToken() > lastScannedToken);
+            } else if (!finished) {
                 finished = true;
                 callback.onFailure(cause);
             }
