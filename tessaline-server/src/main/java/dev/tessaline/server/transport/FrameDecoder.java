@@ -25,6 +25,11 @@ final class FrameDecoder extends LengthFieldBasedFrameDecoder {
         return largeFrame != null;
     }
 
+    /** Returns whether a large frame is being assembled or skipped. */
+    boolean isWithinLargeFrame() {
+        return remainingLargeFrameBytes > 0;
+    }
+
     @Override
     protected @Nullable Object decode(ChannelHandlerContext context, ByteBuf input) throws Exception {
         if (remainingLargeFrameBytes == 0) {

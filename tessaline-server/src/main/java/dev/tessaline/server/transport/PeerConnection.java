@@ -300,6 +300,11 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         if (awaitingAnswer) {
             silentSinceNanos = System.nanoTime();
         }
+        if (decoder.isWithinLargeFrame()) {
+            // On a slow link, the frame can take longer than its sender waits for an answer.
+            acknowledgementDue = true;
+            idleChecks = 0;
+        }
     }
 
     @Override

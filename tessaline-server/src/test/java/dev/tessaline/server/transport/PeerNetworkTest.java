@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessaline.core.messaging.Lane;
+import dev.tessaline.core.ring.NodeAddress;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -15,6 +17,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -54,6 +57,39 @@ class PeerNetworkTest {
         client.send(Lane.DATA, server.address, "request" + "x".repeat(9_000_000));
 
         assertThat(client.takeText()).isEqualTo("reply to 9000007");
+    }
+
+    /** The frame takes over 7 s, and a sender closes a connection that is silent for 4.5 s. */
+    @Test
+    @Tag("slow")
+    void deliversLargeMessageOverSlowLink() throws Exception {
+        InetAddress loopback = InetAddress.getLoopbackAddress();
+        try (var link = new ServerSocket(0, 1, loopback)) {
+            var linkAddress = new NodeAddress("localhost", link.getLocalPort() - 1000);
+            client.send(Lane.DATA, linkAddress, "request");
+            try (Socket clientSide = link.accept();
+                    Socket serverSide = new Socket(loopback, server.address.getPeerPort())) {
+                Thread.startVirtualThread(() -> forwardSlowly(clientSide, serverSide));
+                Thread.startVirtualThread(() -> forwardSlowly(serverSide, clientSide));
+                assertThat(client.takeText()).isEqualTo("reply to 7");
+
+                client.send(Lane.DATA, linkAddress, "request" + "x".repeat(9_000_000));
+
+                assertThat(client.takeText()).isEqualTo("reply to 9000007");
+            }
+        }
+    }
+
+    private static void forwardSlowly(Socket source, Socket destination) {
+        byte[] buffer = new byte[12_000];
+        try {
+            for (int length; (length = source.getInputStream().read(buffer)) >= 0; ) {
+                destination.getOutputStream().write(buffer, 0, length);
+                Thread.sleep(10);
+            }
+        } catch (IOException | InterruptedException closed) {
+            // The test has ended, or it fails for want of a reply.
+        }
     }
 
     @ParameterizedTest
