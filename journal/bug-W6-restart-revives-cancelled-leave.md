@@ -8,8 +8,8 @@
 
 **Fix.** (1) The present member is stored, and the table wins a tie. (2) A process that no peer answered withholds its gossip entry. It asks with the existing `Request` and `ReceiptRequest` messages until a peer shows its copy, takes that state if it is later, and only then publishes. A start now keeps the member's version. The version decides which state is later (see W19), so several starts in a row without a peer change nothing either.
 
-Ordering gossip itself by version would let generations go backwards in the peers' tables. Not starting until a peer answers would take `status` away from a cut-off node. The first peer to answer is believed, so an old disk beside a peer that missed the cancel too is not covered.
+Ordering gossip itself by version would let generations go backwards in the peers' tables. Not starting until a peer answers would take `status` away from a cut-off node. If the first peer to answer has missed the cancel too, the old state is published. Each peer that holds a higher version then sends it to the node before it merges the new generation, and the node publishes that state again.
 
 **Cost.** One round trip before the first gossip of such a start. No message format changed.
 
-**Tests.** `NodeLifecycleTest`: `restartAfterACloneKeepsACancelledLeave`, `oldDiskThatStartsCutOffDoesNotReviveACancelledLeave`.
+**Tests.** `NodeLifecycleTest`: `restartAfterACloneKeepsACancelledLeave`, `oldDiskThatStartsCutOffDoesNotReviveACancelledLeave`, `oldDiskBesideAPeerThatMissedTheCancelDoesNotReviveTheLeave`.

@@ -256,6 +256,10 @@ public final class Gossiper {
                 return;
             }
         }
+        if (held != null && member.isRollbackOf(held.member())) {
+            // The merge keeps the tables ordered by generation. The member publishes the later state again.
+            pushEntry(member.id(), member);
+        }
         mergeEntry(entry);
     }
 
@@ -267,6 +271,9 @@ public final class Gossiper {
             listener.onPeerCopy(peerCopy.member());
         }
         Member local = table.getEntry(localId).member();
+        if (local.isRollbackOf(peerCopy.member())) {
+            publishMember(local.withPlacementOf(peerCopy.member()));
+        }
         if (!local.state().isDeparted() && isSuperseded(local, peerCopy.member())) {
             listener.onSuperseded(peerCopy.member().generation());
         } else {

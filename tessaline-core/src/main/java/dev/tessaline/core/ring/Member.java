@@ -76,6 +76,15 @@ public record Member(
         return version >= FIRST_VERSION;
     }
 
+    /** Returns whether this member has a later generation than {@code other}, and yet an earlier state, as after a start from an old disk. */
+    public boolean isRollbackOf(Member other) {
+        return generation > other.generation
+                && hasContinuousVersion()
+                && version < other.version
+                && !state.isDeparted()
+                && !other.state.isDeparted();
+    }
+
     /** Returns this member in {@code newGeneration}, with a continuous version that keeps the order of the earlier ones. */
     public Member withProcess(NodeAddress newAddress, long newGeneration, long newProcessId) {
         long newVersion = hasContinuousVersion() ? version : newGeneration * FIRST_VERSION + version;

@@ -12,6 +12,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two running processes of node a1, and snapshots of two racks. */
 class CloneScenarioTest {
@@ -158,6 +159,24 @@ class CloneScenarioTest {
 
         assertThat(clone.getStopReason()).isEqualTo(StopReason.REJECTED);
         scenario.assertReadable(scenario.ownerB, valueIds);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "without a restart proof, the original gives way to any running process",
+            withExceptions = AssertionError.class)
+    void rebootedOriginalDisplacesACloneThatCannotVote() {
+        SimulatedNode clone = addClone();
+        scenario.ownerC.crash();
+        scenario.writeKeys(original);
+        original.losePower();
+        clone.start();
+        scenario.cluster.runFor(LONG_WAIT);
+
+        original.start();
+        scenario.cluster.runFor(LONG_WAIT);
+
+        assertThat(original.isRunning()).as("the original runs").isTrue();
     }
 
     private SimulatedNode addClone() {

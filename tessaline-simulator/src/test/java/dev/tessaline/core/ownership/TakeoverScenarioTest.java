@@ -27,7 +27,9 @@ import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One scenario for each rule of the takeover. */
 class TakeoverScenarioTest {
@@ -189,5 +191,37 @@ class TakeoverScenarioTest {
         assertThat(scenario.countEvents(OwnershipEvent.TAKEOVER_STARTED)).isZero();
         scenario.ownerA.start();
         scenario.healAndVerify();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "neither the wiped receiver nor any target knows that its handoff needs a takeover",
+            withExceptions = AssertionError.class)
+    void writesResumeAfterACancelledJoinerIsWipedWhileItsSourceIsDown() {
+        OwnershipScenario moving = new OwnershipScenario(3);
+        SimulatedNode joiner = moving.cluster.join("a2");
+        moving.cluster.runUntil(
+                "a2 receives",
+                () -> !joiner.getStates()
+                        .findRanges(state -> state.role() == Role.PENDING)
+                        .isEmpty());
+        moving.network.drop(OwnershipScenario.matchTransferRequests(joiner));
+        moving.cluster.runFor(Duration.ofSeconds(1));
+        String key = IntStream.range(0, 1000)
+                .mapToObj(index -> "vehicle:" + index)
+                .filter(name -> joiner.getState(Key.of(name).getToken()).role() == Role.PENDING)
+                .findFirst()
+                .orElseThrow();
+        moving.ownerA.crash();
+        moving.network.heal();
+        moving.cancelMove(joiner);
+        moving.cluster.runFor(Duration.ofSeconds(2));
+
+        joiner.restartWithDisk(SimulatedDisk::wipe);
+        moving.cluster.runFor(Duration.ofMinutes(1));
+
+        assertThat(moving.cluster.set("b1", key).isSuccessful())
+                .as("the write succeeds")
+                .isTrue();
     }
 }

@@ -207,6 +207,26 @@ class NodeLifecycleTest {
         assertThat(node.getMember().state()).isEqualTo(NodeState.NORMAL);
     }
 
+    @Test
+    void oldDiskBesideAPeerThatMissedTheCancelDoesNotReviveTheLeave() {
+        SimulatedNode node = cluster.getNode("a2");
+        NetworkRule blockedStreams = startBlockedLeave(node);
+        DiskImage snapshot = node.getDisk().getImage().copy();
+        NetworkRule peerPartition = cluster.partition("c1");
+        cluster.runCommand("cancel", callback -> node.getAdmin().cancelMove(_ -> callback.onSuccess(true)));
+        cluster.runFor(Duration.ofSeconds(5));
+        NetworkRule partition = cluster.partition("a2", "c1");
+        node.restartWithDisk(disk -> disk.rollBack(snapshot));
+        peerPartition.remove();
+        cluster.runFor(Duration.ofSeconds(5));
+
+        partition.remove();
+        blockedStreams.remove();
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertNormalOnAllNodes(node);
+    }
+
     private Member getMemberAt(String viewerName, SimulatedNode node) {
         return Objects.requireNonNull(cluster.getNode(viewerName).getView().getMember(node.getId()));
     }
