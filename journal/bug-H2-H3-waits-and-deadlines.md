@@ -15,7 +15,7 @@
 - `TimeoutHistory` records, per set of owners and for all data loops, since when queries or stores have found no quorum. A command's wait counts for that time, and one
   whose timeout has passed is refused without entering the window. Owners without any record count as failing while a timeout is not explained by DOWN verdicts.
 - Input that is read after a long suspension is dated at the start of that suspension. This takes no memory. Reading ahead without a bound, which gave 1.4 s, was rejected earlier for that reason.
-- `KeyQueue` postpones deadlines by the time of the batches that succeed, and has a timer for deadlines that are out of order. A connection with running operations adds none to
+- `KeyQueue` postpones the deadlines of reads and reports ([not of other writes](bug-L25-L26-late-writes-again.md)) by the time of the batches that succeed, and has a timer for deadlines that are out of order. A connection with running operations adds none to
   a key for which 32 batches wait, so another client's request waits for few.
 
 Only the client port lets its deadlines be postponed. When every caller's were, the simulator's check of fixed deadlines failed in 10 of 235 seeds; that check is unchanged, so

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * however many requests it holds. So a hot key is not limited to one request per round trip. A request never joins a
  * batch that has started, because that batch's query may predate a write that the client has seen acknowledged.
  *
- * <p>The wait behind a batch that succeeds does not count towards a request's deadlines.
+ * <p>The wait behind a batch that succeeds does not count towards the deadlines of a read or a report.
  *
  * <p>The hash table and the lists are linked through their elements, and batches are reused, so nothing is allocated.
  */
@@ -189,6 +189,17 @@ final class KeyQueue {
             refuseRequests(_ -> null);
         }
 
+        /** Fails the writes whose clients have given up, and returns whether there were any. The others then join the next batch. */
+        boolean refuseAbandonedWrites(long nowNanos) {
+            for (KeyRequest request = first; request != null; request = request.next) {
+                if (request.isAbandonedWrite(nowNanos)) {
+                    refuseRequests(candidate -> candidate.isAbandonedWrite(nowNanos) ? noQuorum : null);
+                    return true;
+                }
+            }
+            return false;
+        }
+
         /** Fails the first of several running requests, between two rounds. */
         void refuseFirst(RequestException refusal) {
             KeyRequest refused = getFirst();
@@ -278,10 +289,10 @@ final class KeyQueue {
             expired.forEach(request -> request.onFailure(noQuorum));
         }
 
-        /** Returns {@code request}. */
+        /** Returns {@code request}. A write that could undo a later one keeps its deadline, after which its client may repeat it. */
         private KeyRequest postponeDeadlines(KeyRequest request) {
             long freeNanos = lastSuccessNanos - request.queuedNanos;
-            if (freeNanos > 0 && request.canPostponeDeadline()) {
+            if (freeNanos > 0 && request.canPostponeDeadline() && !request.needsFixedDeadline()) {
                 request.queuedNanos = lastSuccessNanos;
                 request.queryDeadlineNanos += freeNanos;
                 request.setDeadlineNanos(request.getDeadlineNanos() + freeNanos);

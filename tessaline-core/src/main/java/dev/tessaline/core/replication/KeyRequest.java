@@ -73,7 +73,7 @@ public abstract class KeyRequest {
         expiryRelative = relative;
     }
 
-    /** Sets the time, on the loop's monotonic clock, by which the request must have its result. Waiting behind requests on its key that succeed postpones it. */
+    /** Sets the time, on the loop's monotonic clock, by which the request must have its result. For a read or a report, waiting behind requests on its key that succeed postpones it. */
     public final void setDeadlineNanos(long newDeadlineNanos) {
         deadlineNanos = newDeadlineNanos;
     }
@@ -103,6 +103,19 @@ public abstract class KeyRequest {
     /** See {@link ClientCall#canPostponeDeadline}. */
     boolean canPostponeDeadline() {
         return true;
+    }
+
+    /** Returns whether the request is older than the request timeout, and its client has closed the connection. */
+    protected boolean hasClientGivenUp(long nowNanos) {
+        return false;
+    }
+
+    final boolean needsFixedDeadline() {
+        return !isRead() && (!isReport() || exclusiveOperation != null);
+    }
+
+    final boolean isAbandonedWrite(long nowNanos) {
+        return needsFixedDeadline() && hasClientGivenUp(nowNanos);
     }
 
     final boolean isRead() {

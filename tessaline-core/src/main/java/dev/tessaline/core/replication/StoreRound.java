@@ -52,6 +52,9 @@ final class StoreRound extends Round {
             operation.handleQueryTimeout();
             return;
         }
+        if (newKind == Kind.WRITE && operation.batch.refuseAbandonedWrites(table.getTimeNanos())) {
+            return;
+        }
         long sourceReplicatedRound = newKind == Kind.WRITE ? 0 : query.getSourceReplicatedRound();
         start(
                 newKind,

@@ -6,11 +6,14 @@ import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
+import dev.tessaline.core.replication.KeyRequest;
+import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.RequestException.Kind;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.replication.context.ReplicationSettings;
 import dev.tessaline.core.replication.protocol.ReplyBatch;
 import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.simulator.environment.NetworkRule;
@@ -133,6 +136,63 @@ class WaitingRequestTest extends CoordinatorFixture {
 
         assertThat(cluster.awaitFailure(write)).isEqualTo(Kind.NOQUORUM);
         assertThat(cluster.awaitResult(second.get(KEY))).isEqualTo("new");
+    }
+
+    @Test
+    void writeBehindALongQueueKeepsItsDeadline() {
+        cluster.nodes.forEach(node -> node.host.getDisk().setLatency(Duration.ofMillis(10)));
+        for (int index = 0; index < 500; index++) {
+            var _ = first.setNewer(KEY, START_MILLIS + index, "report");
+            var _ = first.get(KEY);
+        }
+        CompletableFuture<WriteResult> write = first.set(KEY, "old");
+        cluster.simulation.runFor(TIMEOUT.plusMillis(700));
+        cluster.awaitResult(second.set(KEY, "new"));
+
+        cluster.simulation.runFor(Duration.ofSeconds(60));
+
+        assertThat(cluster.awaitResult(second.get(KEY))).isEqualTo("new");
+        assertThat(cluster.awaitFailure(write)).isEqualTo(Kind.NOQUORUM);
+    }
+
+    @Test
+    void writeWhoseClientHasGivenUpTakesNoVersion() {
+        var outcome = new CompletableFuture<Boolean>();
+        KeyRequest write = new KeyRequest() {
+            @Override
+            protected boolean hasClientGivenUp(long nowNanos) {
+                return true;
+            }
+
+            @Override
+            public int getMaxReadBytes() {
+                return 1024;
+            }
+
+            @Override
+            public void reserveReadBytes(int valueBytes, Completion completion) {
+                throw new AssertionError("all values are small");
+            }
+
+            @Override
+            public void onSuccess(boolean keyExisted) {
+                outcome.complete(keyExisted);
+            }
+
+            @Override
+            public void onFailure(RequestException cause) {
+                outcome.completeExceptionally(cause);
+            }
+        };
+        write.getRecord().setKey(KEY);
+        write.prepareDelete();
+        write.setDeadlineNanos(getTimeNanos() + TIMEOUT.toNanos());
+        var _ = first.set(KEY, "value");
+        first.coordinator.submit(write);
+        CompletableFuture<String> read = first.get(KEY);
+
+        assertThat(cluster.awaitResult(read)).isEqualTo("value");
+        assertThat(cluster.awaitFailure(outcome)).isEqualTo(Kind.NOQUORUM);
     }
 
     private Duration getCountedWait(long token, long sinceNanos, Duration pipelineWait) {

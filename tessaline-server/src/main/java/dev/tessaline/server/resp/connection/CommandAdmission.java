@@ -171,6 +171,11 @@ public final class CommandAdmission {
         return progress != Progress.AWAITING_OPERATION && refuseOrPoll(command, progress, nowNanos);
     }
 
+    /** Implements {@code KeyRequest.hasClientGivenUp} for a command that was read at {@code arrivalNanos}. */
+    boolean hasClientGivenUp(long arrivalNanos, long nowNanos) {
+        return nowNanos - socket.getEarliestArrivalNanos(arrivalNanos) > timeoutNanos && socket.hasEndOfInput();
+    }
+
     private boolean mayBeAbandoned(PendingCommand command, long nowNanos) {
         long readNanos = command.getArrivalNanos();
         return (nowNanos - socket.getEarliestSendNanos(readNanos) > timeoutNanos

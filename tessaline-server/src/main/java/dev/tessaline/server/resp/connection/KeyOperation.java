@@ -39,6 +39,11 @@ final class KeyOperation extends KeyRequest {
     }
 
     @Override
+    protected boolean hasClientGivenUp(long nowNanos) {
+        return admission.hasClientGivenUp(command.getArrivalNanos(), nowNanos);
+    }
+
+    @Override
     public int getMaxReadBytes() {
         return Math.max(1, readBytes);
     }

@@ -96,11 +96,6 @@ public abstract class ServiceCall<T> implements PendingCommand, ClientCall<T> {
     }
 
     @Override
-    public final boolean canPostponeDeadline() {
-        return true;
-    }
-
-    @Override
     public final int getMaxReadBytes() {
         return Math.max(readBytes, RecordBuffer.MAX_REUSED_VALUE_BYTES);
     }

@@ -143,6 +143,11 @@ public final class SingleKeyCommand extends KeyRequest implements UnansweredComm
     }
 
     @Override
+    protected boolean hasClientGivenUp(long nowNanos) {
+        return connection.getAdmission().hasClientGivenUp(arrivalNanos, nowNanos);
+    }
+
+    @Override
     public int getMaxReadBytes() {
         return Math.max(1, readBytes);
     }
