@@ -13,4 +13,4 @@ Found by a model tester of that fix, before any release had it.
 **Fix.** The announcement keeps the key's contents and timestamp, so the new value appears once, at its due time. After a failed store, the job leaves any record above its reservation. An equal value keeps its time in a restore.
 It is also cheaper: one permit, and three reads instead of six. A node whose job has ended may still store an announcement, which changes no answer.
 
-**Tests.** `EndedJobTest`: `aSetAfterAReadOfItsValueStays`, `aJobThatEndsBeforeItsStoreChangesNoAnswer` and `aRestoreLeavesTheTimeOfAnUnchangedKey`. The simulated `RestoreClient` sets a key after it has read the job's value.
+**Tests.** `EndedJobTest`: `anImportThatRepeatsItsStoreAfterAFailoverLeavesALaterSet`, `theTimesOfARestoreFindTheValueOfAStoppedImport` and `aRestoreLeavesTheTimeOfAnUnchangedKey`. The simulated `RestoreClient` sets a key after it has read the job's value.

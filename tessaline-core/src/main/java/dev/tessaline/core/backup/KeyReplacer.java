@@ -179,10 +179,10 @@ public final class KeyReplacer {
                 state.expected.key(),
                 read,
                 expected,
-                // A future timestamp could replace a concurrent SET, which --changed-before must leave.
+                // A concurrent SET, or a late report from after --changed-before, must exceed the timestamp.
                 selection.maxTimestampMicros() == Long.MAX_VALUE
                         ? dueMicros
-                        : Math.min(dueMicros, read.getPastMicros()),
+                        : Math.min(dueMicros, Math.min(read.getPastMicros(), selection.maxTimestampMicros())),
                 calls.createDeadlineNanos(),
                 Callback.of(onReserved, completion::onComplete));
     }

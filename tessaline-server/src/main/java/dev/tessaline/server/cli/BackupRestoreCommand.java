@@ -101,7 +101,7 @@ final class BackupRestoreCommand extends ClientCommand {
                     result.replacedCount(),
                     result.replacedCount() == 0
                             ? ""
-                            : "\nThose keys ignore a SETNEWER up to the time of the replaced value, or until now if the backup has no event time for them; replay earlier reports with RESTOREREPORT.");
+                            : "\nThose keys ignore a SETNEWER up to the time of the replaced value, or until --changed-before or now if the backup has no event time for them; replay earlier reports with RESTOREREPORT.");
         });
     }
 

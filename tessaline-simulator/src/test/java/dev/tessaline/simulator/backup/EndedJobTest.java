@@ -227,6 +227,48 @@ class EndedJobTest {
     }
 
     @Test
+    void aLateReportFromAfterTheTimesOfARestoreStays() {
+        setValue("bad");
+        cluster.runFor(Duration.ofSeconds(30));
+        SimulatedJob job = createDelayedJob(Kind.RESTORE, createValue("backup"));
+        job.setChangedBefore((getTimeMillis() - 20_000) * 1000);
+        runUntilPermit(() -> job.startTask(cluster.getNode("b1")));
+        sendReport(getTimeMillis() - 10_000, "good");
+        finishJob(job);
+
+        assertThat(readAfterDelayedStores()).isEqualTo("good");
+    }
+
+    @Test
+    void anImportThatRepeatsItsStoreAfterAFailoverLeavesALaterSet() {
+        SimulatedJob job = startJob(Kind.IMPORT, createValue("job"));
+        Runnable store = delayedPermits.removeLast();
+        store.run();
+        cluster.runFor(Duration.ofSeconds(1));
+        delayedPermits.clear();
+        setValue("client");
+        cluster.runFor(Duration.ofSeconds(10));
+
+        store.run();
+        cluster.runFor(Duration.ofSeconds(1));
+        finishJob(job);
+
+        assertThat(readAfterDelayedStores()).isEqualTo("client");
+    }
+
+    @Test
+    void theTimesOfARestoreFindTheValueOfAStoppedImport() {
+        setValue("good");
+        cluster.runFor(Duration.ofSeconds(30));
+        startJob(Kind.IMPORT, createValue("wrong")).endJob(false);
+        assertThat(readAfterDelayedStores()).isEqualTo("wrong");
+
+        replaceKey(new KeyReplacer.Selection((getTimeMillis() - 15_000) * 1000, getTimeMillis() * 1000, false, 0));
+
+        assertThat(readAfterDelayedStores()).isEqualTo("good");
+    }
+
+    @Test
     void aRestoreLeavesTheTimeOfAnUnchangedKey() {
         sendReport(1000, "old");
         runJob(Kind.IMPORT, createValue("good"));
@@ -350,6 +392,7 @@ class EndedJobTest {
         cluster.runFor(Duration.ofSeconds(30));
         // An open reservation that is not older than the due time makes the next job write twice.
         interruptJob(Kind.RESTORE, createReport(getTimeMillis() + 1000, "ended"));
+        interruptJob(Kind.RESTORE, createValue("ended"));
         delayedPermits.clear();
         SimulatedJob job = createDelayedJob(Kind.RESTORE, createValue("backup"));
         job.setChangedBefore((getTimeMillis() - 20_000) * 1000);
