@@ -44,6 +44,8 @@ final class LogGrowthScenario {
     /** The logs can shrink by {@link #MIN_GROWTH_FACTOR} only if they had grown by it. */
     private void shrinkLogs() throws IOException, InterruptedException {
         long expectedBytes = (long) (sumLogBytes() / MIN_GROWTH_FACTOR);
+        // The keys that the standard clients write only once would keep the logs large.
+        audit.standardTraffic.setPaused(true);
         Traffic churn = new Traffic(audit.recording, audit::getAddresses);
         churn.startClients(
                 4, Duration.ofMillis(10), () -> audit.bulkKeys.createOverwritePipeline(SHORT_CYCLE_KEY_COUNT));
@@ -52,6 +54,7 @@ final class LogGrowthScenario {
                     "the logs shrink to %d bytes".formatted(expectedBytes),
                     TIMEOUT,
                     () -> sumLogBytes() <= expectedBytes);
+            audit.standardTraffic.setPaused(false);
             crashNodes(audit.cluster.getNodes());
             AuditedCluster.sleepSeconds(5);
             crashNodes(audit.cluster.getNodes());

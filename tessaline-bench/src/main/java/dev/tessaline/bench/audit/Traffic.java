@@ -36,6 +36,7 @@ final class Traffic {
     private final Supplier<List<NodeAddress>> addresses;
     private final List<Thread> threads = new ArrayList<>();
     private volatile boolean stopping;
+    private volatile boolean paused;
 
     /** The client threads call {@code addresses} before each connection. */
     Traffic(Recording recording, Supplier<List<NodeAddress>> addresses) {
@@ -69,12 +70,18 @@ final class Traffic {
             startThread(address -> {
                 try (RecordingClient client = new RecordingClient(recording, address)) {
                     for (int count = 0; count < PIPELINES_PER_CONNECTION && !stopping; count++) {
-                        client.runPipeline(source);
+                        if (!paused) {
+                            client.runPipeline(source);
+                        }
                         Thread.sleep(delay);
                     }
                 }
             });
         }
+    }
+
+    void setPaused(boolean newPaused) {
+        paused = newPaused;
     }
 
     void stopClients() throws InterruptedException {
