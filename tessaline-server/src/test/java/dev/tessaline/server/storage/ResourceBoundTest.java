@@ -2,12 +2,14 @@ package dev.tessaline.server.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.DiskCondition;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.storage.cold.ColdStore;
 import dev.tessaline.server.storage.cold.RocksDatabase;
@@ -18,6 +20,7 @@ import dev.tessaline.server.storage.memory.StorageSettings;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import dev.tessaline.server.transport.DescriptorLimits;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -28,6 +31,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The heap and the open files of storage depend on its settings, and not on its history. */
 class ResourceBoundTest {
@@ -132,6 +136,30 @@ class ResourceBoundTest {
                     .hasSizeLessThan(100);
         } finally {
             setDescriptorLimit(descriptorLimit);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Each read of a large value from the tables allocates it twice on the heap",
+            withExceptions = AssertionError.class)
+    void repeatedReadsOfALargeColdValueReuseTheirMemory() throws IOException {
+        KeyedValue large =
+                TestStore.createRecords(0, 1, VersionedValue.MAX_VALUE_BYTES).getFirst();
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        RocksDatabase.loadNativeLibrary(directory);
+        try (var cold = new ColdStore(directory, TestStore.SMALL)) {
+            cold.write(List.of(new LogChange.OfKey(large.key(), large.value(), false)), 0);
+            cold.flush();
+            RecordBuffer record = RecordBuffer.of(large.key(), null);
+
+            long allocatedBytes = threads.getCurrentThreadAllocatedBytes();
+            for (int count = 0; count < 8; count++) {
+                cold.getReader().read(record, VersionedValue.MAX_VALUE_BYTES);
+            }
+
+            assertThat(threads.getCurrentThreadAllocatedBytes() - allocatedBytes)
+                    .isLessThan(4L * VersionedValue.MAX_VALUE_BYTES);
         }
     }
 
