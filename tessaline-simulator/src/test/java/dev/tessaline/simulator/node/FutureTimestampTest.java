@@ -101,6 +101,23 @@ class FutureTimestampTest {
         assertThat(readValue()).hasValue("first");
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "A restored version has no room for the time of the DEL beside its event time",
+            withExceptions = AssertionError.class)
+    void aDeletedReportStaysIgnoredAfterAnEarlierOneIsRestored() {
+        writeWhileClocksAreAhead("SETNEWER");
+        long eventTimeMillis = getTrueTimeMillis();
+        sendReport(eventTimeMillis, "deleted");
+        runWrite("DEL");
+        var restored = new EventTimeWrite(eventTimeMillis - 1000, "restored".getBytes(StandardCharsets.UTF_8));
+        this.<Boolean>sendRequest("a1", (service, call) -> service.restoreReport(KEY, restored, call));
+
+        sendReport(eventTimeMillis, "deleted");
+
+        assertThat(readValue()).hasValue("restored");
+    }
+
     private void writeWhileClocksAreAhead(String command) {
         sendReport(getTrueTimeMillis() - 1000, "initial");
         setClockSkews(YEAR);
