@@ -8,6 +8,8 @@ it again after each reconnection, before their handshake. The frames for the hea
 **Fix.** A connection that is not established, or has had no answer for 300 ms, must leave half of the budget free. Frames that were queued before
 the silence showed can still fill it. So when an answering connection that holds nothing is refused, the silent ones that hold large frames close at their next check, and the round repeats its store.
 
+The first version forgot a refusal at the next check even if the silence was still too short, which failed the test once under load. A connection now remembers it while it holds its frames.
+
 **Not done.** A budget per rack: the transport knows only addresses, and also sends replies.
 
 **Cost.** In the first second of such a fault, a large write can take up to a second longer.

@@ -330,7 +330,11 @@ final class KeyQueue {
                 }
                 firstSuccessor = last.next;
                 last.next = null;
-                setWaitingBatchCount(firstSuccessor == null ? 0 : Math.max(0, waitingBatchCount - 1));
+                // A batch that ends only at an earlier deadline was not counted.
+                setWaitingBatchCount(
+                        firstSuccessor == null
+                                ? 0
+                                : Math.max(0, waitingBatchCount - (canShareBatch(last, firstSuccessor) ? 0 : 1)));
                 start(next);
             }
             failures.forEach(Runnable::run);

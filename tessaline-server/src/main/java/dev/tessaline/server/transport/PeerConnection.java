@@ -79,7 +79,6 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         this.network = network;
         this.lane = lane;
         this.onClosed = onClosed;
-        this.observedStarvationCount = network.sendBudget().getStarvationCount();
         this.decoder = new FrameDecoder(network.receiveBudget(), network.monitor()::recordDrop);
     }
 
@@ -189,11 +188,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         return awaitingAnswer && System.nanoTime() - silentSinceNanos >= MIN_SILENCE_NANOS;
     }
 
-    /** Returns whether this connection holds large frames for a silent peer, while a connection to another one has found no room. */
+    /** Returns whether this connection holds large frames for a silent peer, and another one has found no room since it took them. */
     private boolean isStarvingOthers() {
-        long starvationCount = network.sendBudget().getStarvationCount();
-        boolean starved = starvationCount != observedStarvationCount;
-        observedStarvationCount = starvationCount;
+        boolean starved = network.sendBudget().getStarvationCount() != observedStarvationCount;
         return starved
                 && queuedLargeFrameBytes > 0
                 && isSilent()
@@ -227,6 +224,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         if (LargeFrameBudget.isLargeFrame(sizeBytes)) {
             if (queuedLargeFrameBytes == 0) {
                 holdingSinceNanos = System.nanoTime();
+                observedStarvationCount = network.sendBudget().getStarvationCount();
             }
             queuedLargeFrameBytes += sizeBytes;
         } else {

@@ -100,6 +100,19 @@ class LateCommandTest {
     }
 
     @Test
+    @ExpectedToFail("a client that has only shut down its output is taken for one that has given up")
+    void servesTheLateWriteOfAClientThatStillReads() throws Exception {
+        CompletableFuture<Void> pause = server.pauseDataLoop();
+        client.send("SET key value\r\n");
+        client.socket.shutdownOutput();
+        server.advanceClock(TIMEOUT.multipliedBy(2));
+        server.stopClock();
+        pause.complete(null);
+
+        assertThat(client.readReply()).isEqualTo("+OK");
+    }
+
+    @Test
     void waitForMemoryCountsWithoutAQuorumAlsoForInputInTheSocket() throws Exception {
         server.stopClock();
         server.connect().send(encodeCommand("SET", "blocked", "x".repeat(1_900_000)));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.LocalProcess;
+import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.runtime.Metrics;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
@@ -53,12 +54,7 @@ class PeerConnectionTest {
         }
         silentPeers.forEach(peer -> client.send(Lane.DATA, peer.address, LARGE_TEXT));
 
-        for (int attempt = 0; attempt < 4; attempt++) {
-            client.getLoop(Lane.DATA)
-                    .schedule(
-                            PeerConnection.CHECK_INTERVAL.multipliedBy(attempt),
-                            () -> client.send(Lane.DATA, healthy.address, "request" + LARGE_TEXT));
-        }
+        sendRepeatedly(client, healthy, 5);
 
         assertThat(client.takeText()).isEqualTo("reply to 10000007");
     }
@@ -83,6 +79,16 @@ class PeerConnectionTest {
             assertThat(CompletableFuture.runAsync(
                             () -> pool.acceptChannel(channel, Lane.DATA, new byte[1]), pool.getLoop()))
                     .succeedsWithin(Duration.ofSeconds(30));
+        }
+    }
+
+    /** Each delay begins on the client's loop after the previous attempt, so a stall of that loop delays its checks equally. */
+    private static void sendRepeatedly(TestPeer client, TestPeer destination, int attemptCount) {
+        client.send(Lane.DATA, destination.address, "request" + LARGE_TEXT);
+        EventLoop loop = client.getLoop(Lane.DATA);
+        if (attemptCount > 1) {
+            loop.execute(() -> loop.schedule(
+                    PeerConnection.CHECK_INTERVAL, () -> sendRepeatedly(client, destination, attemptCount - 1)));
         }
     }
 

@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RequestParserTest {
     private final SplittableRandom random = new SplittableRandom(1);
@@ -107,6 +108,24 @@ class RequestParserTest {
         assertThat(parser.tryResume(true)).isTrue();
         budget.openAccount().reserve(1 << 20);
         assertThat(parser.readRequest(input, arguments, true)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("a list of keys reserves at most an eighth of the buffers, and cannot wait for the rest")
+    void longListOfEqualKeysWaitsInsteadOfBeingRefused() throws ProtocolException {
+        budget.openAccount().reserve(600 << 10);
+        String key = "$100\r\n" + "k".repeat(100) + "\r\n";
+        ByteBuf input =
+                Unpooled.copiedBuffer("*4001\r\n$6\r\nEXISTS\r\n" + key.repeat(4000), StandardCharsets.US_ASCII);
+        RequestParser parser = new RequestParser(budget.openAccount());
+        Arguments arguments = new Arguments();
+
+        boolean waiting = false;
+        while (!waiting && !parser.readRequest(input, arguments, true)) {
+            waiting = !parser.tryResume(true);
+        }
+
+        assertThat(waiting).isTrue();
     }
 
     @Test
