@@ -229,7 +229,6 @@ public final class RespServer implements AutoCloseable {
         state.getDataLoop(loopIndex).connections().add(connection);
         Cancellable stallCheck = connection.getLoop().scheduleRepeatedly(STALL_CHECK_INTERVAL, () -> {
             connection.trimMemory();
-            connection.checkFailures();
             connection
                     .getSocket()
                     .checkStall(

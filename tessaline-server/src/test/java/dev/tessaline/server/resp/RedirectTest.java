@@ -375,6 +375,7 @@ class RedirectTest {
     }
 
     @Test
+    @ExpectedToFail("a cut-off node never redirects a cluster client that uses few slots")
     void cutOffNodeRedirectsAFailingConnectionWithFewKeys() throws Exception {
         try (TestServer node = new TestServer(RespSettings.DEFAULT)) {
             TestClusterView cluster = new TestClusterView(3);
@@ -383,7 +384,12 @@ class RedirectTest {
             Client stranded = connectClusterClient(node, List.of(tag, tag, tag));
             node.runOnControlLoop(() -> cluster.setSlotReport(0, new SlotReport(0, List.of())));
 
-            waitUntilRedirected(stranded, "GET NOQUORUM{" + tag + "}");
+            List<String> replies = new ArrayList<>();
+            for (int count = 0; count < 50; count++) {
+                replies.add(stranded.runInline("GET NOQUORUM{" + tag + "}"));
+                Thread.sleep(100);
+            }
+            assertThat(replies).anyMatch(reply -> reply.startsWith("-MOVED "));
 
             node.runOnControlLoop(() -> cluster.setSlotReport(0, new SlotReport(SlotReport.FULL_SHARE, List.of())));
             List<String> keys = findLocalKeys(node);

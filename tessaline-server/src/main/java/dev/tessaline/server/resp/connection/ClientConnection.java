@@ -171,11 +171,6 @@ public final class ClientConnection {
         }
     }
 
-    /** Tells the redirector whether commands have timed out since the last call. Call it periodically. */
-    public void checkFailures() {
-        redirector.recordFailures(admission.pollTimeout());
-    }
-
     /** Queues a request without arguments, which carries an error that belongs to no complete command. */
     Request addEmptyRequest() {
         return addRequest(loop.requestPool().acquire());

@@ -43,7 +43,6 @@ public final class CommandAdmission {
     private ArrayDeque<PendingCommand> commands = new ArrayDeque<>(1);
     private int runningCount;
     private boolean closed;
-    private boolean timedOut;
     private boolean hadFailure;
     private boolean waiting;
     private boolean pollScheduled;
@@ -87,13 +86,6 @@ public final class CommandAdmission {
     /** Returns what an operation that the window has not admitted waits for. */
     Progress getWindowWait() {
         return share.isWaiting() ? Progress.AWAITING_ROOM : Progress.AWAITING_OPERATION;
-    }
-
-    /** Returns whether an operation has timed out since the last call. */
-    boolean pollTimeout() {
-        boolean result = timedOut;
-        timedOut = false;
-        return result;
     }
 
     /** Returns whether any operation of the connection has failed. */
@@ -202,7 +194,6 @@ public final class CommandAdmission {
             long endNanos = loop.scheduler().getRecentNanos();
             share.recordLatency(write, costBytes, startNanos, endNanos - startNanos > 0 ? endNanos : startNanos);
         } else if (failure.getKind().isTimeout()) {
-            timedOut = true;
             lastTimeoutNanos = loop.scheduler().getRecentNanos();
         }
         hadFailure |= failure != null;

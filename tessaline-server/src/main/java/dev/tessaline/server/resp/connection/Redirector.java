@@ -63,7 +63,6 @@ public final class Redirector {
     private @Nullable RecentRedirects recent;
     private int historyVersion;
     private boolean redirecting;
-    private boolean stranded;
     /** A pipeline of redis-py learns one slot per redirect, and reloads its map only if it gets about ten. */
     private boolean learnsSingleSlots;
 
@@ -95,7 +94,7 @@ public final class Redirector {
         }
         HintHistory history = server.getBackend().slotHints().findHistory();
         int slot = KeyTokens.getSlot(firstKeyToken);
-        if (history == null || !(policy.observeSlot(history, slot) || (stranded && !history.hasLocalSlots()))) {
+        if (history == null || !policy.observeSlot(history, slot)) {
             return null;
         }
         if (pipeline == null) {
@@ -158,16 +157,6 @@ public final class Redirector {
             slotsWithRedirectedRead = new BitSet(0);
             redirectedKeys = new BitSet(0);
         }
-    }
-
-    /**
-     * No library reloads its map after an error. So while the commands of a connection that may be a cluster client's time out on a
-     * node that has given up its slots, they are redirected until the next call. A plain client only gets another error.
-     */
-    void recordFailures(boolean timedOut) {
-        stranded = timedOut
-                && policy.isUndecided()
-                && server.getBackend().slotHints().isUnfit();
     }
 
     /** Must follow the writing of each reply that may be a redirect. */

@@ -58,11 +58,6 @@ public final class RedirectPolicy {
         return followsSlotMap || (requiredEvidenceBits == FIRST_RUN_EVIDENCE_BITS && !visitedBlocks.isEmpty());
     }
 
-    /** Returns whether the connection has sent only keys that a cluster client could have sent, but too few to be redirected. */
-    public boolean isUndecided() {
-        return enabled && !followsSlotMap && mayFollowSlotMap();
-    }
-
     /**
      * Records that a command has failed. A plain client may then repeat the keys of one replica group, which look like those of a
      * cluster client. So a connection whose keys have contradicted every map gathers no more evidence.
