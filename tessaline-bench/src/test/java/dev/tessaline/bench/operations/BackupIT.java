@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import redis.clients.jedis.Jedis;
+import redis.clients.jedis.exceptions.JedisDataException;
 
 /** The procedures of docs/backup.md, with a shared directory. */
 @Tag("slow")
@@ -157,7 +158,7 @@ class BackupIT {
         ProgramResult status = runTessaline("status", formatHostFlag(cluster.getNode(0)));
         assertThat(status.exitCode()).isNotZero();
         assertThat(status.output()).contains("may hold only a part of backup");
-        assertReadsRefused();
+        assertNoKeyReadsAsAbsent(expectedLines);
         runBackup("create").assertFailure(1, "has an unfinished restore");
         runBackup("restore").assertSuccess();
 
@@ -295,6 +296,24 @@ class BackupIT {
     private static void sendSignal(AdminCommand command, String signalName) throws Exception {
         String line = "kill -%s %d".formatted(signalName, command.process().pid());
         assertThat(new ProcessBuilder("sh", "-c", line).start().waitFor()).isZero();
+    }
+
+    /** The ranges that were loaded before the interruption are served, and the others refused. */
+    private void assertNoKeyReadsAsAbsent(List<String> exportedLines) {
+        List<String> keys = exportedLines.stream()
+                .filter(line -> line.startsWith("{\"key\":\"vehicle:"))
+                .map(line -> line.split("\"", -1)[3])
+                .toList();
+        assertThat(keys).isNotEmpty();
+        try (Jedis jedis = connect(cluster.getNode(0))) {
+            for (String key : keys.subList(0, Math.min(100, keys.size()))) {
+                try {
+                    assertThat(jedis.get(key)).as(key).isNotNull();
+                } catch (JedisDataException refusal) {
+                    assertThat(refusal).hasMessageStartingWith("NOTREADY the restore");
+                }
+            }
+        }
     }
 
     private void assertReadsRefused() {

@@ -36,6 +36,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A job ends while its permit is on the way to a node. That node stores the key only after a later write. */
 class EndedJobTest {
@@ -266,6 +267,48 @@ class EndedJobTest {
         replaceKey(new KeyReplacer.Selection((getTimeMillis() - 15_000) * 1000, getTimeMillis() * 1000, false, 0));
 
         assertThat(readAfterDelayedStores()).isEqualTo("good");
+    }
+
+    @Test
+    @ExpectedToFail(
+            "a SET that overlaps a job replaces its announcement, and only cluster time then orders later writes")
+    void losesToASetAfterAnOverlappingSetAndAStepBackOfClusterTime() {
+        setValue("current");
+        cluster.runFor(Duration.ofSeconds(30));
+        long timestampMicros =
+                cluster.getNode("a1").getStoredValue(KEY).version().timestampMicros();
+        interruptJob(Kind.IMPORT, createValue("wrong"));
+        // The delayed store of a SET whose query preceded the announcement.
+        var overlapping = new VersionedValue(
+                new Version(timestampMicros + 1000, WriteKind.PLAIN.createWriteId(2)),
+                new byte[1],
+                VersionedValue.NO_EXPIRY);
+        cluster.getNodes().getAllNodes().forEach(node -> node.getDisk().mergeRecord(new KeyedValue(KEY, overlapping)));
+        skewAllClocks(Duration.ofHours(-1));
+        setValue("good");
+
+        assertThat(readAfterDelayedStores()).isEqualTo("good");
+    }
+
+    @Test
+    @ExpectedToFail("an import stores above a restored report, and a concurrent RESTOREREPORT beside it")
+    void anImportLeavesALaterReportThatIsRestoredConcurrently() {
+        for (int delayMicros = 0; delayMicros < 20_000; delayMicros += 500) {
+            sendReport(1000, "first");
+            this.<WriteResult>runRequest((service, call) -> service.delete(KEY, call));
+            var first = new EventTimeWrite(1000, "first".getBytes(UTF_8));
+            this.<Boolean>runRequest((service, call) -> service.restoreReport(KEY, first, call));
+            SimulatedJob job = createDelayedJob(Kind.IMPORT, createReport(2000, "imported"));
+            cluster.getSimulation()
+                    .getScheduler()
+                    .schedule(Duration.ofNanos(1000L * delayMicros), () -> job.startTask(cluster.getNode("b1")));
+            var latest = new EventTimeWrite(3000, "latest".getBytes(UTF_8));
+            this.<Boolean>runRequest((service, call) -> service.restoreReport(KEY, latest, call));
+            cluster.runUntil("the job has read the key", () -> job.hasEnded() || !delayedPermits.isEmpty());
+            finishJob(job);
+
+            assertThat(readAfterDelayedStores()).isEqualTo("latest");
+        }
     }
 
     @Test
