@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes a1, b1 and c1 are the intended cluster; a2, b2 and c2 are another one. */
 class ClusterChoiceTest {
@@ -39,6 +40,19 @@ class ClusterChoiceTest {
         SimulatedNode joiner = startJoiner("", "c2", "a1", "b1");
         cluster.runFor(Duration.ofSeconds(25));
         partition.remove();
+        cluster.runFor(Duration.ofMinutes(1));
+
+        assertThat(joiner.isMember()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "after 30 s an unnamed node trusts the only seed that answers",
+            withExceptions = AssertionError.class)
+    void onlySeedThatAnswersIsNeverTrustedAlone() {
+        createClusters("", "");
+        cluster.partition("a1", "b1", "c1");
+        SimulatedNode joiner = startJoiner("", "c2", "a1", "b1");
         cluster.runFor(Duration.ofMinutes(1));
 
         assertThat(joiner.isMember()).isFalse();
