@@ -158,9 +158,15 @@ class SecurityIT {
                             "--tls-ca-file=" + authorityFile,
                             "--admin-password=admin")
                     .assertSuccess();
+            String tls = "--tls-ca-file=" + authorityFile;
+            runTessaline("set", "key", "value", formatHostFlag(node), tls, "--password=client")
+                    .assertSuccess();
+            // The loss of an empty log needs no rebuild.
+            Path log = node.getDataDirectory().resolve("records/ring.log");
+            Polling.waitUntil("the log has a frame", TIMEOUT, () -> Files.size(log) > 0);
             writeFile("node.key", "invalid");
 
-            Files.delete(node.getDataDirectory().resolve("records/ring.log"));
+            Files.delete(log);
 
             Polling.waitUntil("the node quarantines its records", TIMEOUT, () -> {
                 node.checkNotCrashed();
