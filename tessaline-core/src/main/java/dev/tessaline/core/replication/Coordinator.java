@@ -84,8 +84,11 @@ public final class Coordinator implements KeyValueService {
     }
 
     @Override
-    public long getCountedWaitNanos(long token, boolean write, long sinceNanos, long nowNanos, long pipelineWaitNanos) {
-        return operations.rounds().getCountedWaitNanos(token, write, sinceNanos, nowNanos, pipelineWaitNanos);
+    public long getCountedWaitNanos(
+            long token, boolean write, long sinceNanos, long readNanos, long nowNanos, long pipelineWaitNanos) {
+        return operations
+                .rounds()
+                .getCountedWaitNanos(token, write, sinceNanos, readNanos, nowNanos, pipelineWaitNanos);
     }
 
     @Override

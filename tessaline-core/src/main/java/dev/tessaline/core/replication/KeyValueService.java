@@ -23,10 +23,11 @@ public interface KeyValueService {
      * Returns how much of its wait since {@code sinceNanos} counts towards the timeout of a request on {@code token}: the time in which
      * its replicas have formed no quorum.
      *
+     * @param readNanos when the request was read, which is after {@code sinceNanos} if it may have waited in the socket
      * @param pipelineWaitNanos the wait until the last timeout of an earlier request of the same client, which counts if the cause is unknown
      */
     default long getCountedWaitNanos(
-            long token, boolean write, long sinceNanos, long nowNanos, long pipelineWaitNanos) {
+            long token, boolean write, long sinceNanos, long readNanos, long nowNanos, long pipelineWaitNanos) {
         return pipelineWaitNanos;
     }
 

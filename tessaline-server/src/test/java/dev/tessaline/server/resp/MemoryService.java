@@ -79,7 +79,8 @@ final class MemoryService implements KeyValueService {
     }
 
     @Override
-    public long getCountedWaitNanos(long token, boolean write, long sinceNanos, long nowNanos, long pipelineWaitNanos) {
+    public long getCountedWaitNanos(
+            long token, boolean write, long sinceNanos, long readNanos, long nowNanos, long pipelineWaitNanos) {
         return outageStartNanos == null ? pipelineWaitNanos : getCountedWaitNanos(sinceNanos, nowNanos);
     }
 

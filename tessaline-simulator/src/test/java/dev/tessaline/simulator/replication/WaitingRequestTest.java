@@ -196,8 +196,8 @@ class WaitingRequestTest extends CoordinatorFixture {
     }
 
     private Duration getCountedWait(long token, long sinceNanos, Duration pipelineWait) {
-        return Duration.ofNanos(
-                first.coordinator.getCountedWaitNanos(token, true, sinceNanos, getTimeNanos(), pipelineWait.toNanos()));
+        return Duration.ofNanos(first.coordinator.getCountedWaitNanos(
+                token, true, sinceNanos, sinceNanos, getTimeNanos(), pipelineWait.toNanos()));
     }
 
     private long getTimeNanos() {

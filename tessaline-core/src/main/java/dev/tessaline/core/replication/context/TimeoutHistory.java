@@ -52,8 +52,9 @@ public final class TimeoutHistory {
                     : this;
         }
 
-        long getOverlapNanos(long sinceNanos, long nowNanos) {
-            boolean applies = ended ? refused && lastTimeoutNanos - sinceNanos > 0 : nowNanos - expiryNanos < 0;
+        /** A request that was read after the last timeout of an ended series may have been sent after it too. */
+        long getOverlapNanos(long sinceNanos, long readNanos, long nowNanos) {
+            boolean applies = ended ? refused && lastTimeoutNanos - readNanos > 0 : nowNanos - expiryNanos < 0;
             return applies ? Math.max(0, Math.min(nowNanos - sinceNanos, nowNanos - startNanos)) : 0;
         }
     }
@@ -93,6 +94,7 @@ public final class TimeoutHistory {
      * Returns the part of a wait from {@code sinceNanos} that counts for a request to {@code owners}.
      *
      * @param explained whether fewer than two of them are UP
+     * @param readNanos when the request was read, which is after {@code sinceNanos} if it may have waited in the socket
      * @param pipelineWaitNanos the wait until the last timeout of an earlier request of the same client
      */
     public long getCountedWaitNanos(
@@ -100,6 +102,7 @@ public final class TimeoutHistory {
             boolean explained,
             boolean write,
             long sinceNanos,
+            long readNanos,
             long nowNanos,
             long pipelineWaitNanos) {
         Outage queries = outages.get(new Phase(false, owners));
@@ -108,12 +111,13 @@ public final class TimeoutHistory {
             Outage other = explained ? latest : unexplained;
             return other == null || other.lastTimeoutNanos - sinceNanos <= 0
                     ? 0
-                    : other.getOverlapNanos(sinceNanos, nowNanos);
+                    : other.getOverlapNanos(sinceNanos, readNanos, nowNanos);
         }
-        long storeNanos = Objects.requireNonNullElse(stores, Outage.NONE).getOverlapNanos(sinceNanos, nowNanos);
+        long storeNanos =
+                Objects.requireNonNullElse(stores, Outage.NONE).getOverlapNanos(sinceNanos, readNanos, nowNanos);
         // A read seldom stores, so failing stores concern it only behind a timeout of its own client.
         return Math.max(
-                Objects.requireNonNullElse(queries, Outage.NONE).getOverlapNanos(sinceNanos, nowNanos),
+                Objects.requireNonNullElse(queries, Outage.NONE).getOverlapNanos(sinceNanos, readNanos, nowNanos),
                 write ? storeNanos : Math.min(storeNanos, pipelineWaitNanos));
     }
 
@@ -121,7 +125,7 @@ public final class TimeoutHistory {
     public long getCountedWaitNanos(long sinceNanos, long nowNanos) {
         return Stream.of(false, true)
                 .map(store -> outages.getOrDefault(new Phase(store, List.of()), Outage.NONE))
-                .mapToLong(outage -> outage.ended ? 0 : outage.getOverlapNanos(sinceNanos, nowNanos))
+                .mapToLong(outage -> outage.ended ? 0 : outage.getOverlapNanos(sinceNanos, sinceNanos, nowNanos))
                 .max()
                 .orElseThrow();
     }

@@ -189,13 +189,14 @@ public final class RoundTable {
     }
 
     /** See {@link TimeoutHistory}. */
-    public long getCountedWaitNanos(long token, boolean write, long sinceNanos, long nowNanos, long pipelineWaitNanos) {
+    public long getCountedWaitNanos(
+            long token, boolean write, long sinceNanos, long readNanos, long nowNanos, long pipelineWaitNanos) {
         if (!timeouts.isActive(nowNanos)) {
             return pipelineWaitNanos;
         }
         List<NodeId> owners = listOwners(token);
         return timeouts.getCountedWaitNanos(
-                owners, lacksUpMajority(owners), write, sinceNanos, nowNanos, pipelineWaitNanos);
+                owners, lacksUpMajority(owners), write, sinceNanos, readNanos, nowNanos, pipelineWaitNanos);
     }
 
     /** See {@link TimeoutHistory}. */

@@ -185,7 +185,7 @@ public final class CommandAdmission {
     long getCountedWaitNanos(KeyValueService service, long token, boolean write, long arrivalNanos, long nowNanos) {
         long sinceNanos = socket.getEarliestArrivalNanos(arrivalNanos);
         return service.getCountedWaitNanos(
-                token, write, sinceNanos, nowNanos, Math.max(0, lastTimeoutNanos - arrivalNanos));
+                token, write, sinceNanos, arrivalNanos, nowNanos, Math.max(0, lastTimeoutNanos - arrivalNanos));
     }
 
     void finishOperation(boolean write, int costBytes, long startNanos, @Nullable RequestException failure) {
