@@ -103,8 +103,10 @@ record Databases(
         DirectoryMarker marker = DirectoryMarker.read(directory.getMarkerFile());
         try (var resources = new ResourceScope()) {
             MetadataDatabase metadata = resources.add(MetadataDatabase.open(directory.getMetadataDirectory()));
+            directory.checkNotReplaced();
             RecordDatabase records = resources.add(RecordDatabase.openResized(directory, settings));
             checkComplete(directory, marker, metadata, records);
+            directory.checkNotReplaced();
             LogEpochHistory epochs = LogEpochHistory.startEpoch(metadata, records, proof, false);
             RangeSet salvagedRanges =
                     marker.condition() == DiskCondition.CORRUPT ? OccupiedRanges.findRanges(records) : RangeSet.EMPTY;
@@ -115,6 +117,7 @@ record Databases(
 
     private static Databases openDamaged(DataDirectory directory, StorageSettings settings, DiskProof proof)
             throws IOException {
+        directory.checkNotReplaced();
         // Invariant: the marker says CORRUPT before anything is discarded. Otherwise a crash could leave a directory
         // that looks intact, whose metadata does not describe its records.
         DirectoryMarker.CORRUPT.write(directory.getMarkerFile());
@@ -126,7 +129,9 @@ record Databases(
         }
         try (var resources = new ResourceScope()) {
             MetadataDatabase metadata = resources.add(salvageMetadata(directory));
+            directory.checkNotReplaced();
             RecordDatabase records = resources.add(RecordDatabase.openResized(directory, settings));
+            directory.checkNotReplaced();
             LogEpochHistory epochs = LogEpochHistory.startEpoch(metadata, records, proof, true);
             RangeSet salvagedRanges = OccupiedRanges.findRanges(records);
             resources.release();
@@ -140,6 +145,7 @@ record Databases(
             return BadBlockCheck.callAndClassify(
                     () -> MetadataDatabase.openUpToDamage(directory.getMetadataDirectory()));
         } catch (CorruptionException e) {
+            directory.checkNotReplaced();
             LOGGER.error("Discarding the metadata: {}", e.getMessage());
             directory.quarantine(directory.getMetadataDirectory());
             return MetadataDatabase.open(directory.getMetadataDirectory());
@@ -147,6 +153,7 @@ record Databases(
     }
 
     private static void reportDamage(DataDirectory directory, CorruptionException cause) throws IOException {
+        directory.checkNotReplaced();
         LOGGER.error("{}", cause.getMessage());
         directory.writeDamageReport(cause);
     }

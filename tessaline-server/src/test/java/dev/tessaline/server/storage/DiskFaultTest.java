@@ -24,6 +24,7 @@ import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.directory.Directories;
 import dev.tessaline.server.storage.directory.DirectoryMarker;
+import dev.tessaline.server.storage.directory.DiskProof;
 import dev.tessaline.server.storage.format.LogChange;
 import dev.tessaline.server.storage.log.LogFile;
 import dev.tessaline.server.storage.memory.StorageSettings;
@@ -159,6 +160,37 @@ class DiskFaultTest {
         try (var store = new TestStore(volume)) {
             assertThat(store.getCondition()).isEqualTo(DiskCondition.INTACT);
             assertThat(store.metadata.load("node/")).hasSize(3);
+            assertThat(store.scanAll()).containsExactlyInAnyOrderElementsOf(RECORDS);
+        }
+    }
+
+    /** An opening that has read parts of two directories finds damage, for which the hidden log stands. */
+    @Test
+    void quarantinesNothingInADirectoryThatTakesThePathDuringTheOpening() throws Exception {
+        Path volume = directory.resolve("volume");
+        Path blank = directory.resolve("blank");
+        try (var store = new TestStore(volume)) {
+            store.writeAll(RECORDS);
+        }
+        Files.move(volume.resolve("records/ring.log"), directory.resolve("hidden.log"));
+
+        assertThatThrownBy(() -> new TestStore(blank, TestStore.SMALL, _ -> {
+                            assertThat(blank.toFile()
+                                            .renameTo(
+                                                    directory.resolve("hidden").toFile()))
+                                    .isTrue();
+                            assertThat(volume.toFile().renameTo(blank.toFile())).isTrue();
+                            return DiskProof.createUnsaved();
+                        })
+                        .close())
+                .isInstanceOf(IOException.class);
+
+        Files.move(
+                directory.resolve("hidden.log"),
+                blank.resolve("records/ring.log"),
+                StandardCopyOption.REPLACE_EXISTING);
+        try (var store = new TestStore(blank)) {
+            assertThat(store.getCondition()).isEqualTo(DiskCondition.INTACT);
             assertThat(store.scanAll()).containsExactlyInAnyOrderElementsOf(RECORDS);
         }
     }

@@ -1,6 +1,7 @@
 package dev.tessaline.server.storage.cold;
 
 import dev.tessaline.server.storage.directory.CorruptionException;
+import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.directory.DiskFullException;
 import dev.tessaline.server.storage.directory.DurableFiles;
 import dev.tessaline.server.storage.directory.ReadFailureException;
@@ -90,6 +91,7 @@ public final class RocksDatabase implements Closeable {
     private @Nullable RocksDB database;
     private volatile boolean writeFailed;
     private volatile boolean abandoned;
+    private @Nullable Object directoryKey;
 
     /** Opens or creates the instance, and takes ownership of {@code options} and of the descriptors' options. */
     public RocksDatabase(
@@ -101,6 +103,7 @@ public final class RocksDatabase implements Closeable {
         this.optionsUpdate = optionsUpdate;
         try {
             DurableFiles.createDirectories(directory);
+            directoryKey = DataDirectory.readFileKey(directory);
             new RocksManifest(directory).truncateTornTail();
             reopen();
         } catch (IOException e) {
@@ -422,9 +425,18 @@ public final class RocksDatabase implements Closeable {
         return executor;
     }
 
+    /** Returns whether the path leads to another directory, whose tables a closing would delete. */
+    private boolean isDirectoryReplaced() {
+        try {
+            return !DataDirectory.readFileKey(directory).equals(directoryKey);
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
     private void closeInstance() {
         if (database != null) {
-            if (!abandoned) {
+            if (!abandoned && !isDirectoryReplaced()) {
                 database.close();
             }
             database = null;
