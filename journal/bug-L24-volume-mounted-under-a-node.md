@@ -1,6 +1,6 @@
 # L24: mounting a volume under a running node discarded that volume's records
 
-**Found by** a model tester of this round's fixes. The fix of L13 had caused it, and no release has it.
+**Found by** a model tester of the fixes for 0.6.0. The fix of L13 had caused it, and no release has it.
 
 **How it showed.** Nodes started before their volumes were mounted. A second after the mount, each moved the volume's intact records to `damaged/`, and 1,000 of 1,000 keys were lost.
 

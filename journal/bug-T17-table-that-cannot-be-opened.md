@@ -1,6 +1,6 @@
 # T17: a table that could not be opened went unreported
 
-**Found by** a model tester of this round's fixes. The fix of H5 had caused it, and no release has it.
+**Found by** a model tester of the fixes for 0.6.0. The fix of H5 had caused it, and no release has it.
 
 **How it showed.** With one of 70 tables unreadable for its user, a node started, reported no problem, and `check-stop` approved a stop that failed 70 of 4,000 reads.
 
