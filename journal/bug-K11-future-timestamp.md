@@ -1,28 +1,37 @@
 # K11: a timestamp far in the future hid every report
 
-**Found by** the developers, who had documented it with a manual reset. **Partly fixed.**
+**Found by** the developers, who had documented it with a manual reset. **Fixed, except for the 5 minutes before the timestamp.**
 
 **Symptom.** After two racks' clocks had been ahead, `SETNEWER` answered `OK` and was ignored until the stored time. `DEL` did not help, and each `SET` or `DEL` undid the manual reset.
 
 **Cause.** Versions only rise, so every later write inherited the timestamp and lost its true time. Without that time, letting a report win could undo a later `DEL`.
 
-**Fix.** Two rules, both from feature level 4, for keys with a report history:
+**Fix.** Three rules, all from feature level 4:
 
-- A `SET` or `DEL` whose timestamp is beyond the limit on event times is *dated*: its version has the form of a restored report, with cluster time for the event time and a reserved hash. Reports share its timestamp, and the times decide.
-- Any other such record was therefore written before cluster time last became stable. A report whose event time is after that instant is provably later, and goes above the record. The key is dated from then on.
+- On a key with a report history, a `SET` or `DEL` whose timestamp is beyond the limit on event times is *dated*: its version has the form of a restored report, with cluster time for the event time and a reserved hash.
+- Any other write at such a timestamp first stores its time in a hidden record, the [date](bug-W20-restore-on-future-timestamp.md) of the key. Without a report history that record is purged like the key's own tombstone.
+- A record with neither was therefore written before cluster time last became stable. A report whose event time is after that instant and after the date is provably later, and goes above the record. Later reports share its timestamp, and event times decide.
 
-Neither needs a query: the reply that supersedes a report names the version.
+The reply that supersedes a report names the version, so other keys pay nothing. The first version of this fix covered only keys with a report history, and missed the case in which a purge makes the report query first.
 
 **What remains,** and why:
 
 | Case | Reason |
 |---|---|
-| A key without a report history, or a job's value without an event time | Dating every write would make all tombstones of a range permanent after one purge under wrong clocks. Without a date, the record may be recent. A reset now lasts. |
-| A report observed before the coordinator's time became stable | It may precede the record. The next report takes effect. |
-| The last 5 minutes before the old timestamp, and a future report within the limit that `restore --match` replaced | Such a timestamp cannot be told from that of a valid report, whose duplicates must stay ignored after a `DEL`. |
+| A report observed before the coordinator's time became stable | It may precede the record, whose true time nothing has kept. The next report takes effect. |
+| The last 5 minutes before the timestamp, and a future report within the limit that `restore --match` replaced | A `DEL` of a valid report that is 4 minutes ahead leaves the same version, and duplicates of that report must stay ignored. A marker could tell the two apart only for keys that were written after the correction, and every out-of-order report of a sender whose clock is ahead would have to read it. Not built. |
+| A `SET` that fails between its two stores | Its date stays, so a first report from before that attempt is ignored. |
 
-**Rejected.** Rewriting the record with the time at which it was first seen would reorder it against a concurrent `SET`. An error in place of `OK` is honest, but stores no report either.
+**Rejected.**
 
-**Cost.** Reports of such a key take three round trips. A node whose `--max-event-time-lead-ms` is lower than another's takes that one's furthest reports for such records.
+| Option | Reason |
+|---|---|
+| A dated version for keys without reports | One purge under wrong clocks would make all later tombstones of its range permanent. |
+| The date in the 46 free bits of a plain write id | It leaves too few bits to keep concurrent writes apart, or wraps within days. |
+| Rewriting the record with the time at which it was first seen | It would be reordered against a concurrent `SET`. |
+| An error in place of `OK` | It stores no report either, and a sender that retries in order would stop for good. |
 
-**Tests.** Six cases of `FutureTimestampTest` failed before the fix. `theFirstReportOfAKeyTakesEffect` is expected to fail.
+**Cost.** A report of such a key takes four round trips. A `SET` or `DEL` without a report history takes three, and two records. After a purge under wrong clocks that applies to every write of the range, until the time of that purge.
+A node whose `--max-event-time-lead-ms` is lower than another's takes that one's furthest reports for such records.
+
+**Tests.** Every case of `FutureTimestampTest` but one, which guards a `DEL`, failed before its part of the fix. `aReportTakesEffectShortlyBeforeTheFutureTimestamp` is expected to fail.

@@ -48,6 +48,7 @@ public final class Coordinator implements KeyValueService {
         clusterClock = context.clusterClock();
         var rounds = new RoundTable(context, environment, transport, dispatcher, localReplica);
         var timeAdmission = new TimeAdmission(clusterClock, environment, context.settings());
+        var writeDates = new WriteDates(this, rounds, timeAdmission);
         operations = new Operation.Context(
                 rounds,
                 timeAdmission,
@@ -58,7 +59,8 @@ public final class Coordinator implements KeyValueService {
                                 "reports_ignored",
                                 "Acknowledged reports that were older than the record of their key."),
                 new QueryResult(),
-                new JobWriter(this, rounds, timeAdmission, context.localProcess()));
+                new JobWriter(this, rounds, timeAdmission, writeDates, context.localProcess()),
+                writeDates);
         queue = new KeyQueue(operations, environment.random().nextLong());
     }
 

@@ -46,6 +46,7 @@ public final class JobWriter {
     private final Coordinator coordinator;
     private final RoundTable rounds;
     private final TimeAdmission timeAdmission;
+    private final WriteDates writeDates;
     private final LocalProcess localProcess;
 
     /**
@@ -57,10 +58,16 @@ public final class JobWriter {
      */
     public record Reservation(Version version, long sourceReplicatedRound, boolean conclusive) {}
 
-    JobWriter(Coordinator coordinator, RoundTable rounds, TimeAdmission timeAdmission, LocalProcess localProcess) {
+    JobWriter(
+            Coordinator coordinator,
+            RoundTable rounds,
+            TimeAdmission timeAdmission,
+            WriteDates writeDates,
+            LocalProcess localProcess) {
         this.coordinator = coordinator;
         this.rounds = rounds;
         this.timeAdmission = timeAdmission;
+        this.writeDates = writeDates;
         this.localProcess = localProcess;
     }
 
@@ -99,6 +106,39 @@ public final class JobWriter {
      * @param dueMicros the time at which it must count as written, up to {@link JobRead#getDueMicros}
      */
     public void reserveVersion(
+            Key key,
+            JobRead read,
+            VersionedValue expected,
+            long dueMicros,
+            long deadlineNanos,
+            Callback<Reservation> callback) {
+        Version version = read.chooseVersion(expected, dueMicros);
+        StoredRecord stored = read.getStoredRecord();
+        Runnable reserve = () -> announceReservation(key, read, expected, dueMicros, deadlineNanos, callback);
+        if (!writeDates.needsDate(version.timestampMicros(), stored.time())) {
+            reserve.run();
+            return;
+        }
+        VersionedValue replaced = stored.value();
+        writeDates.raiseDate(
+                key,
+                replaced == null
+                        ? new Version(stored.getTimestampMicros(), WriteKind.PLAIN.createWriteId(0))
+                        : replaced.version().withoutPendingErasure(),
+                version.isReport() ? 0 : dueMicros / 1000,
+                version.hasReportHistory(),
+                stored.time(),
+                deadlineNanos,
+                failure -> {
+                    if (failure == null) {
+                        reserve.run();
+                    } else {
+                        callback.onFailure(failure);
+                    }
+                });
+    }
+
+    private void announceReservation(
             Key key,
             JobRead read,
             VersionedValue expected,

@@ -21,7 +21,8 @@ abstract class Operation {
             Versions versions,
             Metrics.Counter ignoredReports,
             QueryResult queryResult,
-            JobWriter jobWriter) {}
+            JobWriter jobWriter,
+            WriteDates writeDates) {}
 
     final RoundTable rounds;
     final KeyQueue.Batch batch;

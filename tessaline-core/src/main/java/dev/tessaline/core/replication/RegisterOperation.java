@@ -2,6 +2,7 @@ package dev.tessaline.core.replication;
 
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.runtime.Completions;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.VersionedValue;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class RegisterOperation extends Operation {
     private final Versions versions;
     private final JobWriter jobWriter;
+    private final WriteDates writeDates;
 
     /** The value that the first request of the batch observes, or null if the key has none. */
     private @Nullable RecordBuffer queriedValue;
@@ -30,6 +32,7 @@ final class RegisterOperation extends Operation {
         super(context, batch);
         this.versions = context.versions();
         this.jobWriter = context.jobWriter();
+        this.writeDates = context.writeDates();
     }
 
     @Override
@@ -86,9 +89,11 @@ final class RegisterOperation extends Operation {
     private void storeWrite(KeyRequest write, QueryResult query, long reservedMicros) {
         versions.setVersionAfter(write, query, reservedMicros, now);
         RecordBuffer record = write.getRecord();
-        if (timeAdmission.isFarInFuture(record.getTimestampMicros() / 1000, now)
-                && record.getVersion().hasReportHistory()
-                && rounds.isActive(FeatureLevel.LEVEL_4)) {
+        if (writeDates.needsDate(record.getTimestampMicros(), now)) {
+            if (!record.getVersion().hasReportHistory()) {
+                storeAfterDate(record, query.createCopy());
+                return;
+            }
             // A repetition of the replaced report must not undo this write.
             long replacedMillis = Versions.getOrderTimeMillis(query.getLatest().getVersion());
             versions.setDatedVersion(
@@ -98,6 +103,19 @@ final class RegisterOperation extends Operation {
                             timeAdmission.isFarInFuture(replacedMillis, now) ? 0 : replacedMillis));
         }
         getStoreRound().startAfterQuery(StoreRound.Kind.WRITE, write.getRecord(), query);
+    }
+
+    /** A dated version would give the key a report history, and so make its tombstone permanent. */
+    private void storeAfterDate(RecordBuffer record, QueryResult query) {
+        writeDates.storeDate(
+                batch.getKey().toKey(),
+                query.getHighestTimestampMicros(),
+                now.getEarliestMillis(),
+                false,
+                batch.getFirst().getDeadlineNanos(),
+                Completions.continueWith(
+                        _ -> handleQueryTimeout(),
+                        () -> getStoreRound().startAfterQuery(StoreRound.Kind.WRITE, record, query)));
     }
 
     private @Nullable KeyRequest findLastWrite() {

@@ -9,15 +9,18 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /**
- * Names the keys that hold the reservations of a {@link JobWriter}. They are in the hash slot of the key that they protect.
+ * Names the keys that hold the reservations of a {@link JobWriter}, and {@link WriteDates}. They are in the hash slot of the key that
+ * they protect.
  *
  * <pre>
- * "\0tessaline-reservation" | '{' | tag: 2 bytes | '}' | report history: 0 or 1 | hash of the key: 16 bytes
+ * "\0tessaline-reservation" | '{' | tag: 2 bytes | '}' | report history: 0 or 1, or 2 for a date | hash of the key: 16 bytes
  * </pre>
  */
 public final class ReservationKeys {
     private static final byte[] PREFIX = "\0tessaline-reservation{".getBytes(StandardCharsets.US_ASCII);
     private static final int KEY_BYTES = PREFIX.length + Character.BYTES + 2 + 2 * Long.BYTES;
+
+    private static final int DATE_KEY_TYPE = 2;
 
     private ReservationKeys() {}
 
@@ -50,12 +53,20 @@ public final class ReservationKeys {
      * reservation. Otherwise the tombstone of an earlier reservation could supersede theirs.
      */
     static Key createReservationKey(Key key, boolean hasReportHistory) {
+        return createHiddenKey(key, hasReportHistory ? 1 : 0);
+    }
+
+    static Key createDateKey(Key key) {
+        return createHiddenKey(key, DATE_KEY_TYPE);
+    }
+
+    private static Key createHiddenKey(Key key, int type) {
         HashValue128 hash = Hashing.xxh3_128().hashBytesTo128Bits(key.getBytes());
         return Key.of(ByteBuffer.allocate(KEY_BYTES)
                 .put(PREFIX)
                 .putChar(SlotTags.TAGS[KeyTokens.getSlot(key.getToken())])
                 .put((byte) '}')
-                .put((byte) (hasReportHistory ? 1 : 0))
+                .put((byte) type)
                 .putLong(hash.getMostSignificantBits())
                 .putLong(hash.getLeastSignificantBits())
                 .array());

@@ -1,6 +1,9 @@
 package dev.tessaline.core.replication;
 
 import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.runtime.Completions;
+import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.time.TimeBounds;
@@ -20,6 +23,7 @@ final class RestoreOperation extends Operation {
     private final CallRequest<Boolean> request;
     private final RecordBuffer report;
     private final JobWriter jobWriter;
+    private final WriteDates writeDates;
 
     /** Is read only if the key holds a restored report, whose timestamp this one could share. */
     private @Nullable Reservations reservations;
@@ -32,6 +36,7 @@ final class RestoreOperation extends Operation {
         this.request = request;
         this.report = request.getRecord();
         this.jobWriter = context.jobWriter();
+        this.writeDates = context.writeDates();
     }
 
     @Override
@@ -51,10 +56,59 @@ final class RestoreOperation extends Operation {
                 return;
             }
             Versions.setReportVersion(request, now);
-            Version version = chooseVersion(found);
-            report.setVersion(version.timestampMicros(), version.writeId(), report.getExpiresAtMillis());
-            versionChosen = true;
+            if (writeDates.needsDate(found.getTimestampMicros(), now)
+                    && (isDeleted(found) || !timeAdmission.hasValidEventTime(found.getVersion(), now))) {
+                checkDate(result.createCopy());
+                return;
+            }
+            setChosenVersion(chooseVersion(found));
         }
+        storeLaterRecord(result);
+    }
+
+    private boolean isDeleted(RecordBuffer found) {
+        return found.isTombstone() || Expiry.isExpired(found.getExpiresAtMillis(), now);
+    }
+
+    /** The key's timestamp is far in the future. Its date must outlast a tombstone, and decides whether a value yields. */
+    private void checkDate(QueryResult result) {
+        Key key = batch.getKey().toKey();
+        Version found = result.getLatest().getVersion();
+        if (isDeleted(result.getLatest())) {
+            Completion onRaised = Completions.continueWith(_ -> handleQueryTimeout(), () -> storeAbove(result));
+            writeDates.raiseDate(key, found, 0, true, now, request.getDeadlineNanos(), onRaised);
+            return;
+        }
+        Consumer<Long> onDate = dateMillis -> {
+            if (request.getEventTimeMillis() > dateMillis) {
+                storeAbove(result);
+            } else {
+                setChosenVersion(report.getVersion());
+                storeLaterRecord(result);
+            }
+        };
+        writeDates.readDate(
+                key, found, now, request.queryDeadlineNanos, Callback.of(onDate, _ -> handleQueryTimeout()));
+    }
+
+    /** Takes the timestamp that a concurrent SETNEWER takes, so that event times decide. */
+    private void storeAbove(QueryResult result) {
+        Consumer<Reservations> onRead = latestReservations -> {
+            setChosenVersion(Versions.createVersionAbove(
+                    report.getVersion(), result.getLatest().getVersion(), latestReservations.getLatestMicros()));
+            storeLaterRecord(result);
+        };
+        jobWriter.readReservations(
+                batch.getKey().toKey(), request.queryDeadlineNanos, Callback.of(onRead, _ -> handleQueryTimeout()));
+    }
+
+    private void setChosenVersion(Version version) {
+        report.setVersion(version.timestampMicros(), version.writeId(), report.getExpiresAtMillis());
+        versionChosen = true;
+    }
+
+    private void storeLaterRecord(QueryResult result) {
+        RecordBuffer found = result.getLatest();
         getStoreRound()
                 .startAfterQuery(StoreRound.Kind.QUERIED_REPORT, SetNewerOperation.selectLater(report, found), result);
     }
@@ -74,7 +128,7 @@ final class RestoreOperation extends Operation {
         if (found.isAbsent() || foundMicros < version.timestampMicros()) {
             return version;
         }
-        if (found.isTombstone() || Expiry.isExpired(found.getExpiresAtMillis(), now)) {
+        if (isDeleted(found)) {
             return Versions.createRestoredVersion(version, foundMicros + Versions.WRITE_STEP_MICROS);
         }
         if (isSameReport(found)) {

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class SetNewerOperation extends Operation {
     private final Metrics.Counter ignoredReports;
     private final JobWriter jobWriter;
+    private final WriteDates writeDates;
     private @Nullable KeyRequest newest;
     private int ignoredCount;
 
@@ -31,6 +32,7 @@ final class SetNewerOperation extends Operation {
         super(context, batch);
         this.ignoredReports = context.ignoredReports();
         this.jobWriter = context.jobWriter();
+        this.writeDates = context.writeDates();
     }
 
     /** A tombstone pending erasure still rejects an earlier report here, because an ordinary copy of it may remain. */
@@ -117,31 +119,52 @@ final class SetNewerOperation extends Operation {
         return newest != null;
     }
 
-    /**
-     * A timestamp far in the future comes from an earlier release or from wrong clocks in two racks, and would hide every report. If its
-     * version states a true time, the report shares the timestamp, within which those times decide. If not, the record was written
-     * before cluster time became stable, so a report from after that goes above it.
-     */
     @Override
-    void handleSuperseded(RecordBuffer record, Version version) {
-        Version report = record.getVersion();
-        boolean dated = !timeAdmission.isFarInFuture(Versions.getOrderTimeMillis(version), now);
-        if (Versions.isRestored(report)
-                || !timeAdmission.isFarInFuture(version.timestampMicros() / 1000, now)
-                || !(dated
-                        || (Versions.isDatable(version)
-                                && report.timestampMicros() > timeAdmission.getStableSinceMicros()))) {
-            ignoredCount = batch.countRequests();
-            handleStored(record);
+    void handleStored(RecordBuffer stored) {
+        // After a query, the stored record can be the later one that it found.
+        if (stored.getVersion()
+                        .compareTo(Objects.requireNonNull(newest).getRecord().getVersion())
+                > 0) {
+            handleSuperseded(stored, stored.getVersion());
+        } else {
+            completeBatch(stored);
+        }
+    }
+
+    /** A timestamp far in the future would hide every report, so the {@linkplain WriteDates date} of such a key decides instead. */
+    @Override
+    void handleSuperseded(RecordBuffer stored, Version version) {
+        KeyRequest report = Objects.requireNonNull(newest);
+        if (Versions.isRestored(report.getRecord().getVersion())
+                || !timeAdmission.isFarInFuture(version.timestampMicros() / 1000, now)) {
+            ignoreReports(stored);
             return;
         }
+        Consumer<Long> onDate = dateMillis -> {
+            if (report.getEventTimeMillis() > dateMillis) {
+                storeAtFutureTimestamp(report, version);
+            } else {
+                ignoreReports(stored);
+            }
+        };
+        writeDates.readDate(
+                batch.getKey().toKey(),
+                version,
+                now,
+                batch.getFirst().getDeadlineNanos(),
+                Callback.of(onDate, _ -> batch.failAfterStore()));
+    }
+
+    /** Reports share their timestamp, also with a concurrent RESTOREREPORT, so that event times decide. */
+    private void storeAtFutureTimestamp(KeyRequest report, Version found) {
+        RecordBuffer record = report.getRecord();
         Consumer<Reservations> storeAgain = reservations -> {
             long reservedMicros = reservations.getLatestMicros();
-            Version restored = dated
-                    ? Versions.createVersionBeside(report, version, reservedMicros)
-                    : Versions.createRestoredVersion(report, Math.max(version.timestampMicros(), reservedMicros) + 1);
-            record.setVersion(restored.timestampMicros(), restored.writeId(), record.getExpiresAtMillis());
-            storeReport(Objects.requireNonNull(newest));
+            Version version = timeAdmission.hasValidEventTime(found, now)
+                    ? Versions.createVersionBeside(record.getVersion(), found, reservedMicros)
+                    : Versions.createVersionAbove(record.getVersion(), found, reservedMicros);
+            record.setVersion(version.timestampMicros(), version.writeId(), record.getExpiresAtMillis());
+            storeReport(report);
         };
         jobWriter.readReservations(
                 batch.getKey().toKey(),
@@ -149,8 +172,12 @@ final class SetNewerOperation extends Operation {
                 Callback.of(storeAgain, _ -> batch.failAfterStore()));
     }
 
-    @Override
-    void handleStored(RecordBuffer stored) {
+    private void ignoreReports(RecordBuffer stored) {
+        ignoredCount = batch.countRequests();
+        completeBatch(stored);
+    }
+
+    private void completeBatch(RecordBuffer stored) {
         if (ignoredCount > 0) {
             ignoredReports.add(ignoredCount);
         }

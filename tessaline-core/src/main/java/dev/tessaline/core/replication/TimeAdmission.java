@@ -5,6 +5,7 @@ import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.RecordBuffer;
+import dev.tessaline.core.store.Version;
 import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.time.TimeBounds;
 import java.time.Duration;
@@ -60,6 +61,11 @@ final class TimeAdmission {
     /** Returns whether no coordinator accepts a report with the event time {@code timeMillis}. */
     boolean isFarInFuture(long timeMillis, TimeBounds now) {
         return timeMillis > getMaxEventTimeMillis(now) + ClusterClock.TOLERANCE.toMillis();
+    }
+
+    /** Returns whether {@code version} is that of a report whose event time is not far in the future. */
+    boolean hasValidEventTime(Version version, TimeBounds now) {
+        return !isFarInFuture(Versions.getEventTimeMillis(version).orElse(Long.MAX_VALUE), now);
     }
 
     /** See {@link ClusterClock#getStableSinceMicros}. */

@@ -84,6 +84,11 @@ public final class Versions {
                 : version;
     }
 
+    /** Returns the version of {@code report} just above {@code found} and {@code reservedMicros}, but below a concurrent SET or DEL. */
+    static Version createVersionAbove(Version report, Version found, long reservedMicros) {
+        return createRestoredVersion(report, Math.max(found.timestampMicros(), reservedMicros) + 1);
+    }
+
     /** Returns the unique bits of a write id that every repetition of a write shares. */
     public static long hashContents(byte[] value, long expiryMillis) {
         return hashContents(value, value.length, expiryMillis);
@@ -129,12 +134,6 @@ public final class Versions {
         return isRestored(version)
                 ? (version.writeId() >> RESTORED_HASH_BITS) & EventTimeWrite.MAX_EVENT_TIME_MILLIS
                 : version.timestampMicros() / MICROS_PER_MILLI;
-    }
-
-    /** Returns whether a write of {@code version} would state its true time, if it were made now above a timestamp far in the future. */
-    static boolean isDatable(Version version) {
-        return version.isReport()
-                || (version.getKind() == WriteKind.AFTER_REPORT && (version.writeId() & JobRead.JOB_WRITE_BIT) == 0);
     }
 
     /** Gives a SET or DEL, whose timestamp is far in the future, a version in which reports are compared with {@code timeMillis}. */

@@ -166,7 +166,7 @@ class EndedJobTest {
         skewAllClocks(Duration.ZERO);
         runJob(Kind.RESTORE, createReport(1000, "restored"));
         interruptJob(Kind.RESTORE, createReport(2000, "wrong"));
-        sendReport(3000, "good");
+        sendReport(getTimeMillis(), "good");
 
         assertThat(readAfterDelayedStores()).isEqualTo("good");
     }

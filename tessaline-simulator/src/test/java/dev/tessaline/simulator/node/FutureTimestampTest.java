@@ -5,16 +5,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
+import dev.tessaline.core.replication.JobWriter;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.Versions;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.replication.context.ReplicationSettings;
+import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.store.WriteKind;
 import dev.tessaline.simulator.client.SimulatedCall;
+import dev.tessaline.simulator.client.SimulatedJob;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
+import dev.tessaline.simulator.environment.NetworkRule;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
@@ -88,9 +97,6 @@ class FutureTimestampTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The version of a key without a report history has no room for the true time",
-            withExceptions = AssertionError.class)
     void theFirstReportOfAKeyTakesEffect() {
         setClockSkews(YEAR);
         runWrite("SET");
@@ -101,21 +107,173 @@ class FutureTimestampTest {
         assertThat(readValue()).hasValue("first");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"SET", "DEL", "IMPORT", "RESTORE"})
+    void theFirstReportIsOrderedAgainstALaterWriteByItsTrueTime(String command) {
+        setClockSkews(YEAR);
+        runWrite("SET");
+        setClockSkews(Duration.ZERO);
+        cluster.runFor(Duration.ofSeconds(30));
+        long beforeMillis = getTrueTimeMillis() - JobWriter.MAX_BACKDATING.toMillis();
+        runWrite(command);
+
+        sendReport(beforeMillis, "before");
+        assertThat(readValue())
+                .isEqualTo(
+                        switch (command) {
+                            case "DEL" -> Optional.empty();
+                            case "SET" -> Optional.of("set");
+                            default -> Optional.of("job");
+                        });
+
+        sendReport(getTrueTimeMillis() + 10, "after");
+        assertThat(readValue()).hasValue("after");
+    }
+
     @Test
-    @ExpectedToFail(
-            value = "A restored version has no room for the time of the DEL beside its event time",
-            withExceptions = AssertionError.class)
-    void aDeletedReportStaysIgnoredAfterAnEarlierOneIsRestored() {
+    void theDateOfAKeyWithoutReportsIsPurgedWithItsTombstone() {
+        Duration skew = Duration.ofMinutes(6);
+        setClockSkews(skew);
+        runWrite("SET");
+        setClockSkews(Duration.ZERO);
+        runWrite("DEL");
+        assertThat(cluster.getNode("a1").getDisk().getImage().getRecords()).hasSize(2);
+
+        setClockSkews(skew);
+        cluster.runFor(Duration.ofMinutes(3));
+
+        assertThat(cluster.getNode("a1").getDisk().getImage().getRecords()).isEmpty();
+    }
+
+    @Test
+    void aReportTakesEffectAlthoughAPurgeMakesItQueryFirst() {
+        setClockSkews(YEAR);
+        runWrite("DEL");
+        cluster.runFor(Duration.ofMinutes(3));
+        setClockSkews(Duration.ZERO);
+        // b1 misses the SET and refuses the report as older than the purge, and only a1 names the later record.
+        NetworkRule partition = cluster.partition("b1");
+        runWrite("SET");
+        cluster.getNode("c1").crash();
+        partition.remove();
+
+        sendReport(getTrueTimeMillis() + 10, "first");
+
+        VersionedValue record = sendRequest("a1", (service, call) -> service.get(KEY, call));
+        assertThat(record.value()).asString().isEqualTo("first");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"RESTOREREPORT", "IMPORT", "RESTORE"})
+    void aDeletedReportStaysIgnoredAfterAnEarlierOneIsRestored(String command) {
         writeWhileClocksAreAhead("SETNEWER");
         long eventTimeMillis = getTrueTimeMillis();
         sendReport(eventTimeMillis, "deleted");
         runWrite("DEL");
-        var restored = new EventTimeWrite(eventTimeMillis - 1000, "restored".getBytes(StandardCharsets.UTF_8));
-        this.<Boolean>sendRequest("a1", (service, call) -> service.restoreReport(KEY, restored, call));
+        restoreReport(command, eventTimeMillis - 1000, "restored");
 
         sendReport(eventTimeMillis, "deleted");
 
         assertThat(readValue()).hasValue("restored");
+        assertThat(Versions.getEventTimeMillis(readRecord().orElseThrow().version()))
+                .hasValue(eventTimeMillis - 1000);
+        sendReport(getTrueTimeMillis() + 10, "later");
+        assertThat(readValue()).hasValue("later");
+    }
+
+    @Test
+    void aDeletedReportThatIsAheadStaysIgnoredThroughRepeatedRestores() {
+        writeWhileClocksAreAhead("SETNEWER");
+        long eventTimeMillis = getTrueTimeMillis() + 60_000;
+        sendReport(eventTimeMillis, "deleted");
+        for (int index = 0; index < 2; index++) {
+            runWrite("DEL");
+            restoreReport("RESTOREREPORT", 1000, "restored");
+
+            sendReport(eventTimeMillis, "deleted");
+
+            assertThat(readValue()).hasValue("restored");
+        }
+    }
+
+    @Test
+    void aReportFromBeforeTheCorrectionStaysIgnoredAfterARestore() {
+        long eventTimeMillis = getTrueTimeMillis();
+        writeWhileClocksAreAhead("DEL");
+        restoreReport("RESTOREREPORT", eventTimeMillis - 1000, "restored");
+
+        sendReport(eventTimeMillis, "late");
+
+        assertThat(readValue()).hasValue("restored");
+    }
+
+    @Test
+    void aRestoreReplacesAValueOnlyIfAReportWould() {
+        long beforeMillis = getTrueTimeMillis();
+        writeWhileClocksAreAhead("SET");
+
+        restoreReport("RESTOREREPORT", beforeMillis, "before");
+        assertThat(readValue()).hasValue("set");
+
+        restoreReport("RESTOREREPORT", getTrueTimeMillis(), "after");
+        assertThat(readValue()).hasValue("after");
+    }
+
+    @Test
+    void aRestoreReplacesNoLaterConcurrentReport() {
+        writeWhileClocksAreAhead("SETNEWER");
+        for (int delayMicros = 0; delayMicros < 10_000; delayMicros += 500) {
+            runWrite("DEL");
+            var restored = new EventTimeWrite(1000, "restored".getBytes(StandardCharsets.UTF_8));
+            List<Boolean> results = new ArrayList<>();
+            cluster.getSimulation()
+                    .getScheduler()
+                    .schedule(
+                            Duration.ofNanos(1000L * delayMicros),
+                            () -> this.<Boolean>startRequest(
+                                    "a1",
+                                    (service, call) -> service.restoreReport(KEY, restored, call),
+                                    Callback.of(results::add, _ -> {})));
+            sendReport(getTrueTimeMillis() + 10, "later");
+            cluster.runUntil("the restore has ended", () -> !results.isEmpty());
+
+            assertThat(readValue()).as("delayMicros=%d", delayMicros).hasValue("later");
+            cluster.runFor(Duration.ofMillis(20));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A timestamp within the limit on event times may be that of a deleted report",
+            withExceptions = AssertionError.class)
+    void aReportTakesEffectShortlyBeforeTheFutureTimestamp() {
+        setClockSkews(Duration.ofMinutes(4));
+        runWrite("SET");
+        setClockSkews(Duration.ZERO);
+
+        sendReport(getTrueTimeMillis(), "first");
+
+        assertThat(readValue()).hasValue("first");
+    }
+
+    private void restoreReport(String command, long eventTimeMillis, String value) {
+        var report = new EventTimeWrite(eventTimeMillis, value.getBytes(StandardCharsets.UTF_8));
+        if (command.equals("RESTOREREPORT")) {
+            this.<Boolean>sendRequest("a1", (service, call) -> service.restoreReport(KEY, report, call));
+        } else {
+            runJob(command, report.toRecord(0));
+        }
+    }
+
+    private void runJob(String command, VersionedValue record) {
+        var job = new SimulatedJob(
+                SimulatedJob.Kind.valueOf(command),
+                new KeyedValue(KEY, record),
+                cluster.getClient(),
+                (_, permit) -> permit.run(),
+                successful -> assertThat(successful).isTrue());
+        job.startTask(cluster.getNode("a1"));
+        cluster.runUntil("the job has ended", job::hasEnded);
     }
 
     private void writeWhileClocksAreAhead(String command) {
@@ -135,6 +293,13 @@ class FutureTimestampTest {
     }
 
     private void runWrite(String command) {
+        if (command.equals("IMPORT") || command.equals("RESTORE")) {
+            var version = new Version(1, WriteKind.PLAIN.createWriteId(0));
+            runJob(
+                    command,
+                    new VersionedValue(version, "job".getBytes(StandardCharsets.UTF_8), VersionedValue.NO_EXPIRY));
+            return;
+        }
         this.<WriteResult>sendRequest("a1", (service, call) -> {
             if (command.equals("SET")) {
                 service.set(KEY, "set".getBytes(StandardCharsets.UTF_8), Expiry.NONE, call);
@@ -162,19 +327,18 @@ class FutureTimestampTest {
     }
 
     private <T> T sendRequest(String name, BiConsumer<KeyValueService, ClientCall<T>> request) {
+        return cluster.runCommand("a request", callback -> startRequest(name, request, callback));
+    }
+
+    private <T> void startRequest(
+            String name, BiConsumer<KeyValueService, ClientCall<T>> request, Callback<T> callback) {
         SimulatedNode node = cluster.getNode(name);
-        return cluster.runCommand(
-                "a request",
-                callback -> request.accept(
-                        node.getNode().getCoordinator(0),
-                        new SimulatedCall<>(
-                                node.getHost()
-                                        .getProcess()
-                                        .getDataLoops()
-                                        .getFirst()
-                                        .environment(),
-                                ReplicationSettings.DEFAULT.requestTimeout(),
-                                1024,
-                                callback)));
+        request.accept(
+                node.getNode().getCoordinator(0),
+                new SimulatedCall<>(
+                        node.getHost().getProcess().getDataLoops().getFirst().environment(),
+                        ReplicationSettings.DEFAULT.requestTimeout(),
+                        1024,
+                        callback));
     }
 }

@@ -199,13 +199,14 @@ class ReportTest {
         cluster.awaitResult(first.setNewer(KEY, nowMillis, "ignored"));
         assertThat(readRecord(third)).isNull();
 
-        assertThat(restore(nowMillis)).isTrue();
+        long restoredMillis = cluster.simulation.getTrueTimeMillis() + 100;
+        assertThat(restore(restoredMillis)).isTrue();
         for (long offsetMillis : List.of(1L, 3L, 2L, -1L)) {
-            cluster.awaitResult(first.setNewer(KEY, nowMillis + offsetMillis, "offset " + offsetMillis));
+            cluster.awaitResult(first.setNewer(KEY, restoredMillis + offsetMillis, "offset " + offsetMillis));
         }
 
         assertThat(cluster.awaitResult(third.get(KEY))).isEqualTo("offset 3");
-        assertThat(Versions.getEventTimeMillis(readRecord(third).version())).hasValue(nowMillis + 3);
+        assertThat(Versions.getEventTimeMillis(readRecord(third).version())).hasValue(restoredMillis + 3);
     }
 
     private long sendExpiringReport(TestNode node) {
