@@ -34,6 +34,13 @@ class FaultToleranceIT {
     }
 
     @Test
+    void killOfAllNodesLosesNoWrite() throws Exception {
+        assertThat(runBench("scenario kill-all --nodes 3 --hold 1 --no-audit " + LIGHT_LOAD))
+                .contains("all nodes restart", " 0 violations", "Passed.");
+    }
+
+    @Test
+    @Tag("slow")
     void killedNodesLoseNoWrite() throws Exception {
         assertThat(runBench("scenario kill-node kill-rack two-replicas-down kill-all --nodes 5 --hold 1 " + LIGHT_LOAD))
                 .contains("rack killed", "NOQUORUM", "all nodes restart", " 0 violations", "Passed.");
