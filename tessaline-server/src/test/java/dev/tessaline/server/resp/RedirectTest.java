@@ -215,6 +215,34 @@ class RedirectTest {
         assertThat(client.runInline("SET " + secondKey + " later")).startsWith("-MOVED ");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"MSET %s 1 %s 1", "DEL %s %s", "MGET %s %s"})
+    void runsNoLaterWriteOfAnotherSlotOfARedirectedCommand(String command) throws IOException {
+        String otherKey = keptKeys.getLast();
+        String redirect = client.runInline("MGET " + movedKey);
+        String target = redirect.substring(redirect.lastIndexOf(' '));
+        assertThat(client.runInline(command.formatted(movedKey, otherKey))).isEqualTo(redirect);
+
+        assertThat(client.runInline("SET " + otherKey + " 2"))
+                .startsWith("-MOVED ")
+                .endsWith(target);
+    }
+
+    @Test
+    void commandOnSeveralSlotsFollowsARedirectedWriteOfAnyOfThem() throws IOException {
+        String redirect = client.runInline("GET " + movedKey);
+        assertThat(client.runInline("SET " + movedKey + " 1")).startsWith("-MOVED ");
+
+        assertThat(client.runInline("MSET %s 2 %s 2".formatted(keptKeys.getLast(), movedKey)))
+                .isEqualTo(redirect);
+    }
+
+    @Test
+    void commandOnSeveralSlotsStartsNoRedirectAtANodeWithSlots() throws IOException {
+        assertThat(client.runInline("EXISTS %s %s".formatted(movedKey, keptKeys.getLast())))
+                .startsWith(":");
+    }
+
     @Test
     void servesAReadThatAWriteOfItsKeyFollows() throws IOException {
         assertThat(client.runInline("SET " + movedKey + " 1")).isEqualTo("+OK");

@@ -4,6 +4,7 @@ import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.server.resp.protocol.Arguments;
 import dev.tessaline.server.resp.protocol.BufferBudget;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.zip.CRC32C;
@@ -93,6 +94,17 @@ final class RecentRedirects {
         if (sequenceNumbersByChecksum.containsKey(checksum)
                 || (sequenceNumbersByChecksum.size() < ClientConnection.MAX_UNANSWERED_COMMANDS && tryReserveEntry())) {
             sequenceNumbersByChecksum.put(checksum, lastRedirectNumber);
+        }
+        return true;
+    }
+
+    /** Records that a redirected command also has keys in {@code slots}. Returns false if the client buffers lack room for some. */
+    boolean tryAddSlots(BitSet slots, NodeAddress target) {
+        for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
+            if (!redirectsBySlot.containsKey(slot) && !tryReserveEntry()) {
+                return false;
+            }
+            redirectsBySlot.put(slot, new SlotRedirects(target, MIXED, 1, false));
         }
         return true;
     }

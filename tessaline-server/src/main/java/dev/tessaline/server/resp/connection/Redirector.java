@@ -10,6 +10,8 @@ import dev.tessaline.server.resp.slots.SlotHints;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>Later commands of the slot that could depend on it are redirected too, and while the client may not have read the
  *       redirect, to the same node, even if that has fallen silent or the slot has moved again. The last command of the input is
  *       preferred, so there rarely are any.
+ *   <li>A command on several slots follows a redirect of any of them, and takes the others along. So it starts a redirect only at a
+ *       node without slots.
  *   <li>After the reload, new commands could overtake those that are unanswered here. So a connection that relies on the order of
  *       its pipeline is redirected only if it must leave this node anyway, or has stopped following any map: ioredis sends the
  *       slots of a node that it has lost to random nodes.
@@ -46,6 +50,10 @@ public final class Redirector {
 
         boolean isRead() {
             return this == READ || this == MULTI_KEY_READ;
+        }
+
+        boolean isMultiKey() {
+            return this == MULTI_KEY_READ || this == MULTI_KEY_WRITE;
         }
     }
 
@@ -112,6 +120,9 @@ public final class Redirector {
             learnsSingleSlots = false;
             forgetLocalSlots(history);
         }
+        if (recent != null && effect.isMultiKey()) {
+            slot = findRedirectedSlot(recent, request).orElse(slot);
+        }
         NodeAddress recentTarget = recent == null ? null : findRecentTarget(recent, slot, request);
         if ((history.isLocal(slot) && recentTarget == null)
                 || (pipeline.isPipelining() && !policy.canRedirectPipeline())) {
@@ -128,15 +139,25 @@ public final class Redirector {
         if (!redirects || canEndRedirectLoop(history, slot, request, effect)) {
             return null;
         }
+        BitSet otherSlots = new BitSet(0);
+        if (effect.isMultiKey()) {
+            streamSlots(request).forEach(otherSlots::set);
+            otherSlots.clear(slot);
+        }
+        if (!dependent && !otherSlots.isEmpty() && history.hasLocalSlots()) {
+            return null;
+        }
         learnsSingleSlots |= recent != null && recent.isRetryOfPipelinedCommand(slot, request);
         if (recent == null) {
             recent = new RecentRedirects(account, policy.isSynchronous());
             recent.recordCommand(request.getSequenceNumber(), earlierCount, hasLaterInput);
         }
         // Without a record of the target, later commands could reach another node, so an optional redirect is omitted.
-        if (!recent.tryAddRedirect(slot, target, request, presentTarget) && !dependent) {
+        boolean recorded = recent.tryAddSlots(otherSlots, target);
+        if ((!recorded && !dependent) || (!recent.tryAddRedirect(slot, target, request, presentTarget) && !dependent)) {
             return null;
         }
+        redirectedSlots.or(otherSlots);
         recordRedirect(slot, keyHash, effect);
         return "MOVED " + slot + " " + target.host() + ":" + target.port();
     }
@@ -166,6 +187,19 @@ public final class Redirector {
         }
     }
 
+    /** Returns the first slot of {@code request} whose earlier commands the client may have yet to repeat elsewhere. */
+    private static OptionalInt findRedirectedSlot(RecentRedirects redirects, Request request) {
+        return streamSlots(request)
+                .filter(slot -> redirects.findTarget(slot) != null)
+                .findFirst();
+    }
+
+    private static IntStream streamSlots(Request request) {
+        Command.KeyLayout layout = request.getCommand().keys();
+        return IntStream.range(0, layout.countKeys(request.getArgumentCount()))
+                .map(index -> KeyTokens.computeSlot(request.getBytes(layout.getArgumentIndex(index))));
+    }
+
     /** A command that has come back is the oldest one of its slot, so the slot starts afresh with it, and no loop forms. */
     private @Nullable NodeAddress findRecentTarget(RecentRedirects redirects, int slot, Request request) {
         NodeAddress target = redirects.findTarget(slot);
@@ -191,10 +225,7 @@ public final class Redirector {
 
     private boolean dependsOnRedirectedCommand(int slot, int keyHash, Effect effect) {
         return redirectedSlots.get(slot)
-                || (slotsWithRedirectedRead.get(slot)
-                        && (effect == Effect.MULTI_KEY_READ
-                                || effect == Effect.MULTI_KEY_WRITE
-                                || redirectedKeys.get(keyHash)));
+                || (slotsWithRedirectedRead.get(slot) && (effect.isMultiKey() || redirectedKeys.get(keyHash)));
     }
 
     private boolean isRedirectDue(
