@@ -20,6 +20,19 @@ That is within chance, and the hold stalls every reply of the connection, so it 
 **Why no node can close it.** The target gets `SET k 5` and then `SET k 3` on one connection, exactly as from a caller who meant that order. The former node could prevent it only by never
 redirecting while a command of the slot is on its way, which it cannot know; or by never redirecting, after which ioredis meets a closed port and resends to random nodes, which reordered up to 1,277 keys per run.
 
+**No redirect is provably safe.** The cause is the client's change of map, of which the redirect is only the trigger. Whatever the node knows when it writes a `MOVED`, the client can send `SET k 1` to it before reading that reply,
+and `SET k 2` to the target just after. The node then has three choices for the first write:
+
+| Choice | Failure |
+|---|---|
+| Redirect it | It is repeated after the second. |
+| Run it | It races the second at another coordinator, which has no way to learn of it: it may still be in the network. |
+| Refuse it | The order holds, but calls fail in every join and restart, against the promise that none does. |
+
+So redirecting only reads, or only with nothing in flight, leaves the race; 0.4.0 redirected no `SET`, and lost 3 to 10 keys per run of this load, where the present rule loses 0 to 3 ([redirects.md](redirects.md)).
+It also strands a client that only writes on a stopping node. A periodic reload changes the map without any redirect. The target could delay a connection's first writes of each new slot until the former node has drained,
+but that is a guess at the client's delay, and would stall every cluster client at each change of the map.
+
 ## K3: the target changes while a redirect is unread
 
 **Narrowed.** A command no longer counts as a repetition if it arrived in the same input as its identical predecessor, and a loop ends only at the second repetition.
@@ -27,6 +40,7 @@ redirecting while a command of the slot is on its way, which it cannot know; or 
 **What remains, and why.** RESP has no acknowledgement of a reply. So a node gets the same bytes from (a) a client that has read the `MOVED`, found its target dead and returned, and (b) one that has not read it yet.
 In (b) the later write must not run, and in (a) it must run at some time, or the slot is refused for good. Closing the connection does not retract the `MOVED` in the client's buffer,
 and turns the case into K10. Any rule therefore has a time after which it takes (b) for (a); it is 1 s.
+Not counting the time in which the client is silent would cover a paused client. It was not built: a node that regains its slots would then redirect them to their former target once more, and each such change of the map risks K2, which is likelier.
 
 ## K10: a resent write
 
@@ -34,6 +48,9 @@ and turns the case into K10. Any rule therefore has a time after which it takes 
 
 **What remains, and why.** If the first copy was applied and its reply lost, the second is a `SET` on a new connection, often at another node, with no identifier. It equals a
 new `SET` of the same value, which must take effect. The same holds for commands that a library sends to a new node after reloading its map, while earlier ones are unanswered.
+
+The first copy can also still run late if the close does not reach the node in time: in a partition that begins while the write waits in an overloaded node, or if the client does not close at all. Until the close arrives, the node has
+received exactly the bytes of a client with a longer timeout, whose write it has promised to run. Only an identifier or a deadline in the command would tell them apart, and no library sends one. `SETNEWER` is that command.
 
 ## Tests
 

@@ -18,7 +18,7 @@ partition between only the client and the node.
 **Cost.** A `SET` or `DEL` after more than a request timeout of silence on its connection takes 4 ms longer. A script that sends one after such a silence and at once shuts down its
 output is refused. Each data loop wakes twice a second.
 
-**What remains.** The close must arrive within about 4 ms of the write, and behind at most 1 MiB of input. A client whose timeout is below the node's, or that repeats a write
+**What remains.** The close must arrive within a few round trips of the write, and behind no more input than 1 MiB and the socket buffer. A client whose timeout is below the node's, or that repeats a write
 without closing the connection, is not covered. See [bug-K2-K3-K10-client-reordering.md](bug-K2-K3-K10-client-reordering.md).
 
 **Tests.** `LateCommandTest.resumedNodeRunsNoWriteWhoseClientHasGivenUp`, `runsNoWriteThatAPartitionHasHeldUntilItsClientGaveUp`; `WaitingRequestTest.writeTakesNoVersionAfterItsDeadline`.

@@ -17,4 +17,6 @@ still outlive its client's timeout, so just before its store it is also refused 
 ## L25
 
 After a partition, the close of a used connection waited for the node's delayed acknowledgement, which took longer than the probe. The probe now acknowledges at once.
-No test in the repository drops packets, so only runs on real processes show this. A round trip of over about 4 ms between client and node still defeats the probe.
+Its wait also follows the connection's round-trip time, up to 50 ms per interval; a fixed 4 ms missed the close of any distant client.
+
+**Test.** `LateCommandTest.acknowledgesALateWriteBeforeItRuns`. No test in the repository delays packets, so only runs on real processes show the longer wait.

@@ -104,6 +104,7 @@
             </manifest>
             <manifestEntries>
               <Enable-Native-Access>ALL-UNNAMED</Enable-Native-Access>
+              <Add-Exports>java.base/sun.nio.ch</Add-Exports>
             </manifestEntries>
           </archive>
         </configuration>

@@ -53,6 +53,16 @@ final class CallRequest<T extends @Nullable Object> extends KeyRequest {
     }
 
     @Override
+    public boolean hasClientGivenUp(long nowNanos) {
+        return call.hasClientGivenUp(nowNanos);
+    }
+
+    @Override
+    public boolean isProbingClient(long nowNanos) {
+        return call.isProbingClient(nowNanos);
+    }
+
+    @Override
     public int getMaxReadBytes() {
         return call.getMaxReadBytes();
     }

@@ -17,6 +17,16 @@ public interface ClientCall<T extends @Nullable Object> extends Callback<T> {
         return false;
     }
 
+    /** See {@link KeyRequest#hasClientGivenUp}. */
+    default boolean hasClientGivenUp(long nowNanos) {
+        return false;
+    }
+
+    /** See {@link KeyRequest#isProbingClient}. */
+    default boolean isProbingClient(long nowNanos) {
+        return false;
+    }
+
     /** Returns the size of the largest value that the call has room to read. It is positive. */
     int getMaxReadBytes();
 

@@ -189,10 +189,11 @@ final class KeyQueue {
             refuseRequests(_ -> null);
         }
 
-        /** Fails the writes whose clients have given up, and returns whether there were any. The others then join the next batch. */
+        /** Fails the writes whose clients have given up, and returns whether there were or may be any. The others then join the next batch. */
         boolean refuseAbandonedWrites(long nowNanos) {
             for (KeyRequest request = first; request != null; request = request.next) {
-                if (request.isAbandonedWrite(nowNanos)) {
+                if (request.isAbandonedWrite(nowNanos)
+                        || (request.needsFixedDeadline() && request.isProbingClient(nowNanos))) {
                     refuseRequests(candidate -> candidate.isAbandonedWrite(nowNanos) ? noQuorum : null);
                     return true;
                 }

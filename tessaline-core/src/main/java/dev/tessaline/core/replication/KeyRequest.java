@@ -106,7 +106,12 @@ public abstract class KeyRequest {
     }
 
     /** Returns whether the request is older than the request timeout, and its client has closed the connection. */
-    protected boolean hasClientGivenUp(long nowNanos) {
+    public boolean hasClientGivenUp(long nowNanos) {
+        return false;
+    }
+
+    /** Returns whether {@link #hasClientGivenUp} needs some milliseconds more to find that out. The query is repeated meanwhile. */
+    public boolean isProbingClient(long nowNanos) {
         return false;
     }
 

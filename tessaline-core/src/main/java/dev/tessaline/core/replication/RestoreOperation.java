@@ -52,7 +52,7 @@ final class RestoreOperation extends Operation {
                 readReservations();
                 return;
             }
-            if (!admitBatch(found.isAbsent() ? null : found)) {
+            if (!admitBatch(found.isAbsent() ? null : found) || batch.refuseAbandonedWrites(rounds.getTimeNanos())) {
                 return;
             }
             Versions.setReportVersion(request, now);

@@ -5,6 +5,7 @@ import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.ImportedRecord;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.resp.connection.CommandAdmission;
 import dev.tessaline.server.resp.connection.Redirector;
@@ -76,8 +77,10 @@ final class ConditionalWrite<T> extends ServiceCall<T> {
     }
 
     @Override
-    protected boolean isAfterEarlierOperations() {
-        return false;
+    protected boolean isAfterEarlierOperations(KeyValueService service) {
+        var record = new RecordBuffer();
+        record.setKey(key);
+        return service.hasBacklog(record);
     }
 
     @Override

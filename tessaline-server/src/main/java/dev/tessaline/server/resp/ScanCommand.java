@@ -58,7 +58,7 @@ final class ScanCommand extends ServiceCall<ScanPage> {
     }
 
     @Override
-    protected boolean isAfterEarlierOperations() {
+    protected boolean isAfterEarlierOperations(KeyValueService service) {
         return true;
     }
 

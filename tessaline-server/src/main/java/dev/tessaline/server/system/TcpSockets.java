@@ -90,7 +90,11 @@ public final class TcpSockets {
 
     /** Fails for any descriptor that is not a TCP socket. */
     private static boolean tryGetUserTimeout(int descriptor, MemorySegment millis, Arena arena) {
-        MemorySegment length = arena.allocateFrom(JAVA_INT, Integer.BYTES);
-        return (int) CLibrary.invoke(GET_OPTION, descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, millis, length) == 0;
+        return tryGetOption(descriptor, TCP_USER_TIMEOUT, millis, arena);
+    }
+
+    static boolean tryGetOption(int descriptor, int option, MemorySegment value, Arena arena) {
+        MemorySegment length = arena.allocateFrom(JAVA_INT, (int) value.byteSize());
+        return (int) CLibrary.invoke(GET_OPTION, descriptor, IPPROTO_TCP, option, value, length) == 0;
     }
 }

@@ -6,15 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tessaline.core.ring.TestClusterView;
 import dev.tessaline.server.resp.TestServer.Client;
 import dev.tessaline.server.resp.session.RespSettings;
+import dev.tessaline.server.system.TcpSockets;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -24,12 +28,14 @@ class LateCommandTest {
 
     private TestServer server;
     private Client client;
+    private Client observer;
 
     @BeforeEach
     void startServer() throws IOException {
         server = new TestServer(TestServer.createSettings(10, 2 << 20));
         server.startServing(new TestClusterView(3));
         client = server.connect();
+        observer = server.connect();
         assertThat(client.runInline("SET key new")).isEqualTo("+OK");
     }
 
@@ -83,6 +89,130 @@ class LateCommandTest {
         assertThat(server.connect().runInline("GET key")).isEqualTo("new");
     }
 
+    /** The write has started in time, and the reply to its query is handled before the end of the stream is read. */
+    @ParameterizedTest
+    @ValueSource(strings = {"SET querying old", "MSET querying old querying2 old"})
+    void runningWriteTakesNoVersionOnceTheCloseIsInTheSocket(String command) throws Exception {
+        server.stopClock();
+        client.send(command + "\r\n");
+        server.service.awaitRequests(2);
+        waitForDataLoop();
+        CompletableFuture<Void> pause = server.pauseDataLoop(() -> server.service.finishQueries(server.getTimeNanos()));
+        server.advanceClock(TIMEOUT.plusMillis(700));
+        client.socket.shutdownOutput();
+        pause.complete(null);
+
+        assertThat(client.readReply()).startsWith("-NOQUORUM ");
+        assertThat(server.connect().runInline("GET querying")).isEqualTo("$-1");
+    }
+
+    /** The monotonic clock does not show the pause. The query does, and cluster time then steps ahead. */
+    @Test
+    void pauseThatStopsAllClocksCountsTowardsTheAgeOfAWrite() throws Exception {
+        server.stopClock();
+        Client waiting = server.connect();
+        waiting.send("SET querying1 value\r\n");
+        client.send("SET querying2 old\r\n");
+        client.socket.shutdownOutput();
+        server.service.awaitRequests(3);
+        waitForDataLoop();
+
+        server.pauseDataLoop(() -> {
+                    server.clusterTimeStepMicros = 5_000_000;
+                    server.service.finishQueries(server.getTimeNanos());
+                })
+                .complete(null);
+
+        assertThat(client.readReply()).startsWith("-NOQUORUM ");
+        assertThat(waiting.readReply()).isEqualTo("+OK");
+    }
+
+    /** Neither the time in the network nor that in the node exceeds the request timeout, but their sum exceeds the client's. */
+    @Test
+    void timeInAShortPartitionCountsTowardsTheAgeOfAWrite() throws Exception {
+        server.stopClock();
+        advanceClockWithoutPause(Duration.ofMillis(1600));
+        client.send("SET querying old\r\n");
+        server.service.awaitRequests(2);
+        advanceClockWithoutPause(Duration.ofMillis(1200));
+        client.socket.shutdownOutput();
+
+        server.pauseDataLoop(() -> server.service.finishQueries(server.getTimeNanos()))
+                .complete(null);
+
+        assertThat(client.readReply()).startsWith("-NOQUORUM ");
+    }
+
+    /** After a retransmission, the client's kernel sends its close only once the write is acknowledged. */
+    @Test
+    void acknowledgesALateWriteBeforeItRuns() throws Exception {
+        // Linux delays acknowledgements on a connection that alternates requests and replies.
+        for (int count = 0; count < 50; count++) {
+            assertThat(client.runInline("PING")).isEqualTo("+PONG");
+        }
+        assertThat(TcpSockets.hasUnacknowledgedOutput(client.socket.getLocalPort()))
+                .isFalse();
+        server.advanceClock(TIMEOUT.multipliedBy(2));
+
+        client.send("SET blocked old\r\n");
+        server.service.awaitRequests(2);
+
+        assertThat(TcpSockets.hasUnacknowledgedOutput(client.socket.getLocalPort()))
+                .isFalse();
+    }
+
+    @Test
+    void servesALongBatchOfAClientThatHasShutDownItsOutput() throws Exception {
+        int writeCount = 30;
+        startSequentialWrites(writeCount);
+        client.socket.shutdownOutput();
+
+        for (int index = 0; index < writeCount; index++) {
+            // By the 20th reply, the client has evidently not closed its socket.
+            assertThat(finishWrite(index, index == 20 ? TIMEOUT : Duration.ofMillis(200)))
+                    .as("reply %d", index)
+                    .isEqualTo("+OK");
+        }
+    }
+
+    /** Behind a proxy, the first reply after a stall causes no reset although the client has closed its socket. */
+    @Test
+    void earlierRepliesDoNotShowThatAClientStillReadsAfterAStall() throws Exception {
+        startSequentialWrites(12);
+        for (int index = 0; index < 10; index++) {
+            assertThat(finishWrite(index, Duration.ofMillis(200))).isEqualTo("+OK");
+        }
+        server.service.awaitRequests(12);
+        client.socket.shutdownOutput();
+
+        assertThat(finishWrite(10, Duration.ofMillis(800))).isEqualTo("+OK");
+
+        assertThat(client.readReply()).startsWith("-OVERLOADED ");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0,+OK", "10,-UNCERTAIN"})
+    void longCommandContinuesOnlyIfTheInputEndedBeforeTheClientCouldTimeOut(int closeStep, String expectedReply)
+            throws Exception {
+        server.stopClock();
+        // The window admits about 500 keys per step.
+        client.send(encodeCommand(
+                Stream.concat(Stream.of("MSET"), IntStream.range(0, 20_000).mapToObj(index -> "blocked" + index))
+                        .toArray(String[]::new)));
+        server.service.awaitRequests(2);
+
+        for (int step = 0; !client.hasReply(); step++) {
+            if (step == closeStep) {
+                client.socket.shutdownOutput();
+            }
+            waitForDataLoop();
+            server.advanceClock(Duration.ofMillis(250));
+            waitForRequestOrReply(server.service.releaseBlockedAndGetRequestCount() + 1);
+        }
+
+        assertThat(client.readReply()).startsWith(expectedReply);
+    }
+
     /** Acts as a library does that has lost the reply to a write. */
     @Test
     @ExpectedToFail("a resent write is applied again, and undoes a write that came in between")
@@ -100,7 +230,7 @@ class LateCommandTest {
     }
 
     @Test
-    @ExpectedToFail("a client that has only shut down its output is taken for one that has given up")
+    @ExpectedToFail("after a pause, a client that has only shut down its output is taken for one that has given up")
     void servesTheLateWriteOfAClientThatStillReads() throws Exception {
         CompletableFuture<Void> pause = server.pauseDataLoop();
         client.send("SET key value\r\n");
@@ -137,14 +267,51 @@ class LateCommandTest {
         sender.get();
     }
 
-    @Test
-    void pipelineAddsNothingToTheBacklogOfAKey() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"GET %s", "MSET %s value other value", "EXISTS %s", "RESTOREREPORT %s 1 value"})
+    void pipelineAddsNothingToTheBacklogOfAKey(String command) throws Exception {
         server.service.backlogged = true;
-        client.send("GET blocked1\r\nGET blocked2\r\n");
+        client.send("GET blocked1\r\n" + command.formatted("blocked2") + "\r\n");
         server.service.awaitRequests(2);
 
         assertThat(server.connect().runInline("GET key")).isEqualTo("new");
 
         assertThat(server.service.deadlinesByKey).doesNotContainKey("blocked2");
+    }
+
+    /** Sends writes of which each starts only when its predecessor has finished. */
+    private void startSequentialWrites(int writeCount) throws IOException {
+        server.stopClock();
+        server.service.backlogged = true;
+        client.send("SET blocked value\r\n".repeat(writeCount));
+    }
+
+    /** Returns the reply of the sequential write with {@code index}, which takes {@code duration}. */
+    private String finishWrite(int index, Duration duration) throws Exception {
+        waitForRequestOrReply(index + 2);
+        server.advanceClock(duration);
+        server.service.releaseBlocked();
+        return client.readReply();
+    }
+
+    private void waitForRequestOrReply(int requestCount) throws Exception {
+        for (int attempt = 0; server.service.requestCount.get() < requestCount && !client.hasReply(); attempt++) {
+            assertThat(attempt).as("attempts to see %d requests", requestCount).isLessThan(30_000);
+            Thread.sleep(1);
+        }
+    }
+
+    private void advanceClockWithoutPause(Duration duration) throws IOException {
+        for (int step = 0; step < 4; step++) {
+            server.advanceClock(duration.dividedBy(4));
+            waitForDataLoop();
+        }
+    }
+
+    /** Returns once the loop has polled its sockets, and has run the work that their input caused. */
+    private void waitForDataLoop() throws IOException {
+        for (int count = 0; count < 2; count++) {
+            assertThat(observer.runInline("PING")).isEqualTo("+PONG");
+        }
     }
 }

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -55,6 +56,7 @@ final class MemoryService implements KeyValueService {
     private final EventLoop loop;
     private final NavigableMap<Key, VersionedValue> values = new TreeMap<>();
     private final List<Runnable> pendingResults = new ArrayList<>();
+    private final List<KeyRequest> queryingWrites = new ArrayList<>();
     private final List<Runnable> blockedResults = new ArrayList<>();
 
     MemoryService(EventLoop loop) {
@@ -71,6 +73,33 @@ final class MemoryService implements KeyValueService {
 
     void releaseBlocked() {
         loop.execute(() -> runInReverse(blockedResults));
+    }
+
+    /** Returns the number of requests so far, none of which is blocked any longer. */
+    int releaseBlockedAndGetRequestCount() {
+        return CompletableFuture.supplyAsync(
+                        () -> {
+                            runInReverse(blockedResults);
+                            return requestCount.get();
+                        },
+                        loop)
+                .join();
+    }
+
+    /** Ends the queries of the writes whose keys start with {@code querying}. It must run on the loop. */
+    void finishQueries(long nowNanos) {
+        List<KeyRequest> writes = List.copyOf(queryingWrites);
+        queryingWrites.clear();
+        for (KeyRequest write : writes) {
+            if (write.hasClientGivenUp(nowNanos)) {
+                write.onFailure(new RequestException(RequestException.Kind.NOQUORUM));
+            } else if (write.isProbingClient(nowNanos)) {
+                queryingWrites.add(write);
+                loop.schedule(Duration.ofMillis(1), () -> finishQueries(nowNanos));
+            } else {
+                runKeyRequest(write);
+            }
+        }
     }
 
     @Override
@@ -98,6 +127,16 @@ final class MemoryService implements KeyValueService {
     @Override
     public void submit(KeyRequest request) {
         submittedRequests.add(request);
+        if (request.getKind() != KeyRequest.Kind.GET
+                && request.getRecord().toKey().toString().startsWith("querying")) {
+            queryingWrites.add(request);
+            requestCount.incrementAndGet();
+        } else {
+            runKeyRequest(request);
+        }
+    }
+
+    private void runKeyRequest(KeyRequest request) {
         RecordBuffer record = request.getRecord();
         Key key = record.toKey();
         Callback<VersionedValue> callback = Callback.of(

@@ -42,6 +42,10 @@ public final class TestServer implements AutoCloseable, Clock, PeerReachability 
     final MemoryService service = new MemoryService(loops.getDataLoops().getFirst());
     private final AtomicLong clockOffsetNanos = new AtomicLong();
     private volatile OptionalLong stopTimeNanos = OptionalLong.empty();
+
+    /** How far cluster time has stepped ahead. */
+    volatile long clusterTimeStepMicros;
+
     final RespServer server;
     final InetSocketAddress address;
     /** If set, new connections use TLS. */
@@ -57,7 +61,7 @@ public final class TestServer implements AutoCloseable, Clock, PeerReachability 
                 settings,
                 loops,
                 this,
-                () -> TimeBounds.ofExact(NOW_MILLIS * 1000),
+                () -> TimeBounds.ofExact(NOW_MILLIS * 1000 + clusterTimeStepMicros),
                 Metrics.NONE,
                 echoSubcommand,
                 new NodeStatistics(() -> 300, () -> 1000, () -> 7, () -> 1),
@@ -90,11 +94,17 @@ public final class TestServer implements AutoCloseable, Clock, PeerReachability 
 
     /** Keeps the data loop from running until the result is completed. */
     CompletableFuture<Void> pauseDataLoop() {
+        return pauseDataLoop(() -> {});
+    }
+
+    /** {@code onResume} runs on the loop before it polls its sockets again. */
+    CompletableFuture<Void> pauseDataLoop(Runnable onResume) {
         var paused = new CompletableFuture<Void>();
         var resumed = new CompletableFuture<Void>();
         loops.getDataLoops().getFirst().execute(() -> {
             paused.complete(null);
             resumed.join();
+            onResume.run();
         });
         paused.join();
         return resumed;
@@ -168,6 +178,10 @@ public final class TestServer implements AutoCloseable, Clock, PeerReachability 
         String runInline(String command) throws IOException {
             send(command + "\r\n");
             return readReply();
+        }
+
+        boolean hasReply() throws IOException {
+            return input.available() > 0;
         }
 
         boolean isClosedByServer() throws IOException {

@@ -6,6 +6,9 @@ import dev.tessaline.core.ownership.descriptor.Entry;
 import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
+import dev.tessaline.core.replication.ClientCall;
+import dev.tessaline.core.replication.EventTimeWrite;
+import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.KeyRequest;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.RequestException.Kind;
@@ -160,7 +163,7 @@ class WaitingRequestTest extends CoordinatorFixture {
         var outcome = new CompletableFuture<Boolean>();
         KeyRequest write = new KeyRequest() {
             @Override
-            protected boolean hasClientGivenUp(long nowNanos) {
+            public boolean hasClientGivenUp(long nowNanos) {
                 return true;
             }
 
@@ -193,6 +196,49 @@ class WaitingRequestTest extends CoordinatorFixture {
 
         assertThat(cluster.awaitResult(read)).isEqualTo("value");
         assertThat(cluster.awaitFailure(outcome)).isEqualTo(Kind.NOQUORUM);
+    }
+
+    @Test
+    void restoreWhoseClientHasGivenUpRevivesNoKey() {
+        cluster.awaitResult(second.delete(KEY));
+        var outcome = new CompletableFuture<Boolean>();
+        long deadlineNanos = getTimeNanos() + TIMEOUT.toNanos();
+        var report = new EventTimeWrite(START_MILLIS - 1000, new byte[] {'x'}, Expiry.NONE);
+
+        first.coordinator.restoreReport(KEY, report, new ClientCall<>() {
+            @Override
+            public boolean hasClientGivenUp(long nowNanos) {
+                return true;
+            }
+
+            @Override
+            public long getDeadlineNanos() {
+                return deadlineNanos;
+            }
+
+            @Override
+            public int getMaxReadBytes() {
+                return 1024;
+            }
+
+            @Override
+            public void reserveReadBytes(int valueBytes, Completion completion) {
+                throw new AssertionError("all values are small");
+            }
+
+            @Override
+            public void onSuccess(Boolean restored) {
+                outcome.complete(restored);
+            }
+
+            @Override
+            public void onFailure(Exception cause) {
+                outcome.completeExceptionally(cause);
+            }
+        });
+
+        assertThat(cluster.awaitFailure(outcome)).isEqualTo(Kind.NOQUORUM);
+        assertThat(cluster.awaitResult(second.get(KEY))).isNull();
     }
 
     private Duration getCountedWait(long token, long sinceNanos, Duration pipelineWait) {

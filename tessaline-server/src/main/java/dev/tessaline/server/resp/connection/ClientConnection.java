@@ -72,7 +72,7 @@ public final class ClientConnection {
         this.account = server.getBudget().openAccount(() -> getLoop().execute(this::scheduleProgress));
         this.reader = new RequestReader(this, server.getBudget(), account);
         this.writer = new ReplyWriter(channel, account, loop.encoder(), chunkBytes);
-        this.socket = new ClientSocket(server, this, channel, task, reader, writer);
+        this.socket = new ClientSocket(server, this, channel, task, loop.pauses(), reader, writer);
         this.admission = new CommandAdmission(server, loop, socket, account, task::runSoon);
         this.redirector = new Redirector(server, session, account);
     }
@@ -205,7 +205,7 @@ public final class ClientConnection {
         }
         loop.latencies().finishSlice(writer.hasBacklog());
         account.returnSurplus();
-        socket.finishSlice();
+        socket.finishSlice(nowNanos);
         // The end of a backlog can unblock dispatch without any event of the channel.
         return progressed || writer.canWriteMore() || (hadBacklog && !writer.hasBacklog());
     }

@@ -37,6 +37,7 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
     private final ClientConnection connection;
     private final Channel channel;
     private final TurnScheduler.Registration task;
+    private final PauseDetector pauses;
     private final RequestReader reader;
     private final ReplyWriter writer;
     private final ClientProbe probe;
@@ -46,6 +47,7 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
 
     private long backlogEndNanos;
     private long lastInputNanos;
+    private long observedOutputBytes;
     /** Input that is read before the end follows a long silence, during all of which the network may have held it. */
     private long silenceStartNanos;
 
@@ -60,19 +62,17 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
             ClientConnection connection,
             Channel channel,
             TurnScheduler.Registration task,
+            PauseDetector pauses,
             RequestReader reader,
             ReplyWriter writer) {
         this.server = server;
         this.connection = connection;
         this.channel = channel;
         this.task = task;
+        this.pauses = pauses;
         this.reader = reader;
         this.writer = writer;
-        this.probe = new ClientProbe(
-                connection,
-                channel,
-                server.getClock(),
-                server.getRequestTimeout().dividedBy(2));
+        this.probe = new ClientProbe(connection, channel, server.getClock(), pauses, server.getRequestTimeout());
         this.backlogEndNanos = server.getClock().getTimeNanos();
         this.backlogStartNanos = backlogEndNanos;
         this.lastInputNanos = backlogEndNanos;
@@ -89,8 +89,20 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
         return readNanos - backlogEndNanos < 0 && backlogStartNanos - readNanos < 0 ? backlogStartNanos : readNanos;
     }
 
-    /** Returns the earliest time at which the client may have sent input that was read at {@code readNanos}. */
-    long getEarliestSendNanos(long readNanos) {
+    /** Returns whether the client may have sent the input that was read at {@code readNanos} over a request timeout ago. */
+    boolean mayBeLate(long readNanos, long nowNanos) {
+        long timeoutNanos = server.getRequestTimeout().toNanos();
+        return mayPrecedeTimeStep(readNanos)
+                || nowNanos - getEarliestSendNanos(readNanos) > timeoutNanos
+                || nowNanos - pauses.getEarliestArrivalNanos(readNanos) > timeoutNanos;
+    }
+
+    /** Returns whether that input may have been sent before or during a pause that stopped the clocks. */
+    boolean mayPrecedeTimeStep(long readNanos) {
+        return pauses.mayPrecedeTimeStep(getEarliestSendNanos(readNanos));
+    }
+
+    private long getEarliestSendNanos(long readNanos) {
         long arrivalNanos = getEarliestArrivalNanos(readNanos);
         return readNanos - retransmissionEndNanos < 0 && silenceStartNanos - arrivalNanos < 0
                 ? silenceStartNanos
@@ -101,12 +113,16 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
         return probe;
     }
 
-    boolean hasEndOfInput() {
+    private boolean hasEndOfInput() {
         return ((DuplexChannel) channel).isInputShutdown();
     }
 
     /** Resumes or suspends reading, and closes a closing connection that has answered everything. */
-    void finishSlice() {
+    void finishSlice(long nowNanos) {
+        if (writer.getWrittenBytes() != observedOutputBytes) {
+            observedOutputBytes = writer.getWrittenBytes();
+            probe.recordOutput(nowNanos);
+        }
         updateAutoRead();
         if (closing && !outputEnded && !reader.hasInput() && connection.isOldest(null)) {
             outputEnded = true;
@@ -193,15 +209,27 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
             connection.getAdmission().getLoop().eventLoop().getPacer().recordUnpipelinedInput();
         }
         long arrivalNanos = server.getClock().getTimeNanos();
-        connection.getAdmission().getLoop().pauses().recordRun(arrivalNanos);
-        if (arrivalNanos - lastInputNanos > server.getRequestTimeout().toNanos()) {
-            silenceStartNanos = lastInputNanos;
-            retransmissionEndNanos = arrivalNanos + BACKLOG_READ_NANOS;
-        }
+        pauses.recordRun(arrivalNanos);
+        observeSilence(arrivalNanos);
         lastInputNanos = arrivalNanos;
         reader.addInput(input, arrivalNanos);
         task.runNow(arrivalNanos);
         updateAutoRead();
+    }
+
+    /** A short silence adds to the later wait in the node. It does not replace a longer one whose commands are unanswered. */
+    private void observeSilence(long arrivalNanos) {
+        long silenceNanos = arrivalNanos - lastInputNanos;
+        long timeoutNanos = server.getRequestTimeout().toNanos();
+        if (silenceNanos > timeoutNanos
+                || (silenceNanos > timeoutNanos / 3
+                        && connection.getUnansweredCount() == 0
+                        && !reader.hasInput()
+                        && !reader.isAwaitingClient())) {
+            silenceStartNanos = lastInputNanos;
+            retransmissionEndNanos = arrivalNanos + BACKLOG_READ_NANOS;
+            probe.recordSilence();
+        }
     }
 
     @Override
@@ -214,6 +242,11 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
         if (event instanceof ChannelInputShutdownEvent && ((DuplexChannel) channel).isOutputShutdown()) {
             var _ = channel.close();
         } else if (event instanceof ChannelInputShutdownEvent) {
+            long nowNanos = server.getClock().getTimeNanos();
+            pauses.recordRun(nowNanos);
+            if (connection.getUnansweredCount() == 1 && !reader.hasInput() && !mayBeLate(lastInputNanos, nowNanos)) {
+                probe.recordEarlyClose();
+            }
             closeAfterInput();
         }
     }

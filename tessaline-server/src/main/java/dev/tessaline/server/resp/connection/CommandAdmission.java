@@ -3,6 +3,7 @@ package dev.tessaline.server.resp.connection;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.server.resp.connection.PendingCommand.Progress;
 import dev.tessaline.server.resp.limits.OperationWindow;
 import dev.tessaline.server.resp.protocol.BufferBudget;
@@ -88,6 +89,11 @@ public final class CommandAdmission {
         return share.isWaiting() ? Progress.AWAITING_ROOM : Progress.AWAITING_OPERATION;
     }
 
+    /** Returns whether the connection has to finish its running operations before it adds one to the queue of {@code key}. */
+    boolean mustAwaitBacklog(KeyValueService service, RecordBuffer key) {
+        return runningCount > 0 && service.hasBacklog(key);
+    }
+
     /** Returns whether any operation of the connection has failed. */
     boolean hadFailure() {
         return hadFailure;
@@ -146,8 +152,8 @@ public final class CommandAdmission {
         if (command == null) {
             return false;
         }
-        if (mayBeAbandoned(command, nowNanos)) {
-            if (socket.hasEndOfInput()) {
+        if (command.canUndoLaterWrite() && socket.mayBeLate(command.getArrivalNanos(), nowNanos)) {
+            if (socket.getProbe().mayHaveClosed(nowNanos)) {
                 refuseCommand(command, RequestException.Kind.OVERLOADED);
                 return true;
             }
@@ -165,14 +171,13 @@ public final class CommandAdmission {
 
     /** Implements {@code KeyRequest.hasClientGivenUp} for a command that was read at {@code arrivalNanos}. */
     boolean hasClientGivenUp(long arrivalNanos, long nowNanos) {
-        return nowNanos - socket.getEarliestArrivalNanos(arrivalNanos) > timeoutNanos && socket.hasEndOfInput();
+        loop.pauses().checkClusterTime(nowNanos);
+        return socket.mayBeLate(arrivalNanos, nowNanos) && socket.getProbe().mayHaveClosed(nowNanos);
     }
 
-    private boolean mayBeAbandoned(PendingCommand command, long nowNanos) {
-        long readNanos = command.getArrivalNanos();
-        return (nowNanos - socket.getEarliestSendNanos(readNanos) > timeoutNanos
-                        || nowNanos - loop.pauses().getEarliestArrivalNanos(readNanos) > timeoutNanos)
-                && command.canUndoLaterWrite();
+    /** Implements {@code KeyRequest.isProbingClient}. A write that was admitted before a pause became known has had no probe. */
+    boolean isProbingClient(long arrivalNanos, long nowNanos) {
+        return socket.mayPrecedeTimeStep(arrivalNanos) && !socket.getProbe().tryFinish(nowNanos);
     }
 
     /** Counts an operation of {@code command} that has acquired its part of the window, and returns its deadline. */
@@ -193,6 +198,7 @@ public final class CommandAdmission {
         if (failure == null) {
             long endNanos = loop.scheduler().getRecentNanos();
             share.recordLatency(write, costBytes, startNanos, endNanos - startNanos > 0 ? endNanos : startNanos);
+            socket.getProbe().recordSuccess();
         } else if (failure.getKind().isTimeout()) {
             lastTimeoutNanos = loop.scheduler().getRecentNanos();
         }

@@ -3,6 +3,7 @@ package dev.tessaline.server.resp.connection;
 import dev.tessaline.core.replication.KeyRequest;
 import dev.tessaline.core.replication.ObjectPool;
 import dev.tessaline.core.runtime.Clock;
+import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.server.resp.diagnostics.HotKeyMonitor;
 import dev.tessaline.server.resp.limits.OperationWindow;
 import dev.tessaline.server.resp.limits.TurnScheduler;
@@ -33,7 +34,13 @@ public record DataLoop(
     /** A value is sent to up to three peers, and each copy takes memory outside the client buffers. */
     private static final int WINDOW_DIVISOR = 4;
 
-    static DataLoop create(int index, int loopCount, NettyEventLoop eventLoop, Clock clock, RespSettings settings) {
+    static DataLoop create(
+            int index,
+            int loopCount,
+            NettyEventLoop eventLoop,
+            Clock clock,
+            ClusterClock clusterClock,
+            RespSettings settings) {
         long bufferBytes = settings.maxBufferedBytes() / loopCount;
         int maxPooledCount =
                 Math.clamp(bufferBytes / BUFFER_BYTES_PER_POOLED_OBJECT, 1, ClientConnection.MAX_UNANSWERED_COMMANDS);
@@ -41,7 +48,7 @@ public record DataLoop(
                 index,
                 eventLoop,
                 new TurnScheduler(eventLoop, clock),
-                new PauseDetector(eventLoop, clock),
+                new PauseDetector(eventLoop, clock, clusterClock),
                 new OperationWindow(bufferBytes / WINDOW_DIVISOR, settings.requestTimeout(), clock.getTimeNanos()),
                 new ObjectPool<>(Request::new, _ -> 0, Math.min(maxPooledCount, MAX_POOLED_REQUESTS)),
                 new ObjectPool<>(SingleKeyCommand::new, KeyRequest::prefetchBuffers, maxPooledCount),

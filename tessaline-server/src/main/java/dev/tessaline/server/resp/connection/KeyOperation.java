@@ -39,8 +39,13 @@ final class KeyOperation extends KeyRequest {
     }
 
     @Override
-    protected boolean hasClientGivenUp(long nowNanos) {
+    public boolean hasClientGivenUp(long nowNanos) {
         return admission.hasClientGivenUp(command.getArrivalNanos(), nowNanos);
+    }
+
+    @Override
+    public boolean isProbingClient(long nowNanos) {
+        return admission.isProbingClient(command.getArrivalNanos(), nowNanos);
     }
 
     @Override

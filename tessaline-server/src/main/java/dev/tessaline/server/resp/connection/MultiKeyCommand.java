@@ -84,6 +84,9 @@ abstract sealed class MultiKeyCommand implements PendingCommand permits MultiKey
         }
         int argumentIndex = request.getCommand().keys().getArgumentIndex(startedCount);
         KeyOperation operation = loadNextOperation();
+        if (admission.mustAwaitBacklog(service, operation.getRecord())) {
+            return Progress.AWAITING_OPERATION;
+        }
         operation.costBytes = admission
                 .getShare()
                 .tryAcquire(operation.getRecord().getKeyLength() + estimateValueBytes(argumentIndex));

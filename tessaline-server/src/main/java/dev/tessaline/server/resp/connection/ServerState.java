@@ -60,7 +60,8 @@ public final class ServerState {
         this.budget = new BufferBudget(settings.maxBufferedBytes(), settings.maxConnections());
         List<NettyEventLoop> eventLoops = loops.getDataLoops();
         this.dataLoops = IntStream.range(0, eventLoops.size())
-                .mapToObj(index -> DataLoop.create(index, eventLoops.size(), eventLoops.get(index), clock, settings))
+                .mapToObj(index ->
+                        DataLoop.create(index, eventLoops.size(), eventLoops.get(index), clock, clusterClock, settings))
                 .toList();
         this.requestTimeout = settings.requestTimeout();
         this.refusalReportEndNanos = clock.getTimeNanos();

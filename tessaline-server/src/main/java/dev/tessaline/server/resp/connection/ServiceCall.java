@@ -34,7 +34,7 @@ public abstract class ServiceCall<T> implements PendingCommand, ClientCall<T> {
     protected abstract int estimateResultBytes();
 
     /** Returns whether the call starts only once the earlier operations of its connection have finished. */
-    protected abstract boolean isAfterEarlierOperations();
+    protected abstract boolean isAfterEarlierOperations(KeyValueService service);
 
     /** Returns the token of the first key that the call reads or writes. */
     protected abstract long getFirstToken();
@@ -49,7 +49,7 @@ public abstract class ServiceCall<T> implements PendingCommand, ClientCall<T> {
         if (service == null) {
             return Progress.AWAITING_CLUSTER;
         }
-        if (isAfterEarlierOperations() && admission.getRunningCount() > 0) {
+        if (admission.getRunningCount() > 0 && isAfterEarlierOperations(service)) {
             return Progress.AWAITING_OPERATION;
         }
         memoryReserved = memoryReserved || request.tryReserve(estimateResultBytes());
@@ -73,6 +73,16 @@ public abstract class ServiceCall<T> implements PendingCommand, ClientCall<T> {
     @Override
     public final boolean canUndoLaterWrite() {
         return request.getCommand().category() == Command.Category.WRITE;
+    }
+
+    @Override
+    public final boolean hasClientGivenUp(long nowNanos) {
+        return admission.hasClientGivenUp(getArrivalNanos(), nowNanos);
+    }
+
+    @Override
+    public final boolean isProbingClient(long nowNanos) {
+        return admission.isProbingClient(getArrivalNanos(), nowNanos);
     }
 
     @Override

@@ -104,7 +104,7 @@ public final class SingleKeyCommand extends KeyRequest implements UnansweredComm
         if (service == null) {
             return Progress.AWAITING_CLUSTER;
         }
-        if (admission.getRunningCount() > 0 && service.hasBacklog(getRecord())) {
+        if (admission.mustAwaitBacklog(service, getRecord())) {
             return Progress.AWAITING_OPERATION;
         }
         int valueBytes = getValueLength();
@@ -143,8 +143,13 @@ public final class SingleKeyCommand extends KeyRequest implements UnansweredComm
     }
 
     @Override
-    protected boolean hasClientGivenUp(long nowNanos) {
+    public boolean hasClientGivenUp(long nowNanos) {
         return connection.getAdmission().hasClientGivenUp(arrivalNanos, nowNanos);
+    }
+
+    @Override
+    public boolean isProbingClient(long nowNanos) {
+        return connection.getAdmission().isProbingClient(arrivalNanos, nowNanos);
     }
 
     @Override

@@ -1,0 +1,64 @@
+package dev.tessaline.server.system;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.nio.channels.SelectableChannel;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The kernel's state of one TCP connection. It shows the peer's FIN or reset even while unread input precedes it.
+ *
+ * @param established false once a FIN or a reset has arrived
+ * @param halfClosed whether a FIN has arrived, but no reset
+ * @param retransmitting whether the acknowledgement of some output is overdue
+ */
+public record TcpInfo(boolean established, boolean halfClosed, boolean retransmitting, Duration minRoundTripTime) {
+    private static final int TCP_INFO = 11;
+    private static final int STATE_ESTABLISHED = 1;
+    private static final int STATE_CLOSE_WAIT = 8;
+
+    // Offsets in struct tcp_info of linux/tcp.h.
+    private static final int STATE_OFFSET = 0;
+    private static final int RETRANSMIT_COUNT_OFFSET = 2;
+    private static final int MIN_RTT_MICROS_OFFSET = 148;
+
+    private static final @Nullable MethodHandle GET_DESCRIPTOR = findDescriptorGetter();
+
+    /** Returns null if {@code channel} is closed or the JVM hides its descriptor. No other thread may close it meanwhile. */
+    public static @Nullable TcpInfo read(SelectableChannel channel) {
+        if (GET_DESCRIPTOR == null || !channel.isOpen()) {
+            return null;
+        }
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment info = arena.allocate(MIN_RTT_MICROS_OFFSET + Integer.BYTES, Long.BYTES);
+            if (!TcpSockets.tryGetOption((int) CLibrary.invoke(GET_DESCRIPTOR, channel), TCP_INFO, info, arena)) {
+                return null;
+            }
+            int state = info.get(JAVA_BYTE, STATE_OFFSET);
+            // The minimum is -1 until a round trip has been measured.
+            long roundTripMicros = Math.max(0, info.get(JAVA_INT, MIN_RTT_MICROS_OFFSET));
+            return new TcpInfo(
+                    state == STATE_ESTABLISHED,
+                    state == STATE_CLOSE_WAIT,
+                    info.get(JAVA_BYTE, RETRANSMIT_COUNT_OFFSET) != 0,
+                    Duration.ofNanos(roundTripMicros * 1000));
+        }
+    }
+
+    /** No public API returns a socket's descriptor. The jar's manifest exports this package, except to a JVM that runs without -jar. */
+    private static @Nullable MethodHandle findDescriptorGetter() {
+        try {
+            return MethodHandles.lookup()
+                    .findVirtual(Class.forName("sun.nio.ch.SelChImpl"), "getFDVal", MethodType.methodType(int.class));
+        } catch (ReflectiveOperationException e) {
+            return null;
+        }
+    }
+}
