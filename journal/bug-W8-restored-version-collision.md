@@ -11,12 +11,26 @@
 A lead of the same report was confirmed in the simulator. A `RESTOREREPORT` that found a restored value expired went above it, and replaced a concurrent one with a later event time that had found the value live and shared its timestamp.
 Within 10 s of that expiry, the later one now takes the same higher timestamp, so event times decide.
 
+Repair compared only headers, so a replica that missed the winning store kept the other value. The fingerprint of a restored report in a change log now includes the checksum of its value, which storage computes anyway.
+Where repair has only headers, in a backlog or a comparison, it fetches a restored report although the headers are equal. An earlier release takes the new fingerprint for a missed write, finds that it has the header, and goes on.
+
+A restore is 3 microseconds above the tombstone. After a `DEL` in the last 3 microseconds of a millisecond, it replaced a concurrent report of the next one. A `SET` or `DEL` now rounds its time down past those.
+
 **Rejected.** A wider version changes every record format. Detecting the collision by a read after the store does not survive a crash of the coordinator.
 
-**What remains.** Repair compares headers. If the hashes collide (odds 2^-20) and a replica also misses the winning store, it keeps the other value until a read or write of the key. No majority returns that value,
-unless a second replica is first rebuilt from that one.
+**What remains.** "Replace the record if it has expired" is a conditional write, and the condition is not atomic with the store. A restore must go above an expired report, and so above whatever shares that report's timestamp:
 
-**Cost.** A read of a restored report transfers the value from two replicas. A repeated store of one reads the present value on the commit thread.
+| Concurrent write that can lose to a restore with an earlier event time | Why it shares the timestamp |
+|---|---|
+| A report with the event time of the expired one | Only its hash is higher. |
+| Any report of a key whose timestamp is [far in the future](bug-W20-restore-on-future-timestamp.md) | All reports of such a key do. |
+| A second restore, if a third has meanwhile stored a report that expires within 10 s | The first has moved up once more. |
+
+Moving the loser up too only shifts the conflict to the next writer, as the last row shows. An atomic condition needs consensus, which [K15](bug-K15-concurrent-delete-count.md) discusses.
+
+**Cost.** A read of a restored report transfers the value from two replicas. A repeated store of one reads the present value on the commit thread. A comparison transfers all restored reports of its range.
 
 **Tests.** In `ReportTest`, `concurrentRestoresWithEqualVersionsHaveOneWinner`, `aReadReconcilesRestoredReportsWithEqualVersions` and `aRestoreThatFindsAnExpiryReplacesNoLaterConcurrentRestore` failed before the fix.
 `StorageEngineTest.restoredReportsWithEqualHeadersAreOrderedByValue` covers the engine.
+`CatchUpTest.replicasConvergeOnRestoredReportsWithEqualHeaders`, `ChangeListenerTest.restoredReportsWithEqualHeadersHaveDifferentFingerprints` and `ReportTest.aRestoreReplacesNoConcurrentReportFromJustAfterTheDelete` failed before
+their fixes. `ReportTest.aRestoreReplacesNoConcurrentReportWithTheEventTimeOfAnExpiredOne` is expected to fail.

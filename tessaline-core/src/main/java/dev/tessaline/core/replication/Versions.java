@@ -143,12 +143,17 @@ public final class Versions {
         write.setVersion(version.timestampMicros(), version.writeId(), write.getExpiresAtMillis());
     }
 
+    /** A restore above a write must stay in the same millisecond, or it would replace a concurrent report of the next one. */
+    private static long roundDownForRestore(long timeMicros) {
+        return timeMicros - Math.max(0, timeMicros % MICROS_PER_MILLI + WRITE_STEP_MICROS + 1 - MICROS_PER_MILLI);
+    }
+
     /** Gives the record of a SET or DEL a unique version that replaces everything that {@code query} found and a job's store at {@code reservedMicros}, and its expiry. */
     void setVersionAfter(KeyRequest write, QueryResult query, long reservedMicros, TimeBounds now) {
         RecordBuffer latest = query.getLatest();
         WriteKind kind =
                 !latest.isAbsent() && latest.getVersion().hasReportHistory() ? WriteKind.AFTER_REPORT : WriteKind.PLAIN;
-        long timestampMicros = Math.max(now.earliestMicros(), query.getHighestTimestampMicros() + WRITE_STEP_MICROS);
+        long timestampMicros = Math.max(roundDownForRestore(now.earliestMicros()), query.getHighestTimestampMicros() + WRITE_STEP_MICROS);
         long uniqueBits = (nextWriteId++ << 1) & ~Long.highestOneBit(JOB_WRITE_BITS);
         write.getRecord()
                 .setVersion(

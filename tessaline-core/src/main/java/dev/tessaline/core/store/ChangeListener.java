@@ -8,7 +8,8 @@ public interface ChangeListener {
     /**
      * Runs in log order, once the write is durable and before {@link RecordStore#getChangeCursor} passes it.
      *
-     * @param fingerprint the {@link RecordHeader#computeFingerprint} of the logged record
+     * @param fingerprint the {@link RecordHeader#computeFingerprint} of the logged record, for a restored value after
+     *     {@link RecordHeader#addValueChecksum}
      * @param position identifies the write. Exactly the cursors with a higher position follow it.
      * @param cursorPosition the position of the last valid cursor that precedes the write
      */

@@ -30,6 +30,16 @@ public record RecordHeader(Key key, Version version, boolean tombstone, long exp
         return present == null || supersedes(present) || present.version.inheritsReportHistory(version);
     }
 
+    /** Like {@link #changes}, but also true if only the values can tell. */
+    public boolean mayChange(@Nullable RecordHeader present) {
+        return changes(present) || (isRestoredValue() && equals(present));
+    }
+
+    /** See {@link RecordBuffer#isRestoredValue}. */
+    public boolean isRestoredValue() {
+        return !tombstone && version.isRestoredReport();
+    }
+
     /** Returns whether this is a tombstone that is never purged. */
     public boolean isPermanentTombstone() {
         return tombstone && version.hasReportHistory();
@@ -67,6 +77,11 @@ public record RecordHeader(Key key, Version version, boolean tombstone, long exp
             long keyHash, long timestampMicros, long writeId, boolean tombstone, long expiresAtMillis) {
         return HASHER.hashLongLongLongToLong(
                 tombstone ? ~keyHash : keyHash, timestampMicros, Version.combineWithExpiry(writeId, expiresAtMillis));
+    }
+
+    /** Returns the fingerprint of a {@linkplain #isRestoredValue restored value} in a change log. It differs from that of its header. */
+    public static long addValueChecksum(long fingerprint, int valueCrc32c) {
+        return HASHER.hashLongLongToLong(fingerprint, valueCrc32c);
     }
 
     @Override

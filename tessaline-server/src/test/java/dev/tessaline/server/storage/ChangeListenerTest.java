@@ -36,7 +36,7 @@ class ChangeListenerTest {
                     new KeyedValue(Key.of("k".repeat(300)), VersionedValue.createTombstone(new Version(5, 6))),
                     new KeyedValue(
                             Key.of("report"),
-                            new VersionedValue(new Version(5, WriteKind.REPORT.createWriteId(7)), new byte[1], 99)));
+                            new VersionedValue(new Version(5000, WriteKind.REPORT.createWriteId(7)), new byte[1], 99)));
 
             store.writeAll(TestStore.createRecords(0, 3, 10));
             store.writeAll(records);
@@ -50,6 +50,17 @@ class ChangeListenerTest {
                         .contains(header);
             });
             assertThat(readReportedChanges(store)).isEqualTo(headers);
+        }
+    }
+
+    @Test
+    void restoredReportsWithEqualHeadersHaveDifferentFingerprints() throws IOException {
+        var version = new Version(1001, WriteKind.REPORT.createWriteId(0));
+        try (var store = openStore()) {
+            store.write(Key.of("report"), new VersionedValue(version, new byte[] {1}, 0));
+            store.write(Key.of("report"), new VersionedValue(version, new byte[] {2}, 0));
+
+            assertThat(writes).extracting(Write::fingerprint).hasSize(2).doesNotHaveDuplicates();
         }
     }
 

@@ -8,6 +8,9 @@ import dev.tessaline.core.store.RecordHeader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Objects;
+import java.util.zip.CRC32C;
+import dev.tessaline.core.store.KeyedValue;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -49,8 +52,15 @@ final class ChangeLog {
         position++;
     }
 
-    void appendChange(RecordHeader header) {
-        listener.onWrite(header.key().getToken(), header.computeFingerprint(), position, position);
+    void appendChange(KeyedValue record) {
+        RecordHeader header = record.getHeader();
+        long fingerprint = header.computeFingerprint();
+        if (header.isRestoredValue()) {
+            var checksum = new CRC32C();
+            checksum.update(Objects.requireNonNull(record.value().value()));
+            fingerprint = RecordHeader.addValueChecksum(fingerprint, (int) checksum.getValue());
+        }
+        listener.onWrite(header.key().getToken(), fingerprint, position, position);
         changesByPosition.put(++position, header);
     }
 

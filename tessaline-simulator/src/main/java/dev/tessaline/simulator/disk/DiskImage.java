@@ -77,7 +77,7 @@ public final class DiskImage {
             return false;
         }
         records.put(record.key(), merged);
-        changeLog.appendChange(new KeyedValue(record.key(), merged).getHeader());
+        changeLog.appendChange(new KeyedValue(record.key(), merged));
         return true;
     }
 

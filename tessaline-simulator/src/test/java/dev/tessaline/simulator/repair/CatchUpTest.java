@@ -11,7 +11,11 @@ import dev.tessaline.core.repair.copy.ChangeFeed;
 import dev.tessaline.core.repair.protocol.CopyProtocol;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.Version;
+import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.store.WriteKind;
 import dev.tessaline.simulator.disk.DiskImage;
 import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.repair.RepairOnlyCluster.Replica;
@@ -48,6 +52,44 @@ class CatchUpTest {
 
         assertThat(receiver.getRecords()).isEqualTo(source.getRecords()).isEqualTo(witness.getRecords());
         assertThat(receiver.host.getMetrics().getGauge("repair_lag_seconds")).isLessThan(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"fingerprints", "headers", "hashes"})
+    void replicasConvergeOnRestoredReportsWithEqualHeaders(String method) {
+        var version = new Version(cluster.createVersion().timestampMicros() | 1, WriteKind.REPORT.createWriteId(0));
+        Key key = RepairOnlyCluster.createKey(0);
+        var winner = new VersionedValue(version, new byte[] {2}, VersionedValue.NO_EXPIRY);
+        if (method.equals("hashes")) {
+            List.of(source, witness).forEach(replica -> replica.host.getDisk().setChangeLogCapacity(10));
+        }
+        RepairOnlyCluster.writeRecord(key, new VersionedValue(version, new byte[] {1}, VersionedValue.NO_EXPIRY), receiver);
+        RepairOnlyCluster.writeRecord(key, winner, source, witness);
+        cluster.writeValues(IntStream.range(1, 100), source, witness, receiver);
+        if (!method.equals("fingerprints")) {
+            // A new process has no fingerprints of earlier writes.
+            List.of(source, witness).forEach(Replica::restart);
+            setVotingOwners(TokenRange.ALL, source, witness, receiver);
+        }
+
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(receiver.getCount("repair_refused_cursors") > 0).isEqualTo(method.equals("hashes"));
+        assertThat(List.of(source, witness, receiver))
+                .extracting(replica -> replica.getRecords().get(key))
+                .containsOnly(winner);
+    }
+
+    @Test
+    void aRestoredReportThatReachedEveryReplicaIsNotFetched() {
+        var version = new Version(cluster.createVersion().timestampMicros() | 1, WriteKind.REPORT.createWriteId(0));
+        var record = new VersionedValue(version, new byte[1], VersionedValue.NO_EXPIRY);
+        long readCount = countReads();
+
+        RepairOnlyCluster.writeRecord(RepairOnlyCluster.createKey(0), record, source, witness, receiver);
+        cluster.simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(countReads()).isEqualTo(readCount);
     }
 
     @Test

@@ -18,6 +18,9 @@ import dev.tessaline.simulator.replication.StaticCluster.TestNode;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import dev.tessaline.core.time.TimeBounds;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -111,6 +114,48 @@ class ReportTest {
 
         assertThat(cluster.awaitResult(later)).isTrue();
         assertThat(cluster.awaitResult(second.get(KEY))).isEqualTo("at3000");
+    }
+
+    @Test
+    void aRestoreReplacesNoConcurrentReportFromJustAfterTheDelete() {
+        for (int timeMicros = 996; timeMicros < 1000; timeMicros++) {
+            long deleteMillis = cluster.simulation.getTrueTimeMillis();
+            first.fixedTime = TimeBounds.ofExact(deleteMillis * 1000 + timeMicros);
+            cluster.awaitResult(first.delete(KEY));
+            NetworkRule heldStores = holdStores(second);
+            var restore = startRestore(second, new EventTimeWrite(1000, new byte[1]));
+            cluster.simulation.runFor(Duration.ofMillis(50));
+            cluster.awaitResult(third.setNewer(KEY, deleteMillis + 1, "later"));
+
+            heldStores.release();
+            cluster.awaitResult(restore);
+
+            assertThat(cluster.awaitResult(third.get(KEY))).isEqualTo("later");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "No version lies above an expired report and below every later one of its event time",
+            withExceptions = AssertionError.class)
+    void aRestoreReplacesNoConcurrentReportWithTheEventTimeOfAnExpiredOne() {
+        var expired = new EventTimeWrite(2000, new byte[1], Expiry.ofUnixTime(1));
+        cluster.awaitResult(first.setNewer(KEY, expired));
+        cluster.simulation.runFor(Duration.ofMillis(50));
+        NetworkRule heldStores = holdStores(second);
+        cluster.simulation.getNetwork().drop(packet -> packet.type() == RequestBatch.QUERY_TYPE && packet.destination().equals(second.host));
+        var restore = startRestore(second, new EventTimeWrite(1000, new byte[1]));
+        cluster.simulation.runFor(Duration.ofMillis(50));
+        // Each has an even chance to win the tie by its hash.
+        for (int index = 0; index < 20; index++) {
+            cluster.awaitResult(first.setNewer(KEY, 2000, "tie " + index));
+        }
+        String winner = Objects.requireNonNull(cluster.awaitResult(first.get(KEY)));
+
+        heldStores.release();
+        cluster.awaitResult(restore);
+
+        assertThat(cluster.awaitResult(first.get(KEY))).isEqualTo(winner);
     }
 
     /** The hashes of the two values share the bits that a restored version keeps. */

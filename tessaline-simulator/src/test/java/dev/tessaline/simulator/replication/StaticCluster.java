@@ -37,6 +37,7 @@ import dev.tessaline.simulator.environment.SimulatedLoop;
 import dev.tessaline.simulator.environment.SimulatedProcess;
 import dev.tessaline.simulator.environment.Simulation;
 import java.nio.charset.StandardCharsets;
+import dev.tessaline.core.time.TimeBounds;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,6 +106,10 @@ final class StaticCluster {
         private final Environment environment;
         long replicatedRound;
         long purgedRound;
+
+        /** Replaces the time of the host, unless it is unknown. */
+        TimeBounds fixedTime = TimeBounds.UNKNOWN;
+
         private final PublishedRanges ranges = new PublishedRanges();
         private final IntervalMap<ReplicaState> states = new IntervalMap<>(ReplicaState.NONE);
 
@@ -119,7 +124,7 @@ final class StaticCluster {
                     ReplicationSettings.DEFAULT,
                     process.getLocalProcess(),
                     view,
-                    host::getUnsynchronizedTime,
+                    () -> fixedTime.isKnown() ? fixedTime : host.getUnsynchronizedTime(),
                     ranges,
                     this,
                     loadFence,

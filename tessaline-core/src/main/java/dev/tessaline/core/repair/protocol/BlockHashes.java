@@ -49,13 +49,13 @@ public record BlockHashes(RangeSet ranges, List<Block> blocks) implements Encoda
             return new Comparison(reader.readLong(), reader.readList(RecordHeader::decode), RangeSet.decode(reader));
         }
 
-        /** Returns the listed keys whose records would change those of {@code summarizedPage}. */
+        /** Returns the listed keys whose records may change those of {@code summarizedPage}. */
         public List<Key> findMissingKeys(Page<RecordHeader> summarizedPage) {
             List<RecordHeader> local = summarizedPage.items();
             List<Key> missingKeys = new ArrayList<>();
             for (RecordHeader header : headers) {
                 int index = Collections.binarySearch(local, header, Comparator.comparing(RecordHeader::key));
-                if (index < 0 || header.changes(local.get(index))) {
+                if (index < 0 || header.mayChange(local.get(index))) {
                     missingKeys.add(header.key());
                 }
             }
@@ -112,7 +112,7 @@ public record BlockHashes(RangeSet ranges, List<Block> blocks) implements Encoda
         return new BlockHashes(RangeSet.decode(reader), reader.readList(Block::decode));
     }
 
-    /** Compares with the first {@code page} of another copy. The block in which an incomplete page ends differs. */
+    /** Compares with the first {@code page} of another copy. The block in which an incomplete page ends differs, and so does one with a restored value, which its hash does not identify. */
     public Comparison compareWith(Page<RecordHeader> page) {
         List<RecordHeader> headers = page.items();
         List<RecordHeader> listed = new ArrayList<>();
@@ -128,8 +128,8 @@ public record BlockHashes(RangeSet ranges, List<Block> blocks) implements Encoda
                 hash += Fingerprints.hashHeader(headers.get(index++));
             }
             boolean truncated = index == headers.size() && !page.complete();
-            if (truncated || hash != block.hash) {
-                List<RecordHeader> blockHeaders = headers.subList(startIndex, index);
+            List<RecordHeader> blockHeaders = headers.subList(startIndex, index);
+            if (truncated || hash != block.hash || blockHeaders.stream().anyMatch(RecordHeader::isRestoredValue)) {
                 if (truncated || blockHeaders.size() > 2 * KEYS_PER_BLOCK || listedKeyBytes > MAX_LISTED_KEY_BYTES) {
                     sparse.add(new TokenRange(firstToken, block.lastToken));
                 } else {

@@ -132,7 +132,7 @@ final class ChangeMerger {
                 context.copy()
                         .getStore()
                         .readHeader(change.key(), session.<@Nullable RecordHeader>createCallback(local -> {
-                            if (change.changes(local)) {
+                            if (change.mayChange(local)) {
                                 missing.add(change);
                             }
                             onLookup.onComplete(null);

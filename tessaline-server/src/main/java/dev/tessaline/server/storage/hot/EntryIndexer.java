@@ -119,12 +119,12 @@ final class EntryIndexer {
                 || logPosition - headers.getLogPosition(replacedAddress) <= cachedLogBytes
                 || values.wasReadRecently(record.getToken());
         long valuePosition = cached ? values.append(frameBuffer, valueOffset, valueLength) : ValueRing.NOT_CACHED;
-        entry.address = headers.append(
-                frameBuffer, offset, logPosition, valuePosition, computeChecksum((int) valueOffset, valueLength));
+        int valueChecksum = computeChecksum((int) valueOffset, valueLength);
+        entry.address = headers.append(frameBuffer, offset, logPosition, valuePosition, valueChecksum);
         entry.token = record.getToken();
         entry.replacedAddress = replacedAddress;
         entry.logPosition = logPosition;
-        entry.fingerprint = computeFingerprint();
+        entry.fingerprint = record.isRestoredValue() ? RecordHeader.addValueChecksum(computeFingerprint(), valueChecksum) : computeFingerprint();
         entry.purgeDueMillis = RecordHeader.computePurgeDueMillis(
                 record.getVersion(), record.isTombstone(), record.getExpiresAtMillis());
         entry.isRecord = !record.isAbsent();
