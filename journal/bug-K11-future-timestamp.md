@@ -32,6 +32,6 @@ The reply that supersedes a report names the version, so other keys pay nothing.
 | An error in place of `OK` | It stores no report either, and a sender that retries in order would stop for good. |
 
 **Cost.** A report of such a key takes four round trips. A `SET` or `DEL` without a report history takes three, and two records. After a purge under wrong clocks that applies to every write of the range, until the time of that purge.
-A node whose `--max-event-time-lead-ms` is lower than another's takes that one's furthest reports for such records.
+[L34](bug-L34-delayed-report-replaces-later-write.md) has the cases in which a valid timestamp looks far in the future.
 
-**Tests.** Every case of `FutureTimestampTest` but one, which guards a `DEL`, failed before its part of the fix. `aReportTakesEffectShortlyBeforeTheFutureTimestamp` is expected to fail.
+**Tests.** The cases of `FutureTimestampTest`, except one that guards a `DEL`, each failed before its part of the fix. `aReportTakesEffectShortlyBeforeTheFutureTimestamp` is expected to fail.

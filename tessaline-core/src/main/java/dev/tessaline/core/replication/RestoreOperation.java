@@ -79,16 +79,15 @@ final class RestoreOperation extends Operation {
             writeDates.raiseDate(key, found, 0, true, now, request.getDeadlineNanos(), onRaised);
             return;
         }
-        Consumer<Long> onDate = dateMillis -> {
-            if (request.getEventTimeMillis() > dateMillis) {
+        Consumer<WriteDates.Order> onRead = order -> {
+            if (request.getEventTimeMillis() > order.dateMillis() && !order.sharesTimestamp()) {
                 storeAbove(result);
             } else {
                 setChosenVersion(report.getVersion());
                 storeLaterRecord(result);
             }
         };
-        writeDates.readDate(
-                key, found, now, request.queryDeadlineNanos, Callback.of(onDate, _ -> handleQueryTimeout()));
+        writeDates.readOrder(key, found, request.queryDeadlineNanos, Callback.of(onRead, _ -> handleQueryTimeout()));
     }
 
     /** Takes the timestamp that a concurrent SETNEWER takes, so that event times decide. */

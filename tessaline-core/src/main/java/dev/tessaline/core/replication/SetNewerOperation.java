@@ -140,27 +140,26 @@ final class SetNewerOperation extends Operation {
             ignoreReports(stored);
             return;
         }
-        Consumer<Long> onDate = dateMillis -> {
-            if (report.getEventTimeMillis() > dateMillis) {
-                storeAtFutureTimestamp(report, version);
+        Consumer<WriteDates.Order> onRead = order -> {
+            if (report.getEventTimeMillis() > order.dateMillis()) {
+                storeAtFutureTimestamp(report, version, order.sharesTimestamp());
             } else {
                 ignoreReports(stored);
             }
         };
-        writeDates.readDate(
+        writeDates.readOrder(
                 batch.getKey().toKey(),
                 version,
-                now,
                 batch.getFirst().getDeadlineNanos(),
-                Callback.of(onDate, _ -> batch.failAfterStore()));
+                Callback.of(onRead, _ -> batch.failAfterStore()));
     }
 
     /** Reports share their timestamp, also with a concurrent RESTOREREPORT, so that event times decide. */
-    private void storeAtFutureTimestamp(KeyRequest report, Version found) {
+    private void storeAtFutureTimestamp(KeyRequest report, Version found, boolean sharesTimestamp) {
         RecordBuffer record = report.getRecord();
         Consumer<Reservations> storeAgain = reservations -> {
             long reservedMicros = reservations.getLatestMicros();
-            Version version = timeAdmission.hasValidEventTime(found, now)
+            Version version = sharesTimestamp
                     ? Versions.createVersionBeside(record.getVersion(), found, reservedMicros)
                     : Versions.createVersionAbove(record.getVersion(), found, reservedMicros);
             record.setVersion(version.timestampMicros(), version.writeId(), record.getExpiresAtMillis());

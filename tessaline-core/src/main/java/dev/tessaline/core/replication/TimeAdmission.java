@@ -23,6 +23,8 @@ final class TimeAdmission {
     /** Lets writes continue if a two-second pause of a machine stops its clocks while a rack is down. */
     private static final long MAX_PLAIN_WRITE_ERROR_MILLIS = 2400;
 
+    private static final long FAR_FUTURE_MARGIN_MILLIS = 10_000;
+
     private final ClusterClock clock;
     private final EventLoop loop;
     private final long maxLeadMillis;
@@ -58,9 +60,14 @@ final class TimeAdmission {
         return Math.min(now.getLatestMillis() + maxLeadMillis, EventTimeWrite.MAX_EVENT_TIME_MILLIS);
     }
 
-    /** Returns whether no coordinator accepts a report with the event time {@code timeMillis}. */
+    /**
+     * Returns whether no coordinator has accepted a report with the event time {@code timeMillis} before {@code now} was read. Another one may
+     * still have the default limit, and a somewhat later time.
+     */
     boolean isFarInFuture(long timeMillis, TimeBounds now) {
-        return timeMillis > getMaxEventTimeMillis(now) + ClusterClock.TOLERANCE.toMillis();
+        long leadMillis = Math.max(
+                maxLeadMillis, ReplicationSettings.DEFAULT.maxEventTimeLead().toMillis());
+        return timeMillis > now.getLatestMillis() + leadMillis + FAR_FUTURE_MARGIN_MILLIS;
     }
 
     /** Returns whether {@code version} is that of a report whose event time is not far in the future. */

@@ -153,7 +153,8 @@ public final class Versions {
         RecordBuffer latest = query.getLatest();
         WriteKind kind =
                 !latest.isAbsent() && latest.getVersion().hasReportHistory() ? WriteKind.AFTER_REPORT : WriteKind.PLAIN;
-        long timestampMicros = Math.max(roundDownForRestore(now.earliestMicros()), query.getHighestTimestampMicros() + WRITE_STEP_MICROS);
+        long timestampMicros = Math.max(
+                roundDownForRestore(now.earliestMicros()), query.getHighestTimestampMicros() + WRITE_STEP_MICROS);
         long uniqueBits = (nextWriteId++ << 1) & ~Long.highestOneBit(JOB_WRITE_BITS);
         write.getRecord()
                 .setVersion(

@@ -8,10 +8,10 @@ import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.store.WriteKind;
+import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.core.wire.Empty;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 
 /**
  * Keeps the <i>date</i> of a key whose timestamp is far in the future: the event time up to which it ignores reports. Such a timestamp
@@ -39,19 +39,45 @@ final class WriteDates {
         this.timeAdmission = timeAdmission;
     }
 
-    /** Returns whether a write at {@code timestampMicros} must state its date. */
+    /**
+     * How a report compares with a record.
+     *
+     * @param dateMillis the event time up to which the report is ignored
+     * @param sharesTimestamp whether the record is a report with a valid event time, against which versions decide
+     */
+    record Order(long dateMillis, boolean sharesTimestamp) {}
+
+    /** Returns whether a write at {@code timestampMicros} must state its date, since some coordinator may find it far in the future. */
     boolean needsDate(long timestampMicros, TimeBounds now) {
-        return timeAdmission.isFarInFuture(timestampMicros / 1000, now) && rounds.isActive(FeatureLevel.LEVEL_4);
+        return timeAdmission.isFarInFuture((timestampMicros + ClusterClock.MAX_WRITER_SKEW_MICROS) / 1000, now)
+                && rounds.isActive(FeatureLevel.LEVEL_4);
     }
 
-    /** Reads the event time up to which the key ignores reports, after its record was seen to have the version {@code found}. */
-    void readDate(Key key, Version found, TimeBounds now, long deadlineNanos, Callback<Long> callback) {
-        long stableMillis = timeAdmission.getStableSinceMicros() / 1000;
-        // Versions decide between reports with valid event times, also if those are equal.
-        long foundMillis = timeAdmission.hasValidEventTime(found, now) ? NO_DATE : Versions.getOrderTimeMillis(found);
-        LongConsumer onRead = storedMillis -> callback.onSuccess(Math.max(
-                selectTrueDate(storedMillis, stableMillis, now), selectTrueDate(foundMillis, stableMillis, now)));
-        readStoredDate(key, deadlineNanos, onRead, callback::onFailure);
+    /**
+     * Reads the date of a key whose record was seen to have the version {@code found}. By an outdated time, a valid version would be far in
+     * the future. So the time of this read decides, which follows that version and has been checked against another rack's.
+     */
+    void readOrder(Key key, Version found, long deadlineNanos, Callback<Order> callback) {
+        Consumer<StoredRecord> onRead = stored -> {
+            TimeBounds now = stored.time();
+            if (!now.isKnown()) {
+                rounds.getLoop()
+                        .schedule(
+                                ClusterClock.UNKNOWN_TIME_RETRY_DELAY,
+                                () -> readOrder(key, found, deadlineNanos, callback));
+                return;
+            }
+            long stableMillis = timeAdmission.getStableSinceMicros() / 1000;
+            boolean sharesTimestamp = timeAdmission.hasValidEventTime(found, now);
+            long foundMillis = sharesTimestamp ? NO_DATE : Versions.getOrderTimeMillis(found);
+            long dateMillis = Math.max(
+                    selectTrueDate(decodeDate(stored), stableMillis, now),
+                    selectTrueDate(foundMillis, stableMillis, now));
+            callback.onSuccess(new Order(
+                    timeAdmission.isFarInFuture(found.timestampMicros() / 1000, now) ? dateMillis : Long.MAX_VALUE,
+                    sharesTimestamp));
+        };
+        readDateRecord(key, deadlineNanos, Callback.of(onRead, callback::onFailure));
     }
 
     /**
@@ -68,9 +94,9 @@ final class WriteDates {
             long deadlineNanos,
             Completion outcome) {
         long stableMillis = Math.min(timeAdmission.getStableSinceMicros() / 1000, now.getLatestMillis());
-        LongConsumer onRead = storedMillis -> {
+        Consumer<StoredRecord> onRead = stored -> {
             long dateMillis = Math.max(
-                    selectTrueDate(storedMillis, stableMillis, now),
+                    selectTrueDate(decodeDate(stored), stableMillis, now),
                     selectTrueDate(Versions.getOrderTimeMillis(replaced), stableMillis, now));
             storeDate(
                     key,
@@ -80,7 +106,7 @@ final class WriteDates {
                     deadlineNanos,
                     outcome);
         };
-        readStoredDate(key, deadlineNanos, onRead, outcome::onComplete);
+        readDateRecord(key, deadlineNanos, Callback.of(onRead, outcome::onComplete));
     }
 
     /** Prepares a write at {@code dateMillis} that exceeds {@code replacedMicros}. The date stays true, so no purge outdates its store. */
@@ -101,17 +127,14 @@ final class WriteDates {
                 new JobCall<>(rounds, deadlineNanos, null, onStored));
     }
 
-    private void readStoredDate(Key key, long deadlineNanos, LongConsumer onRead, Consumer<Exception> onFailure) {
-        Consumer<StoredRecord> decodeDate = stored -> {
-            VersionedValue record = stored.value();
-            onRead.accept(
-                    record == null
-                            ? NO_DATE
-                            : (record.version().writeId() >> 1) & EventTimeWrite.MAX_EVENT_TIME_MILLIS);
-        };
+    private void readDateRecord(Key key, long deadlineNanos, Callback<StoredRecord> callback) {
         coordinator.readRecord(
-                ReservationKeys.createDateKey(key),
-                new JobCall<>(rounds, deadlineNanos, null, Callback.of(decodeDate, onFailure)));
+                ReservationKeys.createDateKey(key), new JobCall<>(rounds, deadlineNanos, null, callback));
+    }
+
+    private static long decodeDate(StoredRecord stored) {
+        VersionedValue record = stored.value();
+        return record == null ? NO_DATE : (record.version().writeId() >> 1) & EventTimeWrite.MAX_EVENT_TIME_MILLIS;
     }
 
     private long selectTrueDate(long dateMillis, long stableMillis, TimeBounds now) {

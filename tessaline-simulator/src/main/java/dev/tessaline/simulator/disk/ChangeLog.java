@@ -4,18 +4,17 @@ import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.store.ChangeCursor;
 import dev.tessaline.core.store.ChangeListener;
 import dev.tessaline.core.store.ChangePage;
+import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.RecordHeader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
-import java.util.zip.CRC32C;
-import dev.tessaline.core.store.KeyedValue;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** The bounded log of applied writes on one disk, and the disk's durable position. */

@@ -10,6 +10,7 @@ import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.Versions;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.replication.context.ReplicationSettings;
+import dev.tessaline.core.replication.protocol.RequestBatch;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
@@ -243,6 +244,63 @@ class FutureTimestampTest {
     }
 
     @Test
+    void aDelayedReportReplacesNoLaterOneAtTheLimitOfEventTimes() {
+        cluster.runFor(Duration.ofSeconds(10));
+        sendReport(getTrueTimeMillis() - 1000, "initial");
+        NetworkRule heldStores = holdStores("a1");
+        List<WriteResult> results = startOldReport();
+        cluster.runFor(Duration.ofMillis(1200));
+        sendReport(
+                getTrueTimeMillis()
+                        + ReplicationSettings.DEFAULT.maxEventTimeLead().toMillis()
+                        - 30,
+                "later");
+
+        heldStores.release();
+        cluster.runUntil("the old report is acknowledged", () -> !results.isEmpty());
+
+        assertThat(readValue()).hasValue("later");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SET", "DEL"})
+    void aReportOfAPausedMachineUndoesNoLaterWrite(String command) {
+        cluster.runFor(Duration.ofSeconds(10));
+        sendReport(getTrueTimeMillis() - 1000, "initial");
+        NetworkRule heldStores = holdStores("c1");
+        var report = new EventTimeWrite(getTrueTimeMillis(), "old".getBytes(StandardCharsets.UTF_8));
+        List<Object> outcomes = new ArrayList<>();
+        this.<WriteResult>startRequest(
+                "c1",
+                (service, call) -> service.setNewer(KEY, report, call),
+                Callback.of(outcomes::add, outcomes::add));
+        cluster.runFor(Duration.ofMillis(5));
+        Runnable resume = cluster.getNode("c1").getHost().suspendWithWallClock();
+        cluster.runFor(Duration.ofMinutes(6));
+        runWrite(command);
+
+        heldStores.release();
+        resume.run();
+        cluster.runUntil("the old report is answered", () -> !outcomes.isEmpty());
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(readValue()).isEqualTo(command.equals("SET") ? Optional.of("set") : Optional.empty());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A step back of all clocks looks like the correction of clocks that were ahead",
+            withExceptions = AssertionError.class)
+    void aReportStaysIgnoredWhileAllClocksAreBehind() {
+        sendReport(getTrueTimeMillis(), "later");
+        setClockSkews(YEAR.negated());
+
+        sendReport(getTrueTimeMillis() - YEAR.toMillis(), "old");
+
+        assertThat(readValue()).hasValue("later");
+    }
+
+    @Test
     @ExpectedToFail(
             value = "A timestamp within the limit on event times may be that of a deleted report",
             withExceptions = AssertionError.class)
@@ -254,6 +312,20 @@ class FutureTimestampTest {
         sendReport(getTrueTimeMillis(), "first");
 
         assertThat(readValue()).hasValue("first");
+    }
+
+    private NetworkRule holdStores(String name) {
+        return cluster.getNetwork()
+                .hold(packet -> packet.type() == RequestBatch.STORE_TYPE
+                        && packet.source().equals(cluster.getNode(name).getHost()));
+    }
+
+    private List<WriteResult> startOldReport() {
+        var report = new EventTimeWrite(getTrueTimeMillis(), "old".getBytes(StandardCharsets.UTF_8));
+        List<WriteResult> results = new ArrayList<>();
+        this.<WriteResult>startRequest(
+                "a1", (service, call) -> service.setNewer(KEY, report, call), Callback.of(results::add, _ -> {}));
+        return results;
     }
 
     private void restoreReport(String command, long eventTimeMillis, String value) {

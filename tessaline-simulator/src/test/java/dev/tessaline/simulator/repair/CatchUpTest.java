@@ -63,7 +63,8 @@ class CatchUpTest {
         if (method.equals("hashes")) {
             List.of(source, witness).forEach(replica -> replica.host.getDisk().setChangeLogCapacity(10));
         }
-        RepairOnlyCluster.writeRecord(key, new VersionedValue(version, new byte[] {1}, VersionedValue.NO_EXPIRY), receiver);
+        RepairOnlyCluster.writeRecord(
+                key, new VersionedValue(version, new byte[] {1}, VersionedValue.NO_EXPIRY), receiver);
         RepairOnlyCluster.writeRecord(key, winner, source, witness);
         cluster.writeValues(IntStream.range(1, 100), source, witness, receiver);
         if (!method.equals("fingerprints")) {

@@ -13,18 +13,18 @@ import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.store.WriteKind;
+import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.replication.StaticCluster.TestNode;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import dev.tessaline.core.time.TimeBounds;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reports that are repeated, restored, ignored or refused. */
 class ReportTest {
@@ -143,7 +143,10 @@ class ReportTest {
         cluster.awaitResult(first.setNewer(KEY, expired));
         cluster.simulation.runFor(Duration.ofMillis(50));
         NetworkRule heldStores = holdStores(second);
-        cluster.simulation.getNetwork().drop(packet -> packet.type() == RequestBatch.QUERY_TYPE && packet.destination().equals(second.host));
+        cluster.simulation
+                .getNetwork()
+                .drop(packet -> packet.type() == RequestBatch.QUERY_TYPE
+                        && packet.destination().equals(second.host));
         var restore = startRestore(second, new EventTimeWrite(1000, new byte[1]));
         cluster.simulation.runFor(Duration.ofMillis(50));
         // Each has an even chance to win the tie by its hash.

@@ -124,7 +124,9 @@ final class EntryIndexer {
         entry.token = record.getToken();
         entry.replacedAddress = replacedAddress;
         entry.logPosition = logPosition;
-        entry.fingerprint = record.isRestoredValue() ? RecordHeader.addValueChecksum(computeFingerprint(), valueChecksum) : computeFingerprint();
+        entry.fingerprint = record.isRestoredValue()
+                ? RecordHeader.addValueChecksum(computeFingerprint(), valueChecksum)
+                : computeFingerprint();
         entry.purgeDueMillis = RecordHeader.computePurgeDueMillis(
                 record.getVersion(), record.isTombstone(), record.getExpiresAtMillis());
         entry.isRecord = !record.isAbsent();
