@@ -24,6 +24,14 @@ public interface ClusterClock {
     TimeBounds getTime();
 
     /**
+     * Like {@link #getTime()}, for an answer that no peer's reply checks. The time is also unknown until the racks have been asked again if
+     * that was over {@link #TOLERANCE} ago, since all clocks of this machine may have jumped ahead by as much.
+     */
+    default TimeBounds getRecentlyCheckedTime() {
+        return getTime();
+    }
+
+    /**
      * Like {@link #getTime()}, after a peer has sent {@code peerTimeMillis} as its {@link #getAdvertisedTimeMillis}. If that is
      * later, this machine may have been paused with all its clocks, and if it is earlier, they may all have jumped ahead. The time then is unknown until the racks have been asked again.
      */

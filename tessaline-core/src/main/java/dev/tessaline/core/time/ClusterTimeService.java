@@ -67,6 +67,9 @@ public final class ClusterTimeService implements ClusterClock {
     /** The monotonic time at which the last finished round started, whatever its result. */
     private volatile long lastRoundMicros;
 
+    /** Like {@link #lastRoundMicros}, but the end of a round without an exact result, which takes longer than the tolerance. */
+    private volatile long lastCheckMicros;
+
     private volatile long stableSinceMicros = Long.MAX_VALUE;
 
     /** An estimate, and the offsets of the local wall clock and of the peers when its round started. */
@@ -117,6 +120,17 @@ public final class ClusterTimeService implements ClusterClock {
                 .bounds();
         if (offsets.isKnown() && monotonicMicros - lastRoundMicros <= MAX_ROUND_AGE_MICROS) {
             return offsets.addMicros(monotonicMicros);
+        }
+        requestRound();
+        return TimeBounds.UNKNOWN;
+    }
+
+    @Override
+    public TimeBounds getRecentlyCheckedTime() {
+        long checkMicros = lastCheckMicros;
+        TimeBounds now = getTime();
+        if (getMonotonicMicros() - checkMicros <= TOLERANCE_MICROS) {
+            return now;
         }
         requestRound();
         return TimeBounds.UNKNOWN;
@@ -282,6 +296,7 @@ public final class ClusterTimeService implements ClusterClock {
                 stableSinceMicros = Long.MAX_VALUE;
             }
             lastRoundMicros = localSample.requestMicros();
+            lastCheckMicros = estimate.bounds().isExact() ? lastRoundMicros : getMonotonicMicros();
             if (localProcess.isActive(FeatureLevel.LEVEL_3)) {
                 saveOffsets(samples, estimate);
             }

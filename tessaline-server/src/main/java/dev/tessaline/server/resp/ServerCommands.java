@@ -138,7 +138,7 @@ final class ServerCommands {
     }
 
     private void runTime(Request request) {
-        TimeBounds now = server.getClusterTime();
+        TimeBounds now = server.getRecentlyCheckedTime();
         if (!now.isKnown()
                 && server.getClock().getTimeNanos() - request.getArrivalNanos()
                         < server.getRequestTimeout().toNanos()) {

@@ -3,6 +3,7 @@ package dev.tessaline.simulator.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
@@ -15,12 +16,14 @@ import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.simulator.client.SimulatedCall;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
@@ -180,6 +183,47 @@ class PausedMachineTest {
         this.<WriteResult>sendRequest("a1", (service, call) -> service.setNewer(KEY, report, call));
 
         assertIsPresentTime(readRecord("b1").expiresAtMillis() - EXPIRY.millis());
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1100, 3000})
+    void aSmallJumpOfTheClockSourceExtendsNoExpiryOfAReport(long jumpMillis) {
+        cluster.runFor(Duration.ofSeconds(5));
+        EventTimeWrite report = new EventTimeWrite(cluster.getSimulation().getTrueTimeMillis(), VALUE, EXPIRY);
+        advanceRackClocks(Duration.ofMillis(jumpMillis));
+
+        this.<WriteResult>sendRequest("a1", (service, call) -> service.setNewer(KEY, report, call));
+
+        assertIsPresentTime(readRecord("b1").expiresAtMillis() - EXPIRY.millis());
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1100, 3000})
+    void theTimeForClientsIsUnknownAfterASmallJumpOfTheClockSource(long jumpMillis) {
+        cluster.runFor(Duration.ofSeconds(5));
+        ClusterClock clock = cluster.getNode("a1").getNode().getClusterClock();
+        advanceRackClocks(Duration.ofMillis(jumpMillis));
+
+        cluster.runUntil(
+                "the time is known", () -> clock.getRecentlyCheckedTime().isKnown());
+
+        assertIsPresentTime(clock.getRecentlyCheckedTime().getLatestMillis());
+    }
+
+    @Test
+    void theTimeForClientsIsKnownWithoutDatagrams() {
+        cluster.runFor(Duration.ofSeconds(5));
+        SimulatedNode node = cluster.getNode("a1");
+        cluster.getNetwork().partition(List.of(node.getHost()), Set.of(Lane.DATAGRAM));
+        cluster.runFor(Duration.ofSeconds(10));
+        long startMillis = cluster.getSimulation().getTrueTimeMillis();
+
+        cluster.runUntil(
+                "the time is exact",
+                () -> node.getNode().getClusterClock().getRecentlyCheckedTime().isExact());
+
+        assertThat(cluster.getSimulation().getTrueTimeMillis() - startMillis)
+                .isLessThan(ReplicationSettings.DEFAULT.requestTimeout().toMillis());
     }
 
     @Test

@@ -4,6 +4,7 @@ import dev.tessaline.core.messaging.Message;
 import dev.tessaline.core.store.PackedRecords;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -125,6 +126,15 @@ public final class ReplicaRequest implements Message {
         return versionKnown
                 && found.getTimestampMicros() == knownTimestampMicros
                 && combineWriteIdWithExpiry(found) == knownWriteId;
+    }
+
+    /**
+     * Returns whether the expiry of a store with a deadline follows from another time than {@code nowMillis}. The deadline is one
+     * tolerance after the coordinator's time.
+     */
+    public boolean hasWrongExpiry(long nowMillis) {
+        return !isConfirmation()
+                && (deadlineMillis < nowMillis || deadlineMillis > nowMillis + 2 * ClusterClock.TOLERANCE.toMillis());
     }
 
     public long getSourceReplicatedRound() {

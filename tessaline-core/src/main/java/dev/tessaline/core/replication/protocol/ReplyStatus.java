@@ -22,7 +22,7 @@ public enum ReplyStatus {
     BELOW_PURGED_ROUND(ReplyStatus.SHARED_TAG, false),
     /** The storage engine reported an error. A store may or may not take effect. */
     STORAGE_FAILED(ReplyStatus.SHARED_TAG, false),
-    /** The store was refused because it is late, or its coordinator's time is behind. */
+    /** The store was refused because it is late, or its coordinator's time is wrong. */
     DEADLINE_PASSED(ReplyStatus.SHARED_TAG, false),
     /** The query or scan was refused because a restore has yet to load its range. */
     NOT_RESTORED(ReplyStatus.SHARED_TAG, false),

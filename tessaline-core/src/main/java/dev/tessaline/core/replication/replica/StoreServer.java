@@ -165,7 +165,7 @@ final class StoreServer {
                 return ReplyStatus.STORAGE_FAILED;
             }
             if (request.getDeadlineMillis() != ReplicaRequest.NO_DEADLINE
-                    && request.getDeadlineMillis() < getAdvertisedTimeMillis()) {
+                    && request.hasWrongExpiry(getAdvertisedTimeMillis())) {
                 return ReplyStatus.DEADLINE_PASSED;
             }
             long purgedRound = context.purgeFence().getPurgedRound(request.getToken());

@@ -145,6 +145,11 @@ public final class ServerState {
         return clusterClock.getTime();
     }
 
+    /** See {@link ClusterClock#getRecentlyCheckedTime}. */
+    public TimeBounds getRecentlyCheckedTime() {
+        return clusterClock.getRecentlyCheckedTime();
+    }
+
     public Authenticator getAuthenticator() {
         return authenticator;
     }
