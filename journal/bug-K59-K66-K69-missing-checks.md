@@ -1,4 +1,4 @@
-# K59, K66 and K69: checks that were weak or missing
+# K59, K60, K66 and K69: checks that were weak or missing
 
 **Found by** a model's reading of this journal. None of them hid a bug.
 
@@ -6,7 +6,9 @@
 |---|---|---|
 | K59 | `TimeChecker` allowed 2.5 s, where the tolerance is 1 s. | It allows 1.1 s. Only a `SET` before a key's first report keeps 2.5 s, since the manual allows it 2.4 s while the time is bounded. |
 | K59 | `TOMBSTONES_PURGED` asked the product which tombstones are permanent. | A tombstone may also stay only if some disk has stored a report of its key. |
+| K60 | Three bugs of throttled comparisons were kept as bare seeds, which any change of the protocol sends elsewhere. | `ThrottledComparisonTest` has a scenario for each of their two causes, and fails with either fix removed. The seeds still run. |
+| | The seeds with an upgrade were split between the formats of 0.4.0 and 0.5.0, which halved the runs from 0.4.0. | Each of them runs from both. |
 | K66 | No test reached the race in which appends overwrite entries during the search for a page's end. | `ChangeFeedTest` runs the appends before each read of the search in turn. It fails without the fix. |
 | K69 | No test caught a write-back that carries the highest replicated round of its query. | `DelayedStoreTest` sets the rounds directly, and fails with that mutation. Whole clusters do not reach the case, because a query already rejects a reply from before a purge. |
 
-Both rules are in `mutations.toml`. The warm-up's fixes for ports and free space, which K69 also lists, already had unit tests. The server's admission, which K59 also lists, is still tested only outside the simulator.
+The rules of K60, K66 and K69 are in `mutations.toml`. The warm-up's fixes for ports and free space, which K69 also lists, already had unit tests. The server's admission, which K59 also lists, is still tested only outside the simulator.

@@ -99,7 +99,10 @@ public final class Main implements Callable<Integer> {
             throw new ParameterException(
                     spec.commandLine(), "--count must be 1 when tracing, got %d".formatted(seedCount));
         }
-        SeedRun run = new SeedRun(firstSeed);
+        return SeedRun.runSeed(firstSeed, run -> traceRun(run, output)).failure() == null;
+    }
+
+    private SeedResult traceRun(SeedRun run, PrintWriter output) {
         ClusterTracer tracer = new ClusterTracer(run.getCluster(), getTracedRange(), output::println);
         if (messageTraceEnabled) {
             tracer.traceMessages();
@@ -108,7 +111,7 @@ public final class Main implements Callable<Integer> {
         CheckFailure failure = result.failure();
         if (failure == null) {
             output.printf("seed %d passed with trace hash %016x%n", firstSeed, result.traceHash());
-            return true;
+            return result;
         }
         run.getCluster().getSimulation().log("checker", result.describeFailure());
         if (failure.getCause() != null) {
@@ -116,7 +119,7 @@ public final class Main implements Callable<Integer> {
         } else if (failure.getCheck() == Check.MOVES_FINISHED || failure.getCheck() == Check.MEMBERSHIP_SETTLED) {
             tracer.traceMoves();
         }
-        return false;
+        return result;
     }
 
     private TokenRange getTracedRange() {

@@ -35,7 +35,7 @@ final class SeedBatch {
             for (long index = nextIndex.getAndIncrement();
                     index < seedCount && !hasReachedFailureLimit();
                     index = nextIndex.getAndIncrement()) {
-                recordResult(new SeedRun(firstSeed + index).execute());
+                recordResult(SeedRun.runSeed(firstSeed + index, SeedRun::execute));
             }
         });
         try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {

@@ -15,13 +15,13 @@ final class RollingUpgrade {
     private final double upgradeProbability;
 
     /** Initializes the cluster with the old release. Every node is upgraded by the time that faults stop. */
-    RollingUpgrade(FaultContext context) {
+    RollingUpgrade(FaultContext context, FeatureLevel oldLevel) {
         this.context = context;
         this.releases = MixedReleases.initializeCluster(
                 context.cluster,
                 context.parameters.founderCount(),
                 context.random.drawElement(List.of(TokenScheme.values())),
-                context.random.drawElement(List.of(FeatureLevel.LEVEL_2, FeatureLevel.LEVEL_3)));
+                oldLevel);
         this.upgradeProbability = context.random.drawElement(List.of(0.1, 0.3, 0.6));
         beginFault();
     }

@@ -1,5 +1,6 @@
 package dev.tessaline.simulator.schedule;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.simulator.check.Check;
 import dev.tessaline.simulator.check.CheckFailure;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** One random run: creates a cluster, injects faults under load, stops them, and requires a full recovery. */
 public final class SeedRun {
@@ -28,18 +30,41 @@ public final class SeedRun {
     private static final double DISASTER_PROBABILITY = 0.1;
     private static final Duration UNLIMITED_DAMAGE_FINAL_DURATION = Duration.ofSeconds(15);
 
+    private static final String UPGRADE_COUNT_NAME = "rolling upgrades from ";
+
     private final long seed;
+
+    /** The level from which the run upgrades, if its seed has an upgrade. */
+    private final FeatureLevel oldLevel;
+
     private final FaultContext context;
     private final SimulatedCluster cluster;
     private final Map<String, Long> counts = new TreeMap<>();
     private long traceHash;
 
     public SeedRun(long seed) {
+        this(seed, FeatureLevel.LEVEL_2);
+    }
+
+    private SeedRun(long seed, FeatureLevel oldLevel) {
+        this.oldLevel = oldLevel;
         RandomChoices random = new RandomChoices(new SplittableRandom(~seed));
         RunParameters parameters = RunParameters.draw(random);
         this.seed = seed;
         this.cluster = new SimulatedCluster(seed, parameters.cluster());
         this.context = new FaultContext(cluster, random, parameters);
+    }
+
+    /** Passes the run of {@code seed} to {@code executor}, and repeats a successful upgrade from the level of the next release. */
+    public static SeedResult runSeed(long seed, Function<SeedRun, SeedResult> executor) {
+        SeedResult first = executor.apply(new SeedRun(seed));
+        if (first.failure() != null || !first.counts().containsKey(UPGRADE_COUNT_NAME + FeatureLevel.LEVEL_2)) {
+            return first;
+        }
+        SeedResult second = executor.apply(new SeedRun(seed, FeatureLevel.LEVEL_3));
+        Map<String, Long> counts = new TreeMap<>(first.counts());
+        second.counts().forEach((name, count) -> counts.merge(name, count, Long::sum));
+        return new SeedResult(seed, 31 * first.traceHash() + second.traceHash(), counts, second.failure());
     }
 
     public SimulatedCluster getCluster() {
@@ -69,9 +94,9 @@ public final class SeedRun {
         boolean upgrading = context.parameters.profile().isSevere() && context.random.drawBoolean(UPGRADE_PROBABILITY);
         ClockFaults clocks = new ClockFaults(context, upgrading);
         if (upgrading) {
-            RollingUpgrade upgrade = new RollingUpgrade(context);
+            RollingUpgrade upgrade = new RollingUpgrade(context, oldLevel);
             onInjected = onInjected.andThen(_ -> upgrade.runStep());
-            counts.put("rolling upgrades", 1L);
+            counts.put(UPGRADE_COUNT_NAME + oldLevel, 1L);
         } else if (context.parameters.profile().isSevere()
                 && context.random.drawBoolean(CONTESTED_CREATION_PROBABILITY)) {
             new ContestedCreation(context).createCluster();
