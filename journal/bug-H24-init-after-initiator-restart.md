@@ -13,3 +13,9 @@ invitations have. Resuming only on a repeated `init` would not help the operator
 **Cost.** After a restart, up to 25 messages every 2 s for 90 s to founders that are down and have never restarted.
 
 **Test.** `ClusterCreationTest.restartedInitiatorThatIsNoSeedInvitesTheFoundersAgain`.
+
+## The repeated command
+
+The cluster was then created, but the repeated `init` that the manual prescribes exited with 1, "already belongs to a cluster": only the first process knew that it was the initiator.
+The initiator now stores a mark in the batch of its genesis record, which earlier releases ignore. With that mark and the same `--expect`, the command waits until the nodes serve, and exits with 0.
+Answering so at every founder would let all of several concurrent commands succeed. `ClusterCreationTest.initThroughTheRestartedInitiatorIsDone` failed before.

@@ -46,14 +46,24 @@ class ClusterChoiceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "after 30 s an unnamed node trusts the only seed that answers",
-            withExceptions = AssertionError.class)
     void onlySeedThatAnswersIsNeverTrustedAlone() {
         createClusters("", "");
         cluster.partition("a1", "b1", "c1");
         SimulatedNode joiner = startJoiner("", "c2", "a1", "b1");
         cluster.runFor(Duration.ofMinutes(1));
+
+        assertThat(joiner.isMember()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "two seeds of another cluster look like two right seeds beside an outdated one",
+            withExceptions = AssertionError.class)
+    void twoSeedsOfAnotherClusterAreNotTrusted() {
+        createClusters("", "");
+        cluster.partition("a1", "b1", "c1");
+        SimulatedNode joiner = startJoiner("", "b2", "c2", "a1");
+        cluster.runFor(Duration.ofSeconds(6));
 
         assertThat(joiner.isMember()).isFalse();
     }
@@ -67,11 +77,33 @@ class ClusterChoiceTest {
     }
 
     @Test
-    void deadSeedsThatAreNoMembersDoNotBlockAJoin() {
+    void deadSeedsThatAreNoMembersDoNotBlockAJoinThatIsConfirmed() {
         createClusters("", "");
         cluster.partition("a2", "b2", "c2");
 
-        assertJoinsIntendedCluster(startJoiner("", "a2", "b2", "a1"), Duration.ofSeconds(33));
+        assertJoinsIntendedCluster(startJoiner("", "a2", "b2", "a1", "b1"), Duration.ofSeconds(6));
+    }
+
+    @Test
+    void deadSeedsThatAreNoMembersDoNotBlockAJoinOfANamedCluster() {
+        createClusters("fleet", "");
+        cluster.partition("a2", "b2", "c2");
+
+        assertJoinsIntendedCluster(startJoiner("fleet", "a2", "b2", "a1"), Duration.ofSeconds(6));
+    }
+
+    @Test
+    void nodeWithOutdatedSeedsNamesTheRemedy() {
+        createClusters("", "");
+        cluster.partition("a2", "b2", "c2");
+        SimulatedNode joiner = startJoiner("", "a2", "b2", "a1");
+        cluster.runFor(Duration.ofMinutes(1));
+
+        assertThat(cluster.getStatus("a3").joinWaitCause()).contains("a2:", "b2:", "take them out of --seeds");
+
+        joiner.setSeeds(List.of(cluster.getNode("a1")));
+        joiner.restart();
+        assertJoinsIntendedCluster(joiner, Duration.ofSeconds(2));
     }
 
     @Test

@@ -51,6 +51,44 @@ class ClusterCreationTest {
     }
 
     @Test
+    void partitionedSetsWithTheSameSeedsCreateOneCluster() {
+        List<SimulatedNode> nodes = Stream.of("a1", "b1", "c2", "a2", "b2", "c1")
+                .map(cluster.getNodes()::addNode)
+                .toList();
+        NetworkRule partition = cluster.partition("a2", "b2", "c2");
+        for (SimulatedNode node : nodes) {
+            node.setSeeds(nodes.subList(0, 3));
+            node.start();
+        }
+        cluster.runFor(Duration.ofSeconds(2));
+
+        initialize("a1", 3);
+        assertThat(initialize("c2", 3).phase()).isEqualTo(Phase.DISCOVERING);
+        cluster.runFor(Duration.ofSeconds(11));
+
+        assertThatThrownBy(() -> initialize("c2", 3)).hasMessageContainingAll("a1:", "b1:", "do not answer", "--seeds");
+        assertThat(cluster.getNodes().getRunningMembers())
+                .extracting(SimulatedNode::getName)
+                .containsExactlyInAnyOrder("a1", "b1", "c1");
+        partition.remove();
+        cluster.runUntil("every node is ready", () -> nodes.stream().allMatch(SimulatedNode::isReady));
+    }
+
+    @Test
+    void initThroughTheRestartedInitiatorIsDone() {
+        startBlankNodes("a1", "b1", "c1");
+        initialize("a1", 3);
+        cluster.runUntil("a1 has created the cluster", cluster.getNode("a1")::isMember);
+        cluster.getNode("a1").restart();
+
+        assertThat(initialize("a1", 3).phase()).isEqualTo(Phase.DONE);
+        cluster.awaitSettled();
+        assertThat(initialize("a1", 3).phase()).isEqualTo(Phase.DONE);
+        assertThat(initialize("a1", 4).phase()).isEqualTo(Phase.ALREADY_INITIALIZED);
+        assertThat(initialize("b1", 3).phase()).isEqualTo(Phase.ALREADY_INITIALIZED);
+    }
+
+    @Test
     void founderThatRestartedFirstIsNamedAndRebuilds() {
         startBlankNodes("a1", "b1", "c1", "c2");
         initialize("a1", 4);

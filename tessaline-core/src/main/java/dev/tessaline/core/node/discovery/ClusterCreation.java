@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reserves the founders, makes the genesis record and has every founder accept it. Founders fetch the record from
@@ -35,6 +36,9 @@ public final class ClusterCreation {
     private static final int MAX_INVITES_PER_ROUND = 200;
     static final Duration ACCEPT_TIMEOUT = Duration.ofSeconds(90);
 
+    /** A seed that has just started may contact this node before it answers. */
+    private static final Duration SEED_TIMEOUT = Duration.ofSeconds(10);
+
     private final ControlContext context;
     private final Discovery discovery;
     private final FounderReservations reservations;
@@ -42,6 +46,7 @@ public final class ClusterCreation {
     private final List<NodeAddress> sources = new ArrayList<>();
     private final List<String> failedNames = new ArrayList<>();
     private int founderCount;
+    private @Nullable Long seedDeadlineNanos;
 
     public ClusterCreation(ControlContext context, Discovery discovery) {
         this.context = context;
@@ -56,17 +61,38 @@ public final class ClusterCreation {
                 if (discovery.canCreateCluster() && candidates.size() >= expectedCount) {
                     checkFounders(candidates, expectedCount);
                     checkWeights(candidates, scheme);
-                    reservations.startAttemptIfIdle(
-                            candidates, () -> startDistribution(createGenesis(candidates, scheme)));
+                    if (checkSeedsAnswer()) {
+                        reservations.startAttemptIfIdle(
+                                candidates, () -> startDistribution(createGenesis(candidates, scheme)));
+                    }
+                } else {
+                    seedDeadlineNanos = null;
                 }
-                callback.onSuccess(getProgress(candidates.size()));
+                callback.onSuccess(getProgress(candidates.size(), expectedCount));
             } catch (AdminException e) {
                 callback.onFailure(e);
             }
         });
     }
 
-    private InitProgress getProgress(int candidateCount) throws AdminException {
+    /** Returns whether most seeds answer, and fails once they have not for {@link #SEED_TIMEOUT}. */
+    private boolean checkSeedsAnswer() throws AdminException {
+        List<NodeAddress> silentSeeds = discovery.listSeedsBlockingCreation();
+        if (silentSeeds.isEmpty()) {
+            seedDeadlineNanos = null;
+        } else if (seedDeadlineNanos == null) {
+            seedDeadlineNanos = context.getTimeNanos() + SEED_TIMEOUT.toNanos();
+        } else if (context.getTimeNanos() - seedDeadlineNanos > 0) {
+            seedDeadlineNanos = null;
+            throw new AdminException(
+                    ("seeds %s do not answer, and may belong to a cluster or found another one; init needs more than half of the seeds,"
+                                    + " so make them reachable, or take them out of --seeds and restart this node")
+                            .formatted(silentSeeds));
+        }
+        return silentSeeds.isEmpty();
+    }
+
+    private InitProgress getProgress(int candidateCount, int expectedCount) throws AdminException {
         if (!failedNames.isEmpty()) {
             throw new AdminException(
                     ("founders %s stopped or restarted before they confirmed the new cluster. If they are all "
@@ -81,6 +107,10 @@ public final class ClusterCreation {
         List<String> unreservedNames = reservations.listAwaitedNames();
         if (!unreservedNames.isEmpty()) {
             return new InitProgress(Phase.DISTRIBUTING, candidateCount, unreservedNames);
+        }
+        if (founderCount == 0 && discovery.isInitiator(expectedCount)) {
+            // The earlier process created the cluster, and FounderInvitations has resumed the distribution.
+            return new InitProgress(Phase.DONE, expectedCount, List.of());
         }
         if (founderCount == 0) {
             return new InitProgress(
@@ -165,7 +195,7 @@ public final class ClusterCreation {
         founderCount = genesis.members().size();
         awaitedFounders.addAll(genesis.members());
         sources.add(context.settings().address());
-        discovery.acceptRoster(genesis, context.localProcess().getSupportedLevel());
+        discovery.acceptOwnGenesis(genesis);
         inviteFounders(genesis.cluster().clusterId(), context.getTimeNanos() + ACCEPT_TIMEOUT.toNanos());
     }
 

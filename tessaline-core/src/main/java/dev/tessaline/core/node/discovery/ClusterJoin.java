@@ -25,12 +25,16 @@ public final class ClusterJoin implements Discovery.Listener {
     private static final String GENESIS_KEY = "node/genesis";
     private static final int GENESIS_FORMAT_VERSION = 1;
 
+    /** Present if {@code init} created the cluster through this node. Earlier releases ignore it. */
+    private static final String INITIATOR_KEY = "node/initiator";
+
     private final ControlContext context;
     private final NodeListener listener;
     private final Lifecycle lifecycle;
     private final ClusterNameCheck nameCheck;
     private final Discovery discovery;
     private @Nullable ClusterRoster genesis;
+    private boolean initiator;
 
     /** The steps that follow the decision. */
     public interface Lifecycle {
@@ -55,6 +59,7 @@ public final class ClusterJoin implements Discovery.Listener {
         this.discovery = new Discovery(context, nameCheck.getName(), this);
         byte[] bytes = context.metadata().load(GENESIS_KEY).get(GENESIS_KEY);
         this.genesis = bytes == null ? null : new WireReader(bytes).read(ClusterJoin::decodeGenesis);
+        this.initiator = context.metadata().load(INITIATOR_KEY).containsKey(INITIATOR_KEY);
     }
 
     private static ClusterRoster decodeGenesis(WireReader reader) {
@@ -91,6 +96,19 @@ public final class ClusterJoin implements Discovery.Listener {
                 roster.encode(writer);
             });
         }
+        if (initiator) {
+            batch.put(INITIATOR_KEY, writer -> writer.writeByte(GENESIS_FORMAT_VERSION));
+        }
+    }
+
+    @Override
+    public void markInitiator() {
+        initiator = true;
+    }
+
+    @Override
+    public boolean isInitiator(int founderCount) {
+        return initiator && genesis != null && genesis.members().size() == founderCount;
     }
 
     /** A genesis record is offered only once it is durable, so an initiator that restarts blank has created nothing. */

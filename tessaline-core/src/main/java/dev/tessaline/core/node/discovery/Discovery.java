@@ -59,6 +59,12 @@ public final class Discovery {
 
         void enterCluster(ClusterRoster roster);
 
+        /** Notes that the next roster is a genesis record that this process has made. */
+        void markInitiator();
+
+        /** Returns whether a process of this data directory has made a genesis record of {@code founderCount} founders. */
+        boolean isInitiator(int founderCount);
+
         void rejectSettings(String message);
     }
 
@@ -101,6 +107,26 @@ public final class Discovery {
     /** Returns whether this process is blank, and no seed belongs to a cluster that it may be meant for. */
     boolean canCreateCluster() {
         return blank && survey.getPossibleClusterIds().isEmpty();
+    }
+
+    /** Returns the silent seeds, or nothing if more seeds answer. Behind those, another {@code init} may create a cluster. */
+    List<NodeAddress> listSeedsBlockingCreation() {
+        List<NodeAddress> localSeeds = context.settings().seedSource().get().stream()
+                .filter(context.settings().address()::equals)
+                .distinct()
+                .toList();
+        return survey.hasSeedMajority(localSeeds) ? List.of() : survey.listUnansweredSeeds();
+    }
+
+    /** Ends discovery with a genesis record that this process has made. */
+    void acceptOwnGenesis(ClusterRoster genesis) {
+        listener.markInitiator();
+        acceptRoster(genesis, context.localProcess().getSupportedLevel());
+    }
+
+    /** See {@link Listener#isInitiator}. */
+    boolean isInitiator(int founderCount) {
+        return listener.isInitiator(founderCount);
     }
 
     /** Ends discovery with {@code roster}, whose cluster is at {@code featureLevel}. */
@@ -253,7 +279,8 @@ public final class Discovery {
         boolean confirmed = survey.isConfirmed(roster);
         if (!confirmed) {
             setWaitCause(
-                    "seeds %s do not answer, and are not members of the cluster of the only seed that does; waiting 30 s for them"
+                    ("seeds %s do not answer, and are not members of the cluster of the only seed that does; make them reachable,"
+                                    + " or if they are outdated, take them out of --seeds or add a second member, and restart this node")
                             .formatted(survey.listUnansweredSeeds()));
         }
         return confirmed;

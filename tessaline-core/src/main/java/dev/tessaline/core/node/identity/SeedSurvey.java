@@ -24,9 +24,6 @@ public final class SeedSurvey {
     /** A seed that has not answered for this many rounds is silent, and its last answer is void. */
     private static final int SILENCE_ROUND_COUNT = 6;
 
-    /** The wait for silent seeds if nothing confirms the only seed that answers. */
-    private static final int UNCONFIRMED_ROUND_COUNT = 60;
-
     private final ClusterName localName;
     private final Map<Answer, Long> answerRounds = new LinkedHashMap<>();
     private final Map<NodeAddress, Long> lastRoundsBySeed = new HashMap<>();
@@ -85,29 +82,43 @@ public final class SeedSurvey {
 
     /** Returns whether every seed has answered or is silent, and the answers leave only {@code clusterId}. */
     public boolean isAgreed(long clusterId) {
-        return getPossibleClusterIds().contains(clusterId)
-                && findConflict() == null
-                && hasAwaitedSeeds(SILENCE_ROUND_COUNT);
+        return getPossibleClusterIds().contains(clusterId) && findConflict() == null && hasAwaitedSeeds();
     }
 
     /**
      * Returns whether the agreed cluster of {@code roster} may be joined without the silent seeds: its name, a second
-     * process or a silent seed's address among its members confirms it, or the wait has expired.
+     * process or a silent seed's address among its members confirms it. No length of silence does.
      */
     public boolean isConfirmed(ClusterRoster roster) {
         List<NodeAddress> silentSeeds = listUnansweredSeeds();
+        List<NodeAddress> memberSeeds = streamMemberAnswers().map(Answer::seed).toList();
         return localName.isSet()
                 || streamMemberAnswers().map(Answer::processId).distinct().count() > 1
                 || roster.members().stream().anyMatch(member -> silentSeeds.contains(member.address()))
-                || silentSeeds.stream().allMatch(this::isInOtherAddressFamily)
-                || hasAwaitedSeeds(UNCONFIRMED_ROUND_COUNT);
+                || silentSeeds.stream().allMatch(seed -> isInOtherAddressFamily(seed, memberSeeds));
+    }
+
+    /**
+     * Returns whether more seeds answer than are silent, which holds on at most one side of a partition.
+     *
+     * @param localSeeds the address of this process if that is a seed too, and otherwise empty
+     */
+    public boolean hasSeedMajority(List<NodeAddress> localSeeds) {
+        List<NodeAddress> unansweredSeeds = listUnansweredSeeds();
+        List<NodeAddress> reachedSeeds = Stream.concat(
+                        localSeeds.stream(), seeds.stream().filter(seed -> !unansweredSeeds.contains(seed)))
+                .toList();
+        long silentCount = unansweredSeeds.stream()
+                .filter(seed -> !isInOtherAddressFamily(seed, reachedSeeds))
+                .count();
+        return seeds.isEmpty() || reachedSeeds.size() > silentCount;
     }
 
     /** A host name often has an IPv4 and an IPv6 record, of which a node listens on one. */
-    private boolean isInOtherAddressFamily(NodeAddress seed) {
-        return streamMemberAnswers()
-                .noneMatch(answer ->
-                        answer.seed().host().contains(":") == seed.host().contains(":"));
+    private static boolean isInOtherAddressFamily(NodeAddress seed, List<NodeAddress> reachedSeeds) {
+        return reachedSeeds.stream()
+                .noneMatch(
+                        reached -> reached.host().contains(":") == seed.host().contains(":"));
     }
 
     public List<NodeAddress> listUnansweredSeeds() {
@@ -116,9 +127,9 @@ public final class SeedSurvey {
         return seeds.stream().filter(seed -> !answered.contains(seed)).toList();
     }
 
-    private boolean hasAwaitedSeeds(int roundCount) {
+    private boolean hasAwaitedSeeds() {
         return listUnansweredSeeds().stream()
-                .allMatch(seed -> round - lastRoundsBySeed.getOrDefault(seed, 0L) > roundCount);
+                .allMatch(seed -> round - lastRoundsBySeed.getOrDefault(seed, 0L) > SILENCE_ROUND_COUNT);
     }
 
     private Stream<Answer> streamMemberAnswers() {

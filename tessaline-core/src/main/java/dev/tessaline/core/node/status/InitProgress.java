@@ -15,7 +15,7 @@ public record InitProgress(Phase phase, int foundCount, List<String> awaitedName
         DISCOVERING,
         DISTRIBUTING,
         DONE,
-        /** The node belongs to a cluster that this process did not create. */
+        /** The node belongs to a cluster that it did not create. */
         ALREADY_INITIALIZED
     }
 }
