@@ -35,9 +35,7 @@ class LargeColdValuesIT {
     private static final int PIPELINE_LENGTH = 30;
     private static final int MAX_FILLER_COUNT = 400;
 
-    /** With under one core per node, the concurrent collector of a large node stalls for as long as a request may take. */
-    private static final String JAVA_OPTIONS = "-XX:TieredStopAtLevel=1"
-            + (Runtime.getRuntime().availableProcessors() < 4 ? " -XX:-UseZGC -XX:+UseSerialGC" : "");
+    private static final String JAVA_OPTIONS = "-XX:TieredStopAtLevel=1";
 
     /** One connection in this many sends GET, and the others STRLEN. The test's own heap could not take more values at once. */
     private static final int CONNECTIONS_PER_GET_CLIENT = 4;

@@ -24,10 +24,10 @@ public final class ThreadPlacement implements Closeable {
 
     /**
      * Threads that point reads and writes do not normally wait for. A SCAN does, and so do writes once the log is full, but the
-     * waiting threads then leave them the CPU. The kernel truncates names to 15 bytes.
+     * waiting threads then leave them the CPU. The collector is not among them: if other processes starve it, every thread that
+     * allocates stalls. The kernel truncates names to 15 bytes.
      */
     private static final List<String> BACKGROUND_PREFIXES = List.of(
-            "ZWorker",
             "rocksdb:",
             "storage-checkpo",
             "storage-compact",

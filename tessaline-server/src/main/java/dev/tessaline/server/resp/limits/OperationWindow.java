@@ -1,8 +1,12 @@
 package dev.tessaline.server.resp.limits;
 
+import dev.tessaline.core.store.VersionedValue;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the operations that one data loop has at the replicas, and divides them fairly among its connections. An operation costs its
@@ -12,15 +16,26 @@ import java.util.SequencedSet;
  * Otherwise it waits for its own. The operations with which connections leave the idle state are counted against a window by
  * themselves and wait in arrival order, so pipelines on keys without a quorum cannot exclude other clients. At most about four windows
  * are in use in all.
+ *
+ * <p>Costs are capped, so even the smallest window would admit several values of the maximum size. On a slow node they would time out in
+ * the queue of its disk, and outlive young collections. Large operations therefore first pass a limit on their real bytes, in arrival order.
  */
 public final class OperationWindow {
     private static final int FIXED_COST_BYTES = 1024;
     /** An operation does not wait for others that cost this many times as much. */
     private static final int OVERTAKING_COST_RATIO = 4;
 
+    private static final int MIN_LARGE_TRANSFER_BYTES = 1 << 20;
+
+    private record LargeOperation(int costBytes, int transferBytes) {}
+
     private final WindowController controller;
+    private final SequencedSet<Share> largeWaiters = new LinkedHashSet<>();
     private final SequencedSet<Share> waiters = new LinkedHashSet<>();
     private long usedBytes;
+    /** The real bytes of the large operations that run or are among {@code waiters}. */
+    private long largeBytes;
+
     private long totalLeadingBytes;
     private int leadingOperationCount;
     private int activeShareCount;
@@ -61,7 +76,25 @@ public final class OperationWindow {
         return totalLeadingBytes < 2 * windowBytes && costBytes <= earlierCostBytes / OVERTAKING_COST_RATIO;
     }
 
+    private long getMaxLargeBytes() {
+        return Math.max(controller.getWindowBytes(), VersionedValue.MAX_VALUE_BYTES);
+    }
+
+    private boolean hasRoomForLargeOperation(int transferBytes) {
+        return largeBytes == 0 || largeBytes + transferBytes <= getMaxLargeBytes();
+    }
+
+    private boolean mustWaitForLargeOperations(int transferBytes) {
+        return transferBytes >= MIN_LARGE_TRANSFER_BYTES
+                && !(largeWaiters.isEmpty() && hasRoomForLargeOperation(transferBytes));
+    }
+
     private void admitWaiters() {
+        while (!largeWaiters.isEmpty() && hasRoomForLargeOperation(largeWaiters.getFirst().awaitedTransferBytes)) {
+            Share share = largeWaiters.removeFirst();
+            share.addLargeOperation(share.awaitedBytes, share.awaitedTransferBytes);
+            waiters.add(share);
+        }
         while (!waiters.isEmpty() && totalLeadingBytes < controller.getWindowBytes()) {
             Share share = waiters.removeFirst();
             queueAdvanceCount++;
@@ -75,12 +108,16 @@ public final class OperationWindow {
     /** What the operations of one connection hold of the window. */
     public final class Share {
         private final Runnable onRoom;
+        private final List<LargeOperation> largeOperations = new ArrayList<>(0);
         private long heldBytes;
         /** The cost of the operation that ended the idle state, until any operation finishes. */
         private int leadingBytes;
 
         private int awaitedBytes;
+        private int awaitedTransferBytes;
         private int grantedBytes;
+        /** Whether {@link #tryGrow} has found no room for a large value, since the share was last idle. */
+        private boolean growthRefused;
 
         private Share(Runnable onRoom) {
             this.onRoom = onRoom;
@@ -99,13 +136,17 @@ public final class OperationWindow {
             }
             int costBytes = computeCostBytes(transferBytes);
             if (heldBytes == 0) {
-                return tryAcquireLeading(costBytes);
+                return tryAcquireLeading(costBytes, transferBytes);
             }
             long windowBytes = controller.getWindowBytes();
             if (usedBytes >= windowBytes
                     && (usedBytes >= 2 * windowBytes || (heldBytes + costBytes) * activeShareCount > windowBytes)) {
                 return 0;
             }
+            if (mustWaitForLargeOperations(transferBytes)) {
+                return 0;
+            }
+            addLargeOperation(costBytes, transferBytes);
             addHeldBytes(costBytes);
             return costBytes;
         }
@@ -115,6 +156,13 @@ public final class OperationWindow {
             int newCostBytes = Math.max(costBytes, computeCostBytes(transferBytes));
             if (newCostBytes > costBytes && usedBytes - costBytes >= 3 * controller.getWindowBytes()) {
                 return 0;
+            }
+            if (mustWaitForLargeOperations(transferBytes) && !tryOverdrawLargeBytes(costBytes)) {
+                return 0;
+            }
+            if (newCostBytes > costBytes || transferBytes >= MIN_LARGE_TRANSFER_BYTES) {
+                removeLargeOperation(costBytes);
+                addLargeOperation(newCostBytes, transferBytes);
             }
             addHeldBytes(newCostBytes - costBytes);
             return newCostBytes;
@@ -129,29 +177,42 @@ public final class OperationWindow {
             addHeldBytes(-costBytes);
             if (heldBytes == 0) {
                 activeShareCount--;
+                growthRefused = false;
             }
             if (leadingBytes > 0) {
                 totalLeadingBytes -= leadingBytes;
                 leadingOperationCount--;
                 leadingBytes = 0;
-                admitWaiters();
             }
+            removeLargeOperation(costBytes);
+            admitWaiters();
         }
 
         /** Withdraws an operation for which {@link #tryAcquire} has returned 0. */
         public void cancelWait() {
             if (isWaiting()) {
-                waiters.remove(this);
+                if (waiters.remove(this)) {
+                    removeLargeOperation(awaitedBytes);
+                }
+                largeWaiters.remove(this);
                 awaitedBytes = 0;
+                admitWaiters();
             } else if (grantedBytes > 0) {
                 release(tryAcquire(0));
             }
         }
 
-        private int tryAcquireLeading(int costBytes) {
+        private int tryAcquireLeading(int costBytes, int transferBytes) {
             if (isWaiting()) {
                 return 0;
             }
+            if (mustWaitForLargeOperations(transferBytes)) {
+                awaitedBytes = costBytes;
+                awaitedTransferBytes = transferBytes;
+                largeWaiters.add(this);
+                return 0;
+            }
+            addLargeOperation(costBytes, transferBytes);
             if (canStartLeadingOperation(costBytes)) {
                 addLeadingOperation(costBytes);
                 return costBytes;
@@ -167,6 +228,44 @@ public final class OperationWindow {
             totalLeadingBytes += costBytes;
             leadingOperationCount++;
             addHeldBytes(costBytes);
+        }
+
+        /**
+         * After a refusal, most reads start again with a new deadline. One that cannot asks again, and may then exceed the limit, which
+         * the waiters keep filled.
+         */
+        private boolean tryOverdrawLargeBytes(int costBytes) {
+            LargeOperation previous = findLargeOperation(costBytes);
+            long otherBytes = largeBytes - (previous == null ? 0 : previous.transferBytes());
+            boolean granted = otherBytes == 0 || (growthRefused && otherBytes <= getMaxLargeBytes() * 3 / 2);
+            growthRefused = !granted;
+            return granted;
+        }
+
+        /** Does nothing for a small operation. */
+        private void addLargeOperation(int costBytes, int transferBytes) {
+            if (transferBytes >= MIN_LARGE_TRANSFER_BYTES) {
+                largeOperations.add(new LargeOperation(costBytes, transferBytes));
+                largeBytes += transferBytes;
+            }
+        }
+
+        /** Operations of equal cost are not told apart, so the bytes of one may be released early, but never late. */
+        private void removeLargeOperation(int costBytes) {
+            LargeOperation operation = findLargeOperation(costBytes);
+            if (operation != null) {
+                largeOperations.remove(operation);
+                largeBytes -= operation.transferBytes();
+            }
+        }
+
+        private @Nullable LargeOperation findLargeOperation(int costBytes) {
+            for (int index = 0; index < largeOperations.size(); index++) {
+                if (largeOperations.get(index).costBytes() == costBytes) {
+                    return largeOperations.get(index);
+                }
+            }
+            return null;
         }
 
         private void addHeldBytes(int byteCount) {

@@ -9,6 +9,7 @@ import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.storage.format.ColdFamily;
 import dev.tessaline.server.storage.format.RowCodec;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
@@ -24,6 +25,10 @@ import org.rocksdb.Status;
 
 /** A view of the cold store in which each record agrees with its side rows. It does not fill the block cache. */
 public final class ColdSnapshot implements AutoCloseable {
+    /** The reference is weak, so that an idle thread retains no memory. */
+    private static final ThreadLocal<WeakReference<byte[]>> ROW_BUFFER =
+            ThreadLocal.withInitial(() -> new WeakReference<>(null));
+
     private final RocksDB rocks;
     private final List<ColumnFamilyHandle> families;
     private final Snapshot snapshot;
@@ -69,16 +74,37 @@ public final class ColdSnapshot implements AutoCloseable {
             RecordHeader header = RowCodec.decodeHeader(key, row);
             record.setHeader(
                     header.version().timestampMicros(), header.version().writeId(), header.expiresAtMillis(), length);
+        } else if (storedLength.isPresent()) {
+            byte[] largeRow = getRowBuffer(RowCodec.HEADER_BYTES + length);
+            int rowLength = rocks.get(family, options, rowKey, largeRow);
+            if (rowLength != RowCodec.HEADER_BYTES + length) {
+                throw createMissingValueError(key);
+            }
+            record.setRecord(RowCodec.decodeValue(key, largeRow, rowLength));
         } else {
             record.setRecord(decodeLargeValue(key, rocks.get(family, options, rowKey)));
         }
     }
 
+    /** Returns this thread's array of at least {@code minBytes}. A new one for each row would double the garbage of a read. */
+    private static byte[] getRowBuffer(int minBytes) {
+        byte[] buffer = ROW_BUFFER.get().get();
+        if (buffer == null || buffer.length < minBytes) {
+            buffer = new byte[minBytes];
+            ROW_BUFFER.set(new WeakReference<>(buffer));
+        }
+        return buffer;
+    }
+
+    private static RocksDBException createMissingValueError(Key key) {
+        String message = "the large value of token %d is missing".formatted(key.getToken());
+        return new RocksDBException(message, new Status(Status.Code.Corruption, Status.SubCode.None, message));
+    }
+
     /** Decodes the side row of a record whose value is large. */
     static VersionedValue decodeLargeValue(Key key, byte @Nullable [] largeRow) throws RocksDBException {
         if (largeRow == null) {
-            String message = "the large value of token %d is missing".formatted(key.getToken());
-            throw new RocksDBException(message, new Status(Status.Code.Corruption, Status.SubCode.None, message));
+            throw createMissingValueError(key);
         }
         return RowCodec.decodeValue(key, largeRow);
     }

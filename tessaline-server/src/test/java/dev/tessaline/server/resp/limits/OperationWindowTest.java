@@ -1,5 +1,6 @@
 package dev.tessaline.server.resp.limits;
 
+import static dev.tessaline.core.store.VersionedValue.MAX_VALUE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -148,6 +149,64 @@ class OperationWindowTest {
         shares.get(3).cancelWait();
 
         assertThat(admitted).containsExactly("granted", "last");
+    }
+
+    /** The bottleneck stands for the disk of a busy node, which takes half a second for each value. */
+    @Test
+    void valuesOfTheMaximumSizeTakeTurnsWithoutTimeouts() {
+        model.setNetwork(2 * MAX_VALUE_BYTES, Duration.ofMillis(1));
+        List<Client> clients = addClients(8, MAX_VALUE_BYTES, UNLIMITED_DEPTH);
+
+        model.run(Duration.ofSeconds(20));
+
+        assertThat(model.getMaxOperationLatency()).isLessThan(BottleneckModel.TIMEOUT.dividedBy(3));
+        assertThat(clients)
+                .allSatisfy(client -> assertThat(client.getServedBytes()).isGreaterThanOrEqualTo(4L * MAX_VALUE_BYTES));
+    }
+
+    @Test
+    void smallOperationStartsWhileLargeOnesWait() {
+        OperationWindow window = new OperationWindow(1 << 20, BottleneckModel.TIMEOUT, 0);
+
+        List<Boolean> started = Stream.of(MAX_VALUE_BYTES, MAX_VALUE_BYTES, 1 << 20, SMALL_BYTES)
+                .map(valueBytes -> window.openShare(() -> {}).tryAcquire(valueBytes) > 0)
+                .toList();
+
+        assertThat(started).containsExactly(true, false, false, true);
+    }
+
+    @Test
+    void cancelledLargeWaitersHoldNothing() {
+        OperationWindow window = new OperationWindow(1 << 20, BottleneckModel.TIMEOUT, 0);
+        List<String> admitted = new ArrayList<>();
+        List<OperationWindow.Share> shares = Stream.of("running", "waiting", "granted", "last")
+                .map(name -> window.openShare(() -> admitted.add(name)))
+                .toList();
+        List<Integer> costs =
+                shares.stream().map(share -> share.tryAcquire(MAX_VALUE_BYTES)).toList();
+
+        shares.get(1).cancelWait();
+        shares.get(0).release(costs.get(0));
+        assertThat(admitted).containsExactly("granted");
+        shares.get(2).cancelWait();
+
+        assertThat(admitted).containsExactly("granted", "last");
+    }
+
+    @Test
+    void onlyAReadThatAsksAgainGrowsBeyondTheLimitOfLargeValues() {
+        OperationWindow window = new OperationWindow(1 << 20, BottleneckModel.TIMEOUT, 0);
+
+        List<List<Boolean>> grown = Stream.generate(() -> window.openShare(() -> {}))
+                .limit(3)
+                .map(share -> {
+                    int costBytes = share.tryAcquire(SMALL_BYTES);
+                    boolean first = share.tryGrow(costBytes, MAX_VALUE_BYTES) > 0;
+                    return first ? List.of(true) : List.of(false, share.tryGrow(costBytes, MAX_VALUE_BYTES) > 0);
+                })
+                .toList();
+
+        assertThat(grown).containsExactly(List.of(true), List.of(false, true), List.of(false, false));
     }
 
     private List<Client> addClients(int count, int valueBytes, int depth) {
