@@ -35,10 +35,16 @@ final class TestFiles {
                         .sum();
     }
 
+    /** Omits the temporary file of the marker, which an open store may rename at any time. */
     static void copyDirectory(Path source, Path target) throws IOException {
-        try (Stream<Path> entries = Files.walk(source)) {
-            for (Path entry : entries.toList()) {
-                Files.copy(entry, target.resolve(source.relativize(entry)), StandardCopyOption.COPY_ATTRIBUTES);
+        Files.copy(source, target, StandardCopyOption.COPY_ATTRIBUTES);
+        if (!Files.isDirectory(source)) {
+            return;
+        }
+        try (Stream<Path> entries = Files.list(source)) {
+            for (Path entry :
+                    entries.filter(path -> !path.endsWith("MARKER.tmp")).toList()) {
+                copyDirectory(entry, target.resolve(entry.getFileName()));
             }
         }
     }
