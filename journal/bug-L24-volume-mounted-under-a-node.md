@@ -10,7 +10,7 @@ The new test showed a third cause, whose code 0.5.0 has too: when RocksDB closes
 **Fix.** Storage remembers the inodes of `LOCK` and of its subdirectories. It compares them every second, and before it writes `DAMAGE` or `MARKER`, or closes. If one differs, it never closes RocksDB,
 and the process ends as in a crash, with code 70, after which systemd starts it on what is there now. A missing file no longer writes `DAMAGE` at all: the next opening looks for itself, so a file that is back by then costs nothing.
 
-**Remaining.** RocksDB writes by path, so a flush or compaction in the second before the check can still touch the other volume. A blank node runs none.
+**Remaining then.** A flush or compaction in the second before the check could still touch the other volume, until [L29](bug-L29-mount-during-the-opening.md) was fixed.
 
 **Cost.** Four `stat` calls per second. After a lazy unmount the node exits, where 0.5.0 ran on until its next flush.
 

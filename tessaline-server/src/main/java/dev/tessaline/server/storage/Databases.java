@@ -36,7 +36,7 @@ record Databases(
         if (Files.notExists(directory.getMarkerFile())
                 && Files.notExists(directory.getMetadataDirectory())
                 && Files.notExists(directory.getRecordsDirectory())) {
-            DirectoryMarker.EMPTY.write(directory.getMarkerFile());
+            DirectoryMarker.EMPTY.write(directory);
         }
         if (!directory.hasDamageReport()) {
             try {
@@ -101,9 +101,9 @@ record Databases(
     private static Databases openIntact(DataDirectory directory, StorageSettings settings, DiskProof proof)
             throws IOException {
         DirectoryMarker marker = DirectoryMarker.read(directory.getMarkerFile());
+        directory.prepareSubdirectories(directory.getMetadataDirectory());
         try (var resources = new ResourceScope()) {
             MetadataDatabase metadata = resources.add(MetadataDatabase.open(directory.getMetadataDirectory()));
-            directory.checkNotReplaced();
             RecordDatabase records = resources.add(RecordDatabase.openResized(directory, settings));
             checkComplete(directory, marker, metadata, records);
             directory.checkNotReplaced();
@@ -120,16 +120,16 @@ record Databases(
         directory.checkNotReplaced();
         // Invariant: the marker says CORRUPT before anything is discarded. Otherwise a crash could leave a directory
         // that looks intact, whose metadata does not describe its records.
-        DirectoryMarker.CORRUPT.write(directory.getMarkerFile());
+        DirectoryMarker.CORRUPT.write(directory);
         if (directory.hasDamageReport()) {
             LOGGER.warn(
                     "Moving the records of {} to its 'damaged' subdirectory; they will be rebuilt from the other replicas",
                     directory.getRoot());
             directory.quarantineRecords();
         }
+        directory.prepareSubdirectories(directory.getMetadataDirectory());
         try (var resources = new ResourceScope()) {
             MetadataDatabase metadata = resources.add(salvageMetadata(directory));
-            directory.checkNotReplaced();
             RecordDatabase records = resources.add(RecordDatabase.openResized(directory, settings));
             directory.checkNotReplaced();
             LogEpochHistory epochs = LogEpochHistory.startEpoch(metadata, records, proof, true);
@@ -148,6 +148,7 @@ record Databases(
             directory.checkNotReplaced();
             LOGGER.error("Discarding the metadata: {}", e.getMessage());
             directory.quarantine(directory.getMetadataDirectory());
+            directory.prepareSubdirectories(directory.getMetadataDirectory());
             return MetadataDatabase.open(directory.getMetadataDirectory());
         }
     }

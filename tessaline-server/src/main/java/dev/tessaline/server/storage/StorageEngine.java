@@ -77,7 +77,6 @@ public final class StorageEngine implements Closeable {
             databases.abandon();
             onReplaced.accept(cause);
         });
-        directory.recordSubdirectories();
         Path loadDirectory = directory.getSpace().callWithReserve(directory::resetLoadDirectory);
         var committer = new Committer(directory, databases, health, settings, metrics);
         backend = new StorageSession.Backend(
@@ -119,8 +118,7 @@ public final class StorageEngine implements Closeable {
      * @param proofOpener opens the proof for the real path of the directory, once that is locked
      * @param onCorruption called at most once, on any thread, when damage is found later. Every operation fails from
      *     then on; the caller closes the engine from another thread and opens the directory again.
-     * @param onReplaced called at most once, on any thread, when the path leads to another directory. The caller should end the process
-     *     at once, because a running flush still writes by path.
+     * @param onReplaced called at most once, on any thread, when the path leads to another directory. The caller should end the process.
      * @throws IOException with a message for the operator, if the directory is locked, unwritable or of another format
      */
     public static StorageEngine open(
@@ -289,7 +287,7 @@ public final class StorageEngine implements Closeable {
             return;
         }
         try {
-            directory.getSpace().runWithReserve(() -> marker.write(directory.getMarkerFile()));
+            directory.getSpace().runWithReserve(() -> marker.write(directory));
             lastMarker = marker;
         } catch (IOException e) {
             LOGGER.warn("Cannot write {}: {}", directory.getMarkerFile(), e.getMessage());

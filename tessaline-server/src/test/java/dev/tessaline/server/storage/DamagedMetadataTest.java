@@ -47,7 +47,7 @@ class DamagedMetadataTest {
             store.writeMetadata("node/last", 1);
             damage.applyTo(log, start, end, new SplittableRandom(1));
         }
-        DirectoryMarker.EMPTY.write(directory.resolve("MARKER"));
+        Files.write(directory.resolve("MARKER"), DirectoryMarker.EMPTY.encode());
         assertRecordsAreSalvaged("node/id");
     }
 

@@ -24,6 +24,7 @@ import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.directory.Directories;
 import dev.tessaline.server.storage.directory.DirectoryMarker;
+import dev.tessaline.server.storage.directory.DirectoryReplacedException;
 import dev.tessaline.server.storage.directory.DiskProof;
 import dev.tessaline.server.storage.format.LogChange;
 import dev.tessaline.server.storage.log.LogFile;
@@ -42,10 +43,14 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -53,6 +58,9 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.RocksDB;
 
 class DiskFaultTest {
     private static final List<KeyedValue> RECORDS = TestStore.createRecords(0, 20, 3000);
@@ -162,6 +170,80 @@ class DiskFaultTest {
             assertThat(store.metadata.load("node/")).hasSize(3);
             assertThat(store.scanAll()).containsExactlyInAnyOrderElementsOf(RECORDS);
         }
+    }
+
+    /** RocksDB creates, renames and deletes files by path, between any two checks of that path. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tablesWriteNothingToADirectoryThatTakesTheirPath(boolean duringCreation) throws Exception {
+        Path volume = directory.resolve("volume");
+        Path mountPoint = directory.resolve("mount-point");
+        RocksDatabase.loadNativeLibrary(directory);
+        try (RocksDatabase tables = openTables(volume, () -> {})) {
+            flushRow(tables, "volume");
+        }
+        Map<Path, String> expectedFiles = readFiles(volume);
+        Runnable mount = () -> {
+            assertThat(mountPoint.toFile().renameTo(directory.resolve("hidden").toFile()))
+                    .isTrue();
+            assertThat(volume.toFile().renameTo(mountPoint.toFile())).isTrue();
+        };
+
+        // The tables may notice the change of their path, and fail.
+        var _ = catchThrowable(() -> {
+            try (RocksDatabase tables = openTables(mountPoint, duringCreation ? mount : () -> {})) {
+                if (!duringCreation) {
+                    mount.run();
+                }
+                flushRow(tables, "blank");
+            }
+        });
+
+        assertThat(volume).doesNotExist();
+        assertThat(readFiles(mountPoint)).isEqualTo(expectedFiles);
+    }
+
+    @Test
+    void writesNoMarkerToADirectoryThatTakesThePath() throws Exception {
+        Path volume = directory.resolve("volume");
+        Path mountPoint = directory.resolve("mount-point");
+        new TestStore(volume).close();
+        byte[] expectedMarker = Files.readAllBytes(volume.resolve("MARKER"));
+
+        try (DataDirectory blank = DataDirectory.open(mountPoint)) {
+            Files.move(mountPoint, directory.resolve("hidden"));
+            Files.move(volume, mountPoint);
+
+            assertThrows(DirectoryReplacedException.class, () -> DirectoryMarker.CORRUPT.write(blank));
+        }
+
+        assertThat(mountPoint.resolve("MARKER")).hasBinaryContent(expectedMarker);
+    }
+
+    private static RocksDatabase openTables(Path path, Runnable beforeOpening) throws IOException {
+        return new RocksDatabase(
+                path,
+                RocksDatabase.createOptions(),
+                List.of(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY)),
+                _ -> beforeOpening.run());
+    }
+
+    private static void flushRow(RocksDatabase tables, String key) throws IOException {
+        tables.write((rocks, _) -> {
+            rocks.put(key.getBytes(StandardCharsets.UTF_8), new byte[1]);
+            rocks.compactRange();
+        });
+    }
+
+    /** Returns the contents of the files in {@code parent} by name, in hexadecimal. */
+    private static Map<Path, String> readFiles(Path parent) throws IOException {
+        Map<Path, String> contents = new TreeMap<>();
+        try (Stream<Path> files = Files.list(parent)) {
+            for (Path file : files.toList()) {
+                contents.put(parent.relativize(file), HexFormat.of().formatHex(Files.readAllBytes(file)));
+            }
+        }
+        return contents;
     }
 
     /** An opening that has read parts of two directories finds damage, for which the hidden log stands. */
@@ -523,7 +605,7 @@ class DiskFaultTest {
     /** Leaves the marker as a crash would: it predates the records. */
     private void writeRecordsAndCrash() throws IOException {
         writeRecords();
-        DirectoryMarker.EMPTY.write(directory.resolve("MARKER"));
+        Files.write(directory.resolve("MARKER"), DirectoryMarker.EMPTY.encode());
     }
 
     private void moveRecordsToTables() throws IOException {

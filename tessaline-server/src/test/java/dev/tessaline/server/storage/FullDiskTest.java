@@ -118,7 +118,9 @@ class FullDiskTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void staysUnwritableUntilACheckpointSucceeds(boolean lacksInodes) throws Exception {
-        String tables = directory.resolve("records/tables").toString();
+        // Each flush writes the first, and each reopening the second. RocksDB would not notice a mount over their
+        // directory.
+        List<String> tableFiles = List.of(directory + "/records/tables/SYNCED", directory + "/records/tables/LOCK");
         try (var store = new TestStore(directory, SETTINGS)) {
             waitForReserve();
             if (lacksInodes) {
@@ -131,7 +133,9 @@ class FullDiskTest {
                         })
                         .hasMessageContaining("No space left");
             } else {
-                TestFiles.runProgram("mount", "--bind", "--read-only", tables, tables);
+                for (String file : tableFiles) {
+                    TestFiles.runProgram("mount", "--bind", "--read-only", file, file);
+                }
             }
             assertThatThrownBy(() -> IntStream.range(0, 1000).forEach(_ -> writeRecords(store)))
                     .hasCauseInstanceOf(StorageException.class);
@@ -144,7 +148,9 @@ class FullDiskTest {
             if (lacksInodes) {
                 Directories.deleteRecursively(directory.resolve("fillers"));
             } else {
-                TestFiles.runProgram("umount", "--lazy", tables);
+                for (String file : tableFiles) {
+                    TestFiles.runProgram("umount", "--lazy", file);
+                }
             }
             store.waitUntilWritable(true);
             writeRecords(store);

@@ -132,7 +132,7 @@ class TornWriteTest {
         for (int seed = 0; seed < SEED_COUNT; seed++) {
             Path copy = copies.resolve("seed-" + seed);
             TestFiles.copyDirectory(directory, copy);
-            DirectoryMarker.EMPTY.write(copy.resolve("MARKER"));
+            Files.write(copy.resolve("MARKER"), DirectoryMarker.EMPTY.encode());
             tear.applyTo(copy.resolve(directory.relativize(file)), start, end, new SplittableRandom(seed));
             for (int opening = 0; opening < 2; opening++) {
                 try (var store = new TestStore(copy)) {

@@ -2,6 +2,7 @@ package dev.tessaline.server.storage.cold;
 
 import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.DataDirectory;
+import dev.tessaline.server.storage.directory.DirectoryHandle;
 import dev.tessaline.server.storage.directory.DiskFullException;
 import dev.tessaline.server.storage.directory.DurableFiles;
 import dev.tessaline.server.storage.directory.ReadFailureException;
@@ -42,6 +43,9 @@ import org.slf4j.LoggerFactory;
 /**
  * One RocksDB instance that is safe to close while other threads use it. RocksDB refuses all writes after an I/O error,
  * so the first write after a failed one reopens the instance. Thread-safe.
+ *
+ * <p>RocksDB creates, renames and deletes its files by path, so it gets that of a {@link DirectoryHandle}. Otherwise it would damage
+ * a volume that is mounted over the directory.
  */
 public final class RocksDatabase implements Closeable {
     /** An operation on the open instance; {@code families} is in the order of the descriptors. */
@@ -82,6 +86,7 @@ public final class RocksDatabase implements Closeable {
     private static final long STALL_CHECK_INTERVAL_MILLIS = 250;
 
     private final Path directory;
+    private final DirectoryHandle handle;
     private final DBOptions options;
     private final List<ColumnFamilyDescriptor> descriptors;
     private final OptionsUpdate optionsUpdate;
@@ -103,7 +108,13 @@ public final class RocksDatabase implements Closeable {
         this.optionsUpdate = optionsUpdate;
         try {
             DurableFiles.createDirectories(directory);
-            directoryKey = DataDirectory.readFileKey(directory);
+            handle = new DirectoryHandle(directory);
+        } catch (IOException e) {
+            closeOptions();
+            throw e;
+        }
+        try {
+            directoryKey = DataDirectory.readFileKey(handle.getPinnedPath());
             new RocksManifest(directory).truncateTornTail();
             reopen();
         } catch (IOException e) {
@@ -271,7 +282,11 @@ public final class RocksDatabase implements Closeable {
 
     /** Ensures that the loss of any flush or ingestion so far is reported as damage, and not taken for a torn write. */
     void recordManifestSize() throws IOException {
-        new RocksManifest(directory).writeDurableSize(read((rocks, _) -> rocks.getLiveFiles(false)));
+        try {
+            new RocksManifest(handle.getPinnedPath()).writeDurableSize(read((rocks, _) -> rocks.getLiveFiles(false)));
+        } catch (FileSystemException e) {
+            throw handle.restorePaths(e);
+        }
     }
 
     /**
@@ -300,11 +315,19 @@ public final class RocksDatabase implements Closeable {
         lock.writeLock().lock();
         try {
             closeInstance();
-            descriptors.forEach(descriptor -> descriptor.getOptions().close());
-            options.close();
+            closeOptions();
+            // An instance that stays open would follow the descriptor's number to the next file that gets it.
+            if (!abandoned) {
+                handle.close();
+            }
         } finally {
             lock.writeLock().unlock();
         }
+    }
+
+    private void closeOptions() {
+        descriptors.forEach(descriptor -> descriptor.getOptions().close());
+        options.close();
     }
 
     private void reopen() throws IOException {
@@ -346,12 +369,12 @@ public final class RocksDatabase implements Closeable {
     private void openAndCheckFiles(Opener opener) throws IOException {
         closeInstance();
         // RocksDB would create an empty database, and delete the tables.
-        if (writeFailed && Files.notExists(directory.resolve("CURRENT"))) {
+        if (writeFailed && Files.notExists(handle.getPinnedPath().resolve("CURRENT"))) {
             throw CorruptionException.createForMissingFile(directory.resolve("CURRENT"), MISSING_FILE_MESSAGE);
         }
         try {
             optionsUpdate.apply(options);
-            database = opener.open(options, directory.toString());
+            database = opener.open(options, handle.getPinnedPath().toString());
             // With a limit on open files, RocksDB opens only a few tables at first.
             checkLiveFilesExist();
             checkLiveFilesAccessible();
@@ -369,12 +392,13 @@ public final class RocksDatabase implements Closeable {
         if (!message.contains(MISSING_FILE_MESSAGE) || !name.find() || Files.notExists(getSpareLink())) {
             return false;
         }
-        DurableFiles.syncParentDirectory(Files.move(getSpareLink(), directory.resolve(name.group())));
+        DurableFiles.syncParentDirectory(
+                Files.move(getSpareLink(), handle.getPinnedPath().resolve(name.group())));
         return true;
     }
 
     private Path getSpareLink() {
-        return directory.resolve("INGESTING");
+        return handle.getPinnedPath().resolve("INGESTING");
     }
 
     /** A compaction may delete a listed file, so only a file that is still listed after it was missed proves a loss. */
@@ -425,10 +449,10 @@ public final class RocksDatabase implements Closeable {
         return executor;
     }
 
-    /** Returns whether the path leads to another directory, whose tables a closing would delete. */
+    /** Returns whether RocksDB's path leads to another directory, whose tables a closing would delete. It can without {@code /proc}. */
     private boolean isDirectoryReplaced() {
         try {
-            return !DataDirectory.readFileKey(directory).equals(directoryKey);
+            return !DataDirectory.readFileKey(handle.getPinnedPath()).equals(directoryKey);
         } catch (IOException e) {
             return false;
         }
@@ -445,7 +469,7 @@ public final class RocksDatabase implements Closeable {
     }
 
     private IOException translateError(RocksDBException error) {
-        String message = String.valueOf(error.getMessage());
+        String message = handle.restorePaths(String.valueOf(error.getMessage()));
         Status status = error.getStatus();
         // The binding has no constant for CompactionTooLarge, with which RocksDB refuses one that exceeds the free
         // space.

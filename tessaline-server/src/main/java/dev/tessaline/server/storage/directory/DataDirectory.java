@@ -118,16 +118,18 @@ public final class DataDirectory implements Closeable {
         return formatIndex >= FeatureLevel.LEVEL_3.getNumber();
     }
 
-    /** Includes the subdirectories in {@link #checkNotReplaced}. Call it once the databases are open. */
-    public void recordSubdirectories() throws IOException {
-        for (Path path : List.of(getMetadataDirectory(), getRecordsDirectory(), getTablesDirectory())) {
+    /** Creates the subdirectories {@code paths} if necessary, and includes them in {@link #checkNotReplaced}. Call it before opening them. */
+    public void prepareSubdirectories(Path... paths) throws IOException {
+        checkNotReplaced();
+        for (Path path : paths) {
+            DurableFiles.createDirectories(path);
             recordFileKey(path);
         }
     }
 
     /**
      * Throws {@link DirectoryReplacedException} if writes by path could reach another directory. An absent subdirectory was deleted,
-     * since an unmount leaves its mount point. For any thread.
+     * since an unmount leaves its mount point. A file that was opened before a successful check is of this directory. For any thread.
      */
     public void checkNotReplaced() throws IOException {
         for (Map.Entry<Path, Object> entry : fileKeys.entrySet()) {
@@ -160,7 +162,9 @@ public final class DataDirectory implements Closeable {
     public void writeDamageReport(CorruptionException cause) throws IOException {
         if (!cause.isWithin(getMetadataDirectory())) {
             DurableFiles.replaceFile(
-                    getDamageReportFile(), (cause.getMessage() + "\n").getBytes(StandardCharsets.UTF_8));
+                    getDamageReportFile(),
+                    (cause.getMessage() + "\n").getBytes(StandardCharsets.UTF_8),
+                    this::checkNotReplaced);
         }
     }
 
@@ -216,11 +220,21 @@ public final class DataDirectory implements Closeable {
         LOCKED_PATHS.remove(root);
     }
 
-    private static void moveToDamagedDirectory(Path path, Path parent) throws IOException {
-        Path target = Files.createDirectories(parent.resolve(DAMAGED_NAME)).resolve(path.getFileName());
-        Directories.deleteRecursively(target);
-        Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
-        DurableFiles.syncParentDirectory(path);
+    private void moveToDamagedDirectory(Path path, Path parent) throws IOException {
+        try (var handle = new DirectoryHandle(parent)) {
+            checkNotReplaced();
+            try {
+                Path source = handle.getPinnedPath().resolve(path.getFileName());
+                Path target = Files.createDirectories(source.resolveSibling(DAMAGED_NAME))
+                        .resolve(path.getFileName());
+                Directories.deleteRecursively(target);
+                Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+                fileKeys.keySet().removeIf(recordedPath -> recordedPath.startsWith(path));
+                DurableFiles.syncParentDirectory(source);
+            } catch (FileSystemException e) {
+                throw handle.restorePaths(e);
+            }
+        }
     }
 
     private void recordFileKey(Path path) throws IOException {
@@ -261,7 +275,9 @@ public final class DataDirectory implements Closeable {
 
     private void writeFormat(FeatureLevel level) throws IOException {
         DurableFiles.replaceFile(
-                getFormatFile(root), (FORMATS.get(level.getNumber()) + "\n").getBytes(StandardCharsets.UTF_8));
+                getFormatFile(root),
+                (FORMATS.get(level.getNumber()) + "\n").getBytes(StandardCharsets.UTF_8),
+                this::checkNotReplaced);
     }
 
     private static IOException createLockedError(Path root) {

@@ -36,14 +36,18 @@ public record DirectoryMarker(DiskCondition condition, long recordPosition, long
         return new DirectoryMarker(condition, reader.readVarLong(), reader.readVarLong());
     }
 
-    public void write(Path file) throws IOException {
+    public void write(DataDirectory directory) throws IOException {
+        DurableFiles.replaceFile(directory.getMarkerFile(), encode(), directory::checkNotReplaced);
+    }
+
+    public byte[] encode() {
         var writer = new WireWriter();
         writer.writeString("");
         writer.writeByte(condition == DiskCondition.CORRUPT ? CORRUPT_CODE : 0);
         writer.writeVarLong(recordPosition);
         writer.writeVarLong(metadataPosition);
         writer.writeInt(computeChecksum(writer.getBuffer(), writer.size()));
-        DurableFiles.replaceFile(file, writer.toByteArray());
+        return writer.toByteArray();
     }
 
     private static int computeChecksum(byte[] bytes, int length) {

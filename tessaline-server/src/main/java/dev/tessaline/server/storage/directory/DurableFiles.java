@@ -12,12 +12,17 @@ import java.util.Objects;
 public final class DurableFiles {
     private DurableFiles() {}
 
-    /** Atomically replaces {@code file} with a new file. */
-    static void replaceFile(Path file, byte[] contents) throws IOException {
+    /**
+     * Atomically replaces {@code file} with a new file.
+     *
+     * @param pathCheck throws if the path has led to another directory. After a later mount, the rename finds no temporary file.
+     */
+    static void replaceFile(Path file, byte[] contents, DiskSpace.Action pathCheck) throws IOException {
         Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
         Files.deleteIfExists(temporaryFile);
         Files.createFile(temporaryFile);
         Files.write(temporaryFile, contents, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        pathCheck.run();
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
         syncParentDirectory(file);
     }

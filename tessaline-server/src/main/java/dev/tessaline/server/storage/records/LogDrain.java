@@ -47,10 +47,10 @@ final class LogDrain {
         try (var cold = new ColdStore(directory.getTablesDirectory(), settings)) {
             cold.getPacer().setUnlimited(true);
             var drain = new LogDrain(cold);
-            try (var log = new RingLog(directory.getLogFile(), drain.head, settings.getLogBytes())) {
+            try (RingLog log = RecordDatabase.openLog(directory, drain.head, settings)) {
                 drain.applyErasures(log);
             }
-            try (var log = new RingLog(directory.getLogFile(), drain.head, settings.getLogBytes())) {
+            try (RingLog log = RecordDatabase.openLog(directory, drain.head, settings)) {
                 drain.copyEntries(log);
                 log.advanceHead(log.getTail());
                 log.truncateIfEmpty(settings.getLogBytes());

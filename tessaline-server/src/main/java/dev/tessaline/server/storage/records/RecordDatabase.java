@@ -73,6 +73,7 @@ public record RecordDatabase(HotStore hot, ColdStore cold, StorageSettings setti
     /** Returns null if the headers of the log do not fit in {@code poolBytes}. */
     private static @Nullable RecordDatabase tryOpen(DataDirectory directory, StorageSettings settings, long poolBytes)
             throws IOException {
+        directory.prepareSubdirectories(directory.getRecordsDirectory(), directory.getTablesDirectory());
         try (var resources = new ResourceScope()) {
             ColdStore cold = resources.add(new ColdStore(directory.getTablesDirectory(), settings));
             HotStore hot = tryOpenLog(directory, cold.loadCheckpoint(), settings, poolBytes);
@@ -170,11 +171,21 @@ public record RecordDatabase(HotStore hot, ColdStore cold, StorageSettings setti
         }
     }
 
+    /** Opens the log, unless it may be of another directory than the tables that gave its {@code head}. */
+    static RingLog openLog(DataDirectory directory, long head, StorageSettings settings) throws IOException {
+        try (var resources = new ResourceScope()) {
+            RingLog log = resources.add(new RingLog(directory.getLogFile(), head, settings.getLogBytes()));
+            directory.checkNotReplaced();
+            resources.release();
+            return log;
+        }
+    }
+
     /** Returns null if the headers of the log do not fit in {@code poolBytes}. */
     private static @Nullable HotStore tryOpenLog(
             DataDirectory directory, long head, StorageSettings settings, long poolBytes) throws IOException {
         try (var resources = new ResourceScope()) {
-            RingLog log = resources.add(new RingLog(directory.getLogFile(), head, settings.getLogBytes()));
+            RingLog log = resources.add(openLog(directory, head, settings));
             var hot = new HotStore(log, resources.add(new PagePool(poolBytes)), settings.getLogBytes());
             // In a virtual machine, the page faults take as long as the rest of the replay.
             long residentBytes = Math.min(poolBytes, Files.size(directory.getLogFile()));
