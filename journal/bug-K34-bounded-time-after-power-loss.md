@@ -8,6 +8,11 @@
 
 **Fix.** If no node has a time, and the remembered times of both racks agree, they decide. That covers a clock that was already wrong before the power loss, and costs nothing.
 
-**What remains.** If the power loss itself makes a clock wrong, either rack may be the wrong one. A guess could delete keys or drop reports, so the refusal stays.
+A power loss most often makes a clock wrong by resetting it to a date in the past. The remembered offset of the boot clock is the time at which the machine last started, so a wall clock before that is provably wrong.
+If that holds for every sampled node of one rack, the other rack's clocks decide, provided that they agree with the time that their own nodes remember. This needs no further write and no new field.
+It rests on the assumption that only one rack's clocks are wrong: if the same power loss also put the other's ahead, the cluster now follows them, where it refused before.
 
-**Tests.** `ClusterTimeTest.twoRacksFindTheTimeAfterAPowerLossIfAClockWasAlreadyWrongBefore` failed before the fix. `twoRacksFindTheTimeAfterAPowerLossThatMadeAClockWrong` is expected to fail.
+**What remains.** If the power loss makes a clock ahead, or behind by less than the time since the machine's previous start, either rack may be the wrong one: a clock that is an hour ahead after a short outage reads the same as a
+correct one after an outage of an hour. A guess could delete keys or drop reports, so the refusal stays.
+
+**Tests.** `ClusterTimeTest.twoRacksFindTheTimeAfterAPowerLossIfAClockWasAlreadyWrongBefore` and `twoRacksFindTheTimeAfterAPowerLossThatResetAClock` failed before their fixes. `twoRacksFindTheTimeAfterAPowerLossThatMadeAClockWrong` is expected to fail.

@@ -26,6 +26,27 @@ record ClockSample(NodeId node, int rack, long requestMicros, ClockReading readi
         return reading.rememberedTimesMicros().stream().map(this::getOffset).toList();
     }
 
+    /** Returns whether the wall clock has gone back to before the machine's start, as the node last dated that by an exact time. */
+    boolean hasResetWallClock() {
+        List<Long> timesMicros = reading.rememberedTimesMicros();
+        if (timesMicros.isEmpty() || reading.bootTimeMicros().isEmpty()) {
+            return false;
+        }
+        long bootMicros = timesMicros.getFirst() - reading.bootTimeMicros().getAsLong();
+        return Math.max(reading.wallTimeMicros(), timesMicros.getLast())
+                < bootMicros - ClusterClock.MAX_WRITER_SKEW_MICROS;
+    }
+
+    /** Returns the offset of the node's cluster time, or else of the time that it remembers by its wall clock. */
+    TimeBounds getKeptOffset() {
+        if (hasClusterTime()) {
+            return getClusterOffset();
+        }
+        return reading.rememberedTimesMicros().isEmpty()
+                ? TimeBounds.UNKNOWN
+                : getRememberedOffsets().getLast();
+    }
+
     /** Returns the distance between the node's wall clock and its cluster time, which must be present. */
     long getWallClockErrorMicros() {
         return Math.abs(reading.wallTimeMicros() - reading.clusterTimeMicros().orElseThrow());

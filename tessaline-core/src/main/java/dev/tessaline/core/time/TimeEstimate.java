@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  *
  * <p>The median is wide if two racks disagree and the third is silent. The cluster times that the nodes had before then decide.
  * If there are none, as after a start of all nodes, those that two racks remember do. If they disagree too, the time is only
- * bounded. If the median is wide
+ * bounded, unless one rack's clocks show a time before its last known boot. If the median is wide
  * although every rack answers, clocks are wrong in several racks and waiting would not help, so the median of all nodes decides.
  *
  * <p>All clocks of a rack can stop in a pause, or jump ahead together, so the time that one rack has kept counts only if the other corroborates it.
@@ -47,6 +47,9 @@ record TimeEstimate(OptionalLong offsetMicros, TimeBounds bounds, int remainingR
             TimeBounds kept = possible.clampBounds(findClusterOffsets(samples));
             if (allRacksAnswered || isCorroborated(kept, samples)) {
                 possible = kept;
+            }
+            if (possible.getWidthMicros() > TOLERANCE_MICROS) {
+                possible = possible.clampBounds(findOffsetsBesideResetRack(samples));
             }
         }
         if (possible.getWidthMicros() > TOLERANCE_MICROS && !allRacksAnswered) {
@@ -137,6 +140,27 @@ record TimeEstimate(OptionalLong offsetMicros, TimeBounds bounds, int remainingR
                 > 1;
     }
 
+    /**
+     * If all wall clocks of one rack are provably wrong, as after a power loss that resets them, those of the other rack are right. Spans
+     * them and the times that their nodes have kept, which must agree.
+     */
+    private static TimeBounds findOffsetsBesideResetRack(List<ClockSample> samples) {
+        List<ClockSample> others =
+                samples.stream().filter(sample -> !sample.hasResetWallClock()).toList();
+        if (countRacks(others) != 1 || countRacks(samples) != 2) {
+            return TimeBounds.UNKNOWN;
+        }
+        return others.stream()
+                .map(sample -> sample.getWallOffset().extendTo(sample.getKeptOffset()))
+                .reduce(TimeBounds::extendTo)
+                .filter(offsets -> offsets.getWidthMicros() <= TOLERANCE_MICROS)
+                .orElse(TimeBounds.UNKNOWN);
+    }
+
+    private static long countRacks(List<ClockSample> samples) {
+        return samples.stream().map(ClockSample::rack).distinct().count();
+    }
+
     /** Spans the nodes' cluster times. Nodes whose wall clock confirms theirs take precedence, since a faulty clock may drift. */
     private static TimeBounds findClusterOffsets(List<ClockSample> samples) {
         List<ClockSample> established =
@@ -156,7 +180,7 @@ record TimeEstimate(OptionalLong offsetMicros, TimeBounds bounds, int remainingR
         List<ClockSample> remembering = samples.stream()
                 .filter(sample -> !sample.getRememberedOffsets().isEmpty())
                 .toList();
-        if (remembering.stream().map(ClockSample::rack).distinct().count() < 2) {
+        if (countRacks(remembering) < 2) {
             return TimeBounds.UNKNOWN;
         }
         return remembering.stream()

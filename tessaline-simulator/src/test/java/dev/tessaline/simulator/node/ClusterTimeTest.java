@@ -156,6 +156,34 @@ class ClusterTimeTest {
     }
 
     @Test
+    void twoRacksFindTheTimeAfterAPowerLossThatResetAClock() {
+        restartAfterPowerLoss(YEAR.negated(), Duration.ZERO);
+
+        assertTimeIsOffBy(Duration.ZERO);
+        cluster.runFor(SETTLING_TIME);
+        b1.restart();
+        assertTimeIsOffBy(Duration.ZERO);
+    }
+
+    @Test
+    void twoResetClocksLeaveTheTimeBounded() {
+        restartAfterPowerLoss(YEAR.negated(), YEAR.multipliedBy(-2));
+        cluster.runFor(SETTLING_TIME);
+
+        assertThat(List.of(a1, b1))
+                .noneMatch(node -> node.getNode().getClusterClock().getTime().isExact());
+    }
+
+    private void restartAfterPowerLoss(Duration firstSkew, Duration secondSkew) {
+        cluster.runFor(SETTLING_TIME);
+        List.of(a1, b1, c1).forEach(SimulatedNode::crash);
+        List.of(a1, b1).forEach(node -> node.getHost().reboot());
+        a1.getHost().setClockSkew(firstSkew);
+        b1.getHost().setClockSkew(secondSkew);
+        List.of(a1, b1).forEach(SimulatedNode::start);
+    }
+
+    @Test
     @ExpectedToFail(value = "Nothing shows which of the two clocks is right", withExceptions = AssertionError.class)
     void twoRacksFindTheTimeAfterAPowerLossThatMadeAClockWrong() {
         cluster.runFor(SETTLING_TIME);
