@@ -8,6 +8,9 @@
 After one rack's correction by the pause P, they are exactly as if no time had passed and that rack's wall clock had jumped ahead by P. The manual promises that such a jump changes no answer, also with a rack down.
 So an algorithm that keeps that promise gives the same answers after the pause. Event times cannot tell the cases apart either, since senders' clocks may be wrong.
 
+A refusal has nothing to act on before the correction. After it, it would refuse every write in the commoner case of one wrong clock beside a dead rack.
+A lower bound on disk does not help either: the time never goes back in a pause.
+
 Only a time source outside both racks helps, and the third rack is one. The checks against peers' times that were added for [a jump of the clock source](bug-L9-clock-source-jump.md) see no difference here.
 
 **Test.** `PausedMachineTest.aReadSeesAnExpiryAfterBothRunningRacksWerePausedAndOneWasCorrected` is expected to fail.

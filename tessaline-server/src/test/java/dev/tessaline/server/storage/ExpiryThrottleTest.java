@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExpiryThrottleTest {
     private static final long WRITE_TIME_MILLIS = 1_000_000;
@@ -67,6 +68,22 @@ class ExpiryThrottleTest {
 
         assertThat(queue.takeGroup()).containsExactly(first, tombstones);
         assertThat(queue.isThrottled()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "The writes of a loop commit in order", withExceptions = AssertionError.class)
+    void aThrottledWriteDelaysNoLongLivedOne() {
+        var queue = new CommitQueue(1 << 30, 100);
+        Executor dataLoop = Runnable::run;
+        long deadlineNanos = System.nanoTime() + Duration.ofHours(1).toNanos();
+        var longLived = createRequest(LONG_LIVED, deadlineNanos, dataLoop);
+        // The first write takes the credit of a minute.
+        queue.add(createRequest(createBatch(600_000, Duration.ofSeconds(5)), deadlineNanos, dataLoop));
+        queue.add(createRequest(SHORT_LIVED, deadlineNanos, dataLoop));
+        queue.add(longLived);
+        queue.reportPurgeBacklog();
+
+        assertThat(queue.takeGroup()).contains(longLived);
     }
 
     /** Offers one batch per millisecond, and returns the admitted keys per second. */
