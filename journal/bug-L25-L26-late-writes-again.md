@@ -10,7 +10,7 @@ A `SET` that waited in its key's queue had its deadline postponed for as long as
 **Fix.** Only reads and reports are postponed. A pipeline's `SET`s do not need it, since at most 32 batches of a pipeline wait for one key. A `SET` or `DEL` that was admitted late can
 still outlive its client's timeout, so just before its store it is also refused if it is older than the request timeout and its connection has ended.
 
-**Cost.** A `SET` or `DEL` behind hundreds of clients that alternate reports and reads of its key can get `NOQUORUM`, as in 0.5.0.
+**Cost.** A `SET` or `DEL` behind hundreds of clients that alternate reports and [other writes](bug-H2-hot-key.md) of its key can get `NOQUORUM`, as in 0.5.0.
 
 **Tests.** `WaitingRequestTest.writeBehindALongQueueKeepsItsDeadline`, `writeWhoseClientHasGivenUpTakesNoVersion`.
 

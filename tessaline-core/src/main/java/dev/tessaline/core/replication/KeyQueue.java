@@ -55,8 +55,10 @@ final class KeyQueue {
         int bucket = getBucket(request.getRecord());
         Batch batch = findBatch(bucket, request.getRecord());
         if (batch != null) {
-            batch.observeArrival(request);
-            batch.addSuccessor(request);
+            if (!batch.tryJoinWaitingReads(request)) {
+                batch.observeArrival(request);
+                batch.addSuccessor(request);
+            }
             return;
         }
         batch = spareBatches.acquire();
@@ -240,6 +242,26 @@ final class KeyQueue {
             lastSuccessor = null;
             registerOperation.releaseRequests();
             setNewerOperation.releaseRequests();
+        }
+
+        /**
+         * Keeps the reads of many clients from splitting a backlog of reports into a batch each. All waiting requests are concurrent, so
+         * only a client's own order binds. A write overtakes nothing, since its client may have given up an earlier one.
+         */
+        private boolean tryJoinWaitingReads(KeyRequest request) {
+            if (waitingBatchCount < BACKLOG_BATCH_COUNT || !request.isRead() || !request.isOnlyRequestOfClient()) {
+                return false;
+            }
+            for (KeyRequest waiting = firstSuccessor; waiting != null && waiting.next != null; waiting = waiting.next) {
+                if (waiting.isRead() && canShareBatch(waiting, request)) {
+                    request.next = waiting.next;
+                    waiting.next = request;
+                    // The deadlines are no longer in order.
+                    scheduleExpiry();
+                    return true;
+                }
+            }
+            return false;
         }
 
         /** Must precede the addition of a new request. Nothing else would notice a deadline before those of the requests ahead. */

@@ -32,6 +32,7 @@ public abstract class KeyRequest {
     private boolean expiryRelative;
     private long eventTimeMillis;
     private long deadlineNanos;
+    private TimeBounds readTime = TimeBounds.UNKNOWN;
 
     /** When the query phase must end, so that a store still fits before the deadline. */
     long queryDeadlineNanos;
@@ -90,6 +91,20 @@ public abstract class KeyRequest {
     /** Reads the objects that the next use of this request writes, and returns a meaningless sum. */
     public final long prefetchBuffers() {
         return deadlineNanos + record.getKeyBytes().length + record.getValueBytes().length;
+    }
+
+    /** Returns the cluster time at which a GET found its value unexpired. It is valid only if that value has an expiry. */
+    public final TimeBounds getReadTime() {
+        return readTime;
+    }
+
+    public final void setReadTime(TimeBounds time) {
+        readTime = time;
+    }
+
+    /** Returns, while the request is being submitted, whether its client has no other running request that it must follow. */
+    public boolean isOnlyRequestOfClient() {
+        return false;
     }
 
     public final Kind getKind() {

@@ -148,8 +148,13 @@ final class RegisterOperation extends Operation {
                 current = record.hasValue() ? record : null;
             } else if (current == null) {
                 record.setAbsent();
-            } else if (!current.equals(record)) {
-                record.copyRecord(current);
+            } else {
+                if (current.getExpiresAtMillis() != VersionedValue.NO_EXPIRY) {
+                    request.setReadTime(now);
+                }
+                if (!current.equals(record)) {
+                    record.copyRecord(current);
+                }
             }
         }
         batch.complete();

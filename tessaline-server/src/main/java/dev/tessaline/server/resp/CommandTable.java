@@ -36,7 +36,7 @@ final class CommandTable {
     private record Registration(Command command, Metrics.@Nullable Timer timer) {}
 
     CommandTable(ServerState server, AdminHandler adminHandler, NodeStatistics statistics) {
-        Stream.of(new ReadCommands(server).getCommands(), WriteCommands.getCommands(), ScanCommand.getCommands())
+        Stream.of(ReadCommands.getCommands(), WriteCommands.getCommands(), ScanCommand.getCommands())
                 .flatMap(List::stream)
                 .forEach(command -> register(command, server.getMetrics().registerCommandTimer(command)));
         Stream.of(

@@ -1,5 +1,6 @@
 package dev.tessaline.server.resp;
 
+import dev.tessaline.core.replication.KeyRequest;
 import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.Versions;
 import dev.tessaline.core.store.RecordBuffer;
@@ -8,7 +9,6 @@ import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.server.resp.connection.Command;
 import dev.tessaline.server.resp.connection.Command.Category;
 import dev.tessaline.server.resp.connection.Command.KeyLayout;
-import dev.tessaline.server.resp.connection.ServerState;
 import dev.tessaline.server.resp.connection.SingleKeyCommand;
 import dev.tessaline.server.resp.protocol.Reply;
 import java.util.List;
@@ -20,25 +20,24 @@ final class ReadCommands {
     private static final long TTL_WITHOUT_KEY = -2;
     private static final long NOT_SET = -1;
 
-    private final ServerState server;
+    private ReadCommands() {}
 
-    ReadCommands(ServerState server) {
-        this.server = server;
-    }
-
-    List<Command> getCommands() {
+    static List<Command> getCommands() {
         return List.of(
                 defineSingleKeyRead("get", null),
-                defineSingleKeyRead("getrecord", ReadCommands::formatRecord),
-                defineSingleKeyRead("strlen", record -> Reply.ofInteger(Math.max(0, record.getValueLength()))),
-                defineSingleKeyRead("type", record -> Reply.ofStatus(record.hasValue() ? "string" : "none")),
-                defineSingleKeyRead("ttl", record -> formatTimeToLive(record, 1000)),
-                defineSingleKeyRead("pttl", record -> formatTimeToLive(record, 1)),
+                defineSingleKeyRead("getrecord", read -> formatRecord(read.getRecord())),
+                defineSingleKeyRead(
+                        "strlen",
+                        read -> Reply.ofInteger(Math.max(0, read.getRecord().getValueLength()))),
+                defineSingleKeyRead(
+                        "type", read -> Reply.ofStatus(read.getRecord().hasValue() ? "string" : "none")),
+                defineSingleKeyRead("ttl", read -> formatTimeToLive(read, 1000)),
+                defineSingleKeyRead("pttl", read -> formatTimeToLive(read, 1)),
                 new Command("mget", -2, Category.READ, KeyLayout.ALL, request -> request.readKeys(true)),
                 new Command("exists", -2, Category.READ, KeyLayout.ALL, request -> request.readKeys(false)));
     }
 
-    private static Command defineSingleKeyRead(String name, @Nullable Function<RecordBuffer, Reply> formatter) {
+    private static Command defineSingleKeyRead(String name, @Nullable Function<KeyRequest, Reply> formatter) {
         return new Command(
                 name, 2, Category.READ, KeyLayout.FIRST, request -> SingleKeyCommand.read(request, formatter));
     }
@@ -54,11 +53,12 @@ final class ReadCommands {
                 Reply.ofInteger(Versions.getEventTimeMillis(record.getVersion()).orElse(NOT_SET)));
     }
 
-    private Reply formatTimeToLive(RecordBuffer record, long unitMillis) {
+    private static Reply formatTimeToLive(KeyRequest read, long unitMillis) {
+        RecordBuffer record = read.getRecord();
         if (!record.hasValue() || record.getExpiresAtMillis() == VersionedValue.NO_EXPIRY) {
             return Reply.ofInteger(record.hasValue() ? NOT_SET : TTL_WITHOUT_KEY);
         }
-        TimeBounds now = server.getClusterTime();
+        TimeBounds now = read.getReadTime();
         if (!now.isExact()) {
             return Reply.ofFailure(RequestException.createClusterTimeError());
         }

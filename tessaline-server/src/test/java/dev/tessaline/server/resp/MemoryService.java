@@ -16,6 +16,7 @@ import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
+import dev.tessaline.core.time.TimeBounds;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -143,6 +144,7 @@ final class MemoryService implements KeyValueService {
                 previous -> {
                     if (request.getKind() == KeyRequest.Kind.GET) {
                         record.setRecord(previous);
+                        request.setReadTime(TimeBounds.ofExact(TestServer.NOW_MILLIS * 1000));
                     }
                     request.onSuccess(previous != null);
                 },

@@ -118,6 +118,16 @@ class RespServerTest {
     }
 
     @Test
+    void timeToLiveUsesTheTimeOfItsRead() throws IOException {
+        Client client = startAndConnect(RespSettings.DEFAULT);
+        assertThat(client.runInline("SET a v EX 10")).isEqualTo("+OK");
+
+        server.clusterTimeUnknown = true;
+
+        assertThat(client.runInline("PTTL a")).isEqualTo(":10000");
+    }
+
+    @Test
     void reportsExpiryAndEventTime() throws IOException {
         Client client = startAndConnect(RespSettings.DEFAULT);
         assertThat(client.runInline("SETNEWER a 1234 v EX 10")).isEqualTo("+OK");

@@ -46,6 +46,8 @@ public final class TestServer implements AutoCloseable, Clock, PeerReachability 
     /** How far cluster time has stepped ahead. */
     volatile long clusterTimeStepMicros;
 
+    volatile boolean clusterTimeUnknown;
+
     final RespServer server;
     final InetSocketAddress address;
     /** If set, new connections use TLS. */
@@ -61,7 +63,9 @@ public final class TestServer implements AutoCloseable, Clock, PeerReachability 
                 settings,
                 loops,
                 this,
-                () -> TimeBounds.ofExact(NOW_MILLIS * 1000 + clusterTimeStepMicros),
+                () -> clusterTimeUnknown
+                        ? TimeBounds.UNKNOWN
+                        : TimeBounds.ofExact(NOW_MILLIS * 1000 + clusterTimeStepMicros),
                 Metrics.NONE,
                 echoSubcommand,
                 new NodeStatistics(() -> 300, () -> 1000, () -> 7, () -> 1),

@@ -44,6 +44,11 @@ final class KeyOperation extends KeyRequest {
     }
 
     @Override
+    public boolean isOnlyRequestOfClient() {
+        return admission.getRunningCount() == 1;
+    }
+
+    @Override
     public boolean isProbingClient(long nowNanos) {
         return admission.isProbingClient(command.getArrivalNanos(), nowNanos);
     }

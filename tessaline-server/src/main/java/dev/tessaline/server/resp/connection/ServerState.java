@@ -141,10 +141,6 @@ public final class ServerState {
         return clock;
     }
 
-    public TimeBounds getClusterTime() {
-        return clusterClock.getTime();
-    }
-
     /** See {@link ClusterClock#getRecentlyCheckedTime}. */
     public TimeBounds getRecentlyCheckedTime() {
         return clusterClock.getRecentlyCheckedTime();

@@ -43,12 +43,12 @@ public final class SingleKeyCommand extends KeyRequest implements UnansweredComm
     private boolean outcomeDiscarded;
     private boolean complete;
     /** Both are null if the reply is the value in the record. */
-    private @Nullable Function<RecordBuffer, Reply> formatter;
+    private @Nullable Function<KeyRequest, Reply> formatter;
 
     private @Nullable Reply reply;
 
     /** {@code formatter} creates the reply, which is the value itself without one. */
-    public static void read(Request request, @Nullable Function<RecordBuffer, Reply> formatter) {
+    public static void read(Request request, @Nullable Function<KeyRequest, Reply> formatter) {
         SingleKeyCommand read = acquire(request);
         read.prepareGet();
         read.formatter = formatter;
@@ -145,6 +145,11 @@ public final class SingleKeyCommand extends KeyRequest implements UnansweredComm
     @Override
     public boolean hasClientGivenUp(long nowNanos) {
         return connection.getAdmission().hasClientGivenUp(arrivalNanos, nowNanos);
+    }
+
+    @Override
+    public boolean isOnlyRequestOfClient() {
+        return connection.getAdmission().getRunningCount() == 1;
     }
 
     @Override
@@ -295,7 +300,7 @@ public final class SingleKeyCommand extends KeyRequest implements UnansweredComm
         int resultBytes = getValueLength();
         connection.getSession().valueSizes.recordValue(resultBytes);
         if (formatter != null) {
-            reply = formatter.apply(getRecord());
+            reply = formatter.apply(this);
             resultBytes = (int) ReplyEncoder.getMaxSizeBytes(reply);
             getRecord().setAbsent();
         }
