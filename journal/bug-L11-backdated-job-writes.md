@@ -15,34 +15,39 @@ that enclosed a wrong import changed nothing. A second import of one file left o
 ## Fix
 
 A job stores at the write's due time: its event time, or else cluster time minus 3 s. The command waits 3 s first. A later `SET` or `DEL` must
-exceed that version whatever its clock says, so it has to see the reservation. It reads the reservations if either vote of its query
-*announces* them, which a record does if it has a report history or is a job's value (eight set bits in the write id).
+exceed that version whatever its clock says, so it has to see the reservation.
 
-A job first makes the key announce, by storing its present contents again at the same timestamp with such a write id (`Announcements`). That changes no answer, and so needs
-no permit. An absent key gets a tombstone that counts as having just expired, and a purge round now reaches the expiry of what it erases. Before a future report, the
-announcement is a report history. The first version of this fix announced with the new value, which was [wrong](bug-L18-job-value-stored-twice.md).
+Each node has a durable `ReservationFence`. Before a job reserves a timestamp that is 3 microseconds or more above the key's record, it raises the fence to that on a store quorum of the key.
+Query replies carry the fence, and the receiver of a transfer persists that of its source, so every later query quorum reports it. A `SET` or `DEL` whose timestamp would not exceed the fence
+reads the reservations of its key, and goes above them. The fence is only that trigger: it dates no write, so it may be too high, and one per node serves for all ranges.
 
-The earlier journal rejected an announcement because a `SETNEWER` replaces it without a query. A report history is inherited by every later record,
-so it announces too, and that case is closed.
+| Event | Result |
+|---|---|
+| A fence update is lost, late or repeated | It is retried like a store, and the fence only rises. No permit is requested without a quorum. |
+| A replica restarts | It acknowledged only a durable fence. |
+| A move overlaps the update | The store quorum includes the pending node, or the source replied before its state changed, and so before the last description. |
+| A member runs 0.5.0 or 0.4.0 | Jobs wait for level 4. Until then every fence is 0, which is not encoded. |
 
-One case still rests on the clock. A `SET` that overlaps the job's write of a key without reports can replace the announcement without having seen the reservation.
-If the job's store is then delayed past its end, and cluster time is over 3 s behind the job's when that `SET` and a further one choose their versions, the job wins.
-That needs wrong clocks in two racks. Coordinators of 0.5.0 read no reservation, so jobs wait for level 4.
+Two earlier fixes had the key's own record *announce* the reservation. The first did so with the new value, which was [wrong](bug-L18-job-value-stored-twice.md). The second stored the present contents again
+under a marked write id. A `SET` that overlapped the job could replace that mark unseen, and a step back of cluster time then let the ended job win, which 0.5.0 did not. It also left a permanent tombstone
+if an import of a future report was killed, and cost every `SET` of a key with reports a round trip.
 
 | Option | Verdict |
 |---|---|
 | Cluster time alone | Fails `EndedJobTest` when time steps back. |
-| A fence per range | It would close the last case, but needs a new field in every query reply, snapshot and stored range. It cannot hold a future event time, which would date every `SET` of the range. Not built. |
+| A fence that every `SET` exceeds | A future event time, or a job under wrong clocks, would date every `SET` of the range. |
+| A fence that follows from the stored reservations | A range boundary can separate a key from its reservation, which only shares its hash slot. |
 | Raising the replicated round as that fence | Wrong without all three replicas: a wiped replica forgets its promise, and a delayed store passes the purge fence. |
 | The import waits for a future event time | Up to the configured lead, which may be years. |
 | Every `SET` reads the reservations | Three reads instead of one for all clients. |
 
 ## Cost
 
-A value without an event time takes four stores instead of three, and an import rewrites an equal value. A command takes at least 3 s.
-A `SET` or `DEL` of a key with a report history, and the first one after a job's write, takes three round trips instead of two.
+A value without an event time takes a fence update and three stores, and an import rewrites an equal value. A command takes at least 3 s, and each node writes its fence about once per second.
+While a node's fence is in the future, a `SET` or `DEL` of its keys takes three round trips instead of two. A job under clocks that are far ahead leaves that cost until cluster time has caught up.
+A batch of query replies grows by 8 bytes once the node has a fence.
 
 ## Tests
 
 `EndedJobTest`: `aValueRejectsTheReportsFromBeforeItsJob`, `aReportKeepsItsEventTime`, `theTimesOfARestoreFindTheValueOfAnImport`, and the cases in which
-cluster time steps back. The simulated `RestoreClient` now writes during jobs, and sends a report between a job and a `SET`. `ENDED_RESTORE` is unchanged.
+cluster time steps back, also after an overlapping `SET`, a restart of all replicas, or their moves. The simulated `RestoreClient` now writes during jobs, and sends a report between a job and a `SET`. `ENDED_RESTORE` is unchanged.

@@ -126,7 +126,7 @@ public final class KeyReplacer {
     }
 
     private void readKey(KeyState state, Selection selection, Completion completion) {
-        // An announcement holds the value that was read.
+        // The reservation steps refer to the value that was read.
         BiConsumer<JobRead, Runnable> onRead =
                 (read, releaseBytes) -> reserveVersion(state, read, selection, failure -> {
                     releaseBytes.run();

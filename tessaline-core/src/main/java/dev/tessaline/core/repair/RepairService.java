@@ -21,6 +21,7 @@ import dev.tessaline.core.repair.transfer.TransferManager;
 import dev.tessaline.core.replication.context.LoadFence;
 import dev.tessaline.core.replication.context.PurgeFence;
 import dev.tessaline.core.replication.context.RequestHealth;
+import dev.tessaline.core.replication.context.ReservationFence;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
@@ -125,6 +126,11 @@ public final class RepairService {
     /** Returns the fence, which any thread may read. */
     public LoadFence getLoadFence() {
         return copy.getLoadFence();
+    }
+
+    /** Returns the fence, which any thread may read. */
+    public ReservationFence getReservationFence() {
+        return copy.getReservationFence();
     }
 
     public PullContext getPullContext() {

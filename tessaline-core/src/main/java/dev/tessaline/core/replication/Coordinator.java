@@ -3,6 +3,7 @@ package dev.tessaline.core.replication;
 import dev.tessaline.core.messaging.MessageDispatcher;
 import dev.tessaline.core.messaging.Transport;
 import dev.tessaline.core.replication.context.ReplicationContext;
+import dev.tessaline.core.replication.context.ReservationFence;
 import dev.tessaline.core.replication.replica.Replica;
 import dev.tessaline.core.replication.round.RoundTable;
 import dev.tessaline.core.ring.TokenRange;
@@ -134,6 +135,16 @@ public final class Coordinator implements KeyValueService {
         request.getRecord().setRecord(value);
         request.setResult(Empty.INSTANCE);
         request.exclusiveOperation = batch -> new StoreRecordOperation(operations, batch, sourceReplicatedRound);
+        submit(request);
+    }
+
+    /** Makes every later query of {@code key} find a {@link ReservationFence} of at least {@code reservedMicros}. */
+    void raiseFence(Key key, long reservedMicros, ClientCall<Empty> call) {
+        var request = new CallRequest<Empty>(key, call);
+        request.prepareSet(VersionedValue.NO_EXPIRY, false);
+        request.getRecord().setHeader(0, 0, VersionedValue.NO_EXPIRY, RecordBuffer.TOMBSTONE);
+        request.setResult(Empty.INSTANCE);
+        request.exclusiveOperation = batch -> new RaiseFenceOperation(operations, batch, reservedMicros);
         submit(request);
     }
 

@@ -94,10 +94,8 @@ public final class JobRead {
                 || (current != null && current.version().hasReportHistory());
         // A tombstone may remain on the third replica until its erasure, but it loses to every report history.
         long aboveRecordMicros = current == null && hasHistory ? 0 : stored.getTimestampMicros() + 1;
-        // An announcement for an absent key is below the purged round.
-        long abovePurgeMicros = !hasHistory && current != null && current.isTombstone() ? stored.purgedRound() + 1 : 0;
         long timestampMicros = Math.max(
-                Math.max(Math.max(aboveRecordMicros, abovePurgeMicros), reservations.getOpenMicros()),
+                Math.max(aboveRecordMicros, reservations.getOpenMicros()),
                 Math.max(getReportBoundMicros(expected), minMicros));
         byte[] value = expected.value();
         long hash = value == null ? 0 : Versions.hashContents(value, expected.expiresAtMillis());
@@ -113,7 +111,7 @@ public final class JobRead {
                 timestampMicros + (timestampMicros % 1000 == 0 ? 1 : 0),
                 hasHistory
                         ? WriteKind.AFTER_REPORT.createWriteId(hash | JOB_WRITE_BIT)
-                        : Versions.createJobWriteId(hash));
+                        : WriteKind.PLAIN.createWriteId(hash));
     }
 
     /** Returns a time that every coordinator's cluster time has passed. */

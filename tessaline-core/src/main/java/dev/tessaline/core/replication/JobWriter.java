@@ -2,6 +2,7 @@ package dev.tessaline.core.replication;
 
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.LocalProcess;
+import dev.tessaline.core.replication.context.ReservationFence;
 import dev.tessaline.core.replication.round.RoundTable;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
@@ -31,11 +32,11 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  *
  * <p>A SET or DEL after the job's end finds that record or a later one, and goes {@link Versions#WRITE_STEP_MICROS} higher. It
- * also exceeds the purged round and the cluster time. A later job reads the reservation before the key. If it is open, the job
+ * also exceeds the purged round. A later job reads the reservation before the key. If it is open, the job
  * writes above it. If it is closed, the key has reached its timestamp.
  *
  * <p>A write must count as made at its event time, or else when the job ran, which may be far above the key's record. Step 2 then
- * first stores an {@linkplain Announcements announcement}, so that a SET or DEL reads the reservation too.
+ * first raises the {@link ReservationFence} of the key's replicas, so that a SET or DEL whose clock is behind reads the reservation too.
  */
 public final class JobWriter {
     /** A value without an event time counts as written at most this long before its read, so a job first waits for as long. */
@@ -114,7 +115,7 @@ public final class JobWriter {
             Callback<Reservation> callback) {
         Version version = read.chooseVersion(expected, dueMicros);
         StoredRecord stored = read.getStoredRecord();
-        Runnable reserve = () -> announceReservation(key, read, expected, dueMicros, deadlineNanos, callback);
+        Runnable reserve = () -> raiseFence(key, read, version, deadlineNanos, callback);
         if (!writeDates.needsDate(version.timestampMicros(), stored.time())) {
             reserve.run();
             return;
@@ -138,25 +139,13 @@ public final class JobWriter {
                 });
     }
 
-    private void announceReservation(
-            Key key,
-            JobRead read,
-            VersionedValue expected,
-            long dueMicros,
-            long deadlineNanos,
-            Callback<Reservation> callback) {
-        Version version = read.chooseVersion(expected, dueMicros);
-        VersionedValue announcement =
-                dueMicros > read.chooseVersion(expected, 0).timestampMicros()
-                        ? Announcements.createAnnouncement(read, dueMicros > read.getPastMicros())
-                        : null;
-        if (announcement == null) {
+    private void raiseFence(Key key, JobRead read, Version version, long deadlineNanos, Callback<Reservation> callback) {
+        if (version.timestampMicros() < read.getStoredRecord().getTimestampMicros() + Versions.WRITE_STEP_MICROS) {
             openReservation(key, read, version, deadlineNanos, callback);
         } else {
-            coordinator.storeRecord(
+            coordinator.raiseFence(
                     key,
-                    announcement,
-                    read.getStoredRecord().sourceReplicatedRound(),
+                    version.timestampMicros(),
                     createCall(
                             deadlineNanos,
                             _ -> openReservation(key, read, version, deadlineNanos, callback),

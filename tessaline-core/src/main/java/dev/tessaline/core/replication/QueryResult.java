@@ -1,6 +1,7 @@
 package dev.tessaline.core.replication;
 
 import dev.tessaline.core.ownership.descriptor.RangeDescriptor;
+import dev.tessaline.core.replication.context.ReservationFence;
 import dev.tessaline.core.replication.quorum.ReplicaReply;
 import dev.tessaline.core.replication.quorum.ReplySet;
 import dev.tessaline.core.store.RecordBuffer;
@@ -14,18 +15,19 @@ final class QueryResult {
     private long highestTimestampMicros;
     private boolean storedByQuorum;
     private boolean unconfirmedReport;
-    private boolean reservationsAnnounced;
+    private long fenceMicros;
     private RangeDescriptor descriptor = RangeDescriptor.UNKNOWN;
 
     /** Sets the result from the records that the two votes of {@code quorum} had. */
-    void combine(ReplySet.QueryQuorum quorum, RecordBuffer firstRecord, RecordBuffer secondRecord) {
+    void combine(
+            ReplySet.QueryQuorum quorum, RecordBuffer firstRecord, RecordBuffer secondRecord, long highestFenceMicros) {
         ReplicaReply first = quorum.pair().first();
         ReplicaReply second = quorum.pair().second();
         boolean secondLater = isLater(secondRecord, firstRecord);
         boolean equal = !secondLater && !isLater(firstRecord, secondRecord);
         long highestReplicatedRound = Math.max(first.replicatedRound(), second.replicatedRound());
         latest = secondLater ? secondRecord : firstRecord;
-        reservationsAnnounced = announcesReservations(firstRecord) || announcesReservations(secondRecord);
+        fenceMicros = highestFenceMicros;
         unconfirmedReport = !equal && latest.getVersion().isReport();
         descriptor = quorum.descriptor();
         purgedRound = Math.max(first.purgedRound(), second.purgedRound());
@@ -48,7 +50,7 @@ final class QueryResult {
         copy.purgedRound = purgedRound;
         copy.highestTimestampMicros = highestTimestampMicros;
         copy.storedByQuorum = storedByQuorum;
-        copy.reservationsAnnounced = reservationsAnnounced;
+        copy.fenceMicros = fenceMicros;
         copy.descriptor = descriptor;
         return copy;
     }
@@ -86,9 +88,9 @@ final class QueryResult {
         storedByQuorum = true;
     }
 
-    /** Returns whether either vote {@linkplain Versions#announcesReservations announces reservations}. */
-    boolean announcesReservations() {
-        return reservationsAnnounced;
+    /** Returns the highest {@link ReservationFence} of the replies. */
+    long getFenceMicros() {
+        return fenceMicros;
     }
 
     /** Returns the merged descriptor of the quorum, which routes the store phase. */
@@ -99,10 +101,6 @@ final class QueryResult {
     /** The result is durable only once a quorum stores the latest record. */
     StoredRecord toStoredRecord(TimeBounds time) {
         return new StoredRecord(latest.toRecord(), sourceReplicatedRound, purgedRound, time);
-    }
-
-    private static boolean announcesReservations(RecordBuffer record) {
-        return !record.isAbsent() && Versions.announcesReservations(record.getVersion());
     }
 
     private static boolean isLater(RecordBuffer candidate, RecordBuffer other) {

@@ -1,5 +1,6 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.replication.context.ReservationFence;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.replication.protocol.Reply;
 import dev.tessaline.core.replication.protocol.RequestKind;
@@ -33,6 +34,7 @@ final class QueryRound extends Round {
     private @Nullable Peer deferredOwner;
 
     private int largeValueBytes;
+    private long fenceMicros;
 
     QueryRound(Operation operation) {
         super(operation.rounds, new ReplicaRequest(RequestKind.QUERY, operation.batch.getKey()));
@@ -45,6 +47,7 @@ final class QueryRound extends Round {
         knownValue = valueBuffer;
         deferredOwner = null;
         largeValueBytes = 0;
+        fenceMicros = ReservationFence.NONE;
         request.prepareQuery(
                 batch.getKey(), valueBuffer == null ? 0 : batch.getFirst().getMaxReadBytes());
         begin(batch.getFirst().queryDeadlineNanos);
@@ -79,6 +82,7 @@ final class QueryRound extends Round {
     @Override
     protected boolean acceptReply(Reply reply, int index) {
         borrowedIndex = -1;
+        fenceMicros = Math.max(fenceMicros, reply.getFenceMicros());
         if (index >= records.length) {
             records = Arrays.copyOf(records, 2 * index);
             buffers = Arrays.copyOf(buffers, 2 * index);
@@ -120,7 +124,7 @@ final class QueryRound extends Round {
             finishWithQuorum();
             operation.peerTimeMillis = getPeerTimeMillis();
             QueryResult result = operation.getQueryResult();
-            result.combine(quorum, records[quorum.firstIndex()], records[quorum.secondIndex()]);
+            result.combine(quorum, records[quorum.firstIndex()], records[quorum.secondIndex()], fenceMicros);
             if (borrowedIndex >= 0 && result.getLatest().equals(records[borrowedIndex])) {
                 result.replaceLatest(copyBorrowedRecord());
             }

@@ -1,6 +1,7 @@
 package dev.tessaline.core.replication;
 
 import dev.tessaline.core.messaging.FeatureLevel;
+import dev.tessaline.core.replication.context.ReservationFence;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completions;
 import dev.tessaline.core.store.RecordBuffer;
@@ -17,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A batch with writes queries, and then stores only its last write, under a higher version. The earlier writes are
  * linearized immediately before that one, so only the reads of this batch can observe them. Reads that precede the first
- * write return the queried value without a write-back, because the store hides every older value. If the record
- * {@linkplain Versions#announcesReservations announces reservations}, the version also exceeds those, which takes another round trip.
+ * write return the queried value without a write-back, because the store hides every older value. If the version
+ * would not exceed the {@link ReservationFence}, it must exceed the reservations of the key, which takes another round trip.
  */
 final class RegisterOperation extends Operation {
     private final Versions versions;
@@ -56,7 +57,7 @@ final class RegisterOperation extends Operation {
         }
         boolean expired = expires && Expiry.isExpired(latest.getExpiresAtMillis(), now);
         queriedValue = latest.hasValue() && !expired ? latest : null;
-        if (lastWrite != null && result.announcesReservations()) {
+        if (lastWrite != null && Versions.needsReservations(result, now)) {
             storeAboveReservations(lastWrite, result.createCopy());
         } else if (lastWrite != null) {
             storeWrite(lastWrite, result, Reservations.NONE);

@@ -1,5 +1,6 @@
 package dev.tessaline.core.replication;
 
+import dev.tessaline.core.replication.context.ReservationFence;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.replication.protocol.Reply;
 import dev.tessaline.core.replication.protocol.ReplyStatus;
@@ -25,11 +26,13 @@ final class StoreRound extends Round {
         /** A read that stores what it is about to return. It does not need the majority of nodes. */
         WRITE_BACK,
         /** A write-back of a report, which also asks whether a quorum has had it as the latest record. It is part of the query. */
-        CONFIRMATION;
+        CONFIRMATION,
+        /** No record is stored: the replicas raise their {@link ReservationFence}. */
+        FENCE_UPDATE;
 
         /** Returns whether the operation may abandon this round and start again with a query. */
         boolean isRepeatable() {
-            return this != WRITE;
+            return this != WRITE && this != FENCE_UPDATE;
         }
     }
 
@@ -79,19 +82,30 @@ final class StoreRound extends Round {
                 router.guessRoute(operation.batch.getKey().getToken()));
     }
 
+    /** Raises the fence of the probable replicas of {@code key}. */
+    void startFenceUpdate(RecordBuffer key, long reservedMicros) {
+        key.copyKey(operation.batch.getKey());
+        request.prepareFenceUpdate(key, reservedMicros);
+        sendStores(Kind.FENCE_UPDATE, false, router.guessRoute(key.getToken()));
+    }
+
     private void start(
             Kind newKind, RecordBuffer record, long sourceReplicatedRound, long deadlineMillis, Route route) {
-        kind = newKind;
-        awaitingOtherRack = deadlineMillis != ReplicaRequest.NO_DEADLINE;
-        supersedingVersion = null;
-        if (kind != Kind.WRITE && kind != Kind.NEW_REPORT) {
+        if (newKind != Kind.WRITE && newKind != Kind.NEW_REPORT) {
             record.copyKey(operation.batch.getKey());
         }
-        if (kind == Kind.CONFIRMATION) {
+        if (newKind == Kind.CONFIRMATION) {
             request.prepareConfirmation(record, sourceReplicatedRound);
         } else {
-            request.prepareStore(record, sourceReplicatedRound, kind == Kind.NEW_REPORT, deadlineMillis);
+            request.prepareStore(record, sourceReplicatedRound, newKind == Kind.NEW_REPORT, deadlineMillis);
         }
+        sendStores(newKind, deadlineMillis != ReplicaRequest.NO_DEADLINE, route);
+    }
+
+    private void sendStores(Kind newKind, boolean otherRackFirst, Route route) {
+        kind = newKind;
+        awaitingOtherRack = otherRackFirst;
+        supersedingVersion = null;
         begin(operation.batch.getFirst().getDeadlineNanos());
         Peer delayedOwner = router.chooseDelayedOwner(route, request.getToken());
         for (Peer node : route.nodes()) {

@@ -16,8 +16,8 @@ import java.util.OptionalLong;
  *
  * <pre>
  * Write            Timestamp                                     Write id, besides its {@link WriteKind}
- * SET or DEL       cluster time, or above the queried record     a 0, a counter that starts at a random value, a 0
- * Job's value      see {@link JobWriter}                         eight 1s unless it has a report history, then a hash
+ * SET or DEL       cluster time, or above the queried record     a counter that starts at a random value, then a 0
+ * Job's value      see {@link JobWriter}                         a hash
  * Report           the event time, a whole millisecond           a hash of the arguments
  * Restored report  just above a tombstone, no whole millisecond  the event time, then 20 bits of that hash
  * Dated write      above a timestamp far in the future           as a restored report: cluster time, then twenty 1s
@@ -35,7 +35,6 @@ public final class Versions {
     /** Dated writes of one millisecond share their write id, so they spread their timestamps over this many microseconds. */
     private static final long DATED_WRITE_SPREAD_MICROS = 512;
 
-    private static final long JOB_WRITE_BITS = 0xFFL << 40;
     private static final long MICROS_PER_MILLI = 1000;
     private static final Hasher64 HASHER = Hashing.xxh3_64();
 
@@ -105,18 +104,13 @@ public final class Versions {
                 && Arrays.equals(first.value(), second.value());
     }
 
-    /** Returns the write id of a job's value without a report history. */
-    static long createJobWriteId(long hash) {
-        return WriteKind.PLAIN.createWriteId(hash | JOB_WRITE_BITS);
+    /** Returns whether a job may have reserved a timestamp that a SET or DEL after {@code query} would not exceed. */
+    static boolean needsReservations(QueryResult query, TimeBounds now) {
+        return getMinTimestampMicros(query, now) <= query.getFenceMicros();
     }
 
-    /**
-     * Returns whether a job may have reserved a timestamp far above a record of {@code version}. A report takes no query and could
-     * replace a job's value, so every report history counts.
-     */
-    static boolean announcesReservations(Version version) {
-        return version.hasReportHistory()
-                || (version.getKind() == WriteKind.PLAIN && (version.writeId() & JOB_WRITE_BITS) == JOB_WRITE_BITS);
+    private static long getMinTimestampMicros(QueryResult query, TimeBounds now) {
+        return Math.max(roundDownForRestore(now.earliestMicros()), query.getHighestTimestampMicros() + WRITE_STEP_MICROS);
     }
 
     static boolean isRestored(Version version) {
@@ -153,13 +147,10 @@ public final class Versions {
         RecordBuffer latest = query.getLatest();
         WriteKind kind =
                 !latest.isAbsent() && latest.getVersion().hasReportHistory() ? WriteKind.AFTER_REPORT : WriteKind.PLAIN;
-        long timestampMicros = Math.max(
-                roundDownForRestore(now.earliestMicros()), query.getHighestTimestampMicros() + WRITE_STEP_MICROS);
-        long uniqueBits = (nextWriteId++ << 1) & ~Long.highestOneBit(JOB_WRITE_BITS);
         write.getRecord()
                 .setVersion(
-                        Math.max(timestampMicros, reservedMicros + WRITE_STEP_MICROS),
-                        kind.createWriteId(uniqueBits),
+                        Math.max(getMinTimestampMicros(query, now), reservedMicros + WRITE_STEP_MICROS),
+                        kind.createWriteId(nextWriteId++ << 1),
                         write.computeExpiresAtMillis(now));
     }
 }

@@ -40,7 +40,7 @@ final class ImportTimeFilter {
 
     /**
      * Waits until a value without an event time counts as written no earlier than the start of the import. A report of the last
-     * seconds waits too, and then needs no announcement. An event time in the future is not awaited.
+     * seconds waits too, so that no SET has to read its reservation. An event time in the future is not awaited.
      */
     void awaitEventTime(ExportedRecord record) throws InterruptedException {
         long ageMillis = getTimeMillis()

@@ -22,6 +22,7 @@ import dev.tessaline.core.store.WriteKind;
 import dev.tessaline.simulator.client.SimulatedJob;
 import dev.tessaline.simulator.client.SimulatedJob.Kind;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
+import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -136,13 +137,7 @@ class EndedJobTest {
         setValue("current");
         interruptJob(kind, createValue("wrong"));
         deleteAndPurge();
-        delayedPermits.removeLast().run();
-        cluster.runFor(Duration.ofSeconds(5));
 
-        assertThat(this.<VersionedValue>runRequest((service, call) -> service.get(KEY, call)))
-                .isNull();
-        // The node has tried again, and stored the tombstone of an announcement.
-        cluster.runFor(Duration.ofMinutes(3));
         assertThat(readAfterDelayedStores()).isNull();
     }
 
@@ -185,7 +180,7 @@ class EndedJobTest {
 
     @ParameterizedTest
     @EnumSource(Kind.class)
-    void losesToASetAfterItsAnnouncementIsPurgedAndClusterTimeHasSteppedBack(Kind kind) {
+    void losesToASetOfAnAbsentKeyMinutesLaterAfterClusterTimeHasSteppedBack(Kind kind) {
         interruptJob(kind, createValue("wrong"));
         cluster.runFor(Duration.ofMinutes(3));
         assertThat(cluster.getNode("a1").getStoredValue(KEY)).isNull();
@@ -270,24 +265,49 @@ class EndedJobTest {
     }
 
     @Test
-    @ExpectedToFail(
-            "a SET that overlaps a job replaces its announcement, and only cluster time then orders later writes")
     void losesToASetAfterAnOverlappingSetAndAStepBackOfClusterTime() {
-        setValue("current");
-        cluster.runFor(Duration.ofSeconds(30));
-        long timestampMicros =
-                cluster.getNode("a1").getStoredValue(KEY).version().timestampMicros();
-        interruptJob(Kind.IMPORT, createValue("wrong"));
-        // The delayed store of a SET whose query preceded the announcement.
-        var overlapping = new VersionedValue(
-                new Version(timestampMicros + 1000, WriteKind.PLAIN.createWriteId(2)),
-                new byte[1],
-                VersionedValue.NO_EXPIRY);
-        cluster.getNodes().getAllNodes().forEach(node -> node.getDisk().mergeRecord(new KeyedValue(KEY, overlapping)));
+        interruptJobDuringSet();
         skewAllClocks(Duration.ofHours(-1));
         setValue("good");
 
         assertThat(readAfterDelayedStores()).isEqualTo("good");
+    }
+
+    @Test
+    void losesToASetAfterAllReplicasHaveRestartedAndClusterTimeHasSteppedBack() {
+        interruptJobDuringSet();
+        long dueMicros = getMinDueMicros();
+        cluster.getNodes().getAllNodes().forEach(SimulatedNode::restart);
+        cluster.awaitSettled();
+        skewAllClocks(Duration.ofHours(-1));
+        setValue("good");
+
+        assertThat(getTimestampMicros("a1")).isGreaterThan(dueMicros);
+    }
+
+    @Test
+    void losesToASetAfterAllReplicasHaveMovedAndClusterTimeHasSteppedBack() {
+        interruptJobDuringSet();
+        long dueMicros = getMinDueMicros();
+        for (String rack : List.of("a", "b", "c")) {
+            cluster.join(rack + "2");
+            cluster.awaitSettled();
+            cluster.leave(rack + "1");
+            cluster.awaitSettled();
+        }
+        skewAllClocks(Duration.ofHours(-1));
+        cluster.awaitReply(cluster.set("a2", "vehicle:1"));
+
+        assertThat(getTimestampMicros("a2")).isGreaterThan(dueMicros);
+    }
+
+    @ParameterizedTest
+    @EnumSource(Kind.class)
+    void aJobThatEndsBeforeItsStoreLeavesNoRecordOfAnAbsentKey(Kind kind) {
+        interruptJob(kind, createReport(getTimeMillis() + 120_000, "wrong"));
+        delayedPermits.clear();
+
+        assertThat(readAfterDelayedStores()).isNull();
     }
 
     @Test
@@ -362,7 +382,7 @@ class EndedJobTest {
 
     @ParameterizedTest
     @EnumSource(Kind.class)
-    void itsFutureReportLosesToASetAlthoughAReportHasReplacedItsAnnouncement(Kind kind) {
+    void itsFutureReportLosesToASetThatFollowsAnotherReport(Kind kind) {
         interruptJob(kind, createReport(getTimeMillis() + 120_000, "wrong"));
         sendReport(getTimeMillis(), "between");
         setValue("good");
@@ -607,6 +627,28 @@ class EndedJobTest {
 
     private void interruptJob(Kind kind, VersionedValue value) {
         startJob(kind, value).endJob(false);
+    }
+
+    /** Leaves an ended import's reservation 30 s above the store of a SET whose query preceded the import. */
+    private void interruptJobDuringSet() {
+        setValue("current");
+        cluster.runFor(Duration.ofSeconds(30));
+        long timestampMicros = getTimestampMicros("a1");
+        interruptJob(Kind.IMPORT, createValue("wrong"));
+        var overlapping = new VersionedValue(
+                new Version(timestampMicros + 1000, WriteKind.PLAIN.createWriteId(2)),
+                new byte[1],
+                VersionedValue.NO_EXPIRY);
+        cluster.getNodes().getAllNodes().forEach(node -> node.getDisk().mergeRecord(new KeyedValue(KEY, overlapping)));
+    }
+
+    /** Returns the lowest timestamp of a value without an event time whose job reads its key now. */
+    private long getMinDueMicros() {
+        return (getTimeMillis() - JobWriter.MAX_BACKDATING.toMillis()) * 1000;
+    }
+
+    private long getTimestampMicros(String nodeName) {
+        return cluster.getNode(nodeName).getStoredValue(KEY).version().timestampMicros();
     }
 
     private void runJob(Kind kind, VersionedValue value) {

@@ -36,19 +36,8 @@ class BatchTest extends CoordinatorFixture {
         assertThat(stores).hasSize(2);
 
         List<Packet> queries = recordPackets(packet -> packet.type() == QUERY_TYPE);
-        // A SET of a key that has held a report also queries its reservations, so these are other keys.
-        createKeys(200).stream()
-                .skip(100)
-                .map(key -> first.set(key, "value"))
-                .toList()
-                .forEach(cluster::awaitResult);
-        assertThat(queries).hasSize(1);
-
-        queries.clear();
         createKeys(100).stream().map(key -> first.set(key, "value")).toList().forEach(cluster::awaitResult);
-        assertThat(queries)
-                .as("the messages of 300 queries, for keys with reports and their reservations")
-                .hasSizeLessThan(10);
+        assertThat(queries).hasSize(1);
     }
 
     @Test

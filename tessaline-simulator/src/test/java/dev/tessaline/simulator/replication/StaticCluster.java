@@ -18,6 +18,7 @@ import dev.tessaline.core.replication.context.PurgeFence;
 import dev.tessaline.core.replication.context.ReplicationContext;
 import dev.tessaline.core.replication.context.ReplicationSettings;
 import dev.tessaline.core.replication.context.RequestHealth;
+import dev.tessaline.core.replication.context.ReservationFence;
 import dev.tessaline.core.replication.replica.Replica;
 import dev.tessaline.core.ring.IntervalMap;
 import dev.tessaline.core.ring.Member;
@@ -128,6 +129,9 @@ final class StaticCluster {
                     ranges,
                     this,
                     loadFence,
+                    new ReservationFence(
+                            process.getMetadataStore(),
+                            process.getControlLoop().environment().loop()),
                     new RequestHealth());
             var replica = new Replica(context, environment, loop.dispatcher(), loop.store());
             coordinator = new Coordinator(context, environment, loop.transport(), loop.dispatcher(), replica);

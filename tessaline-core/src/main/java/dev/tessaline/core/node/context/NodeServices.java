@@ -143,6 +143,7 @@ public final class NodeServices {
                 publishedRanges,
                 repair.getPurgeFence(),
                 repair.getLoadFence(),
+                repair.getReservationFence(),
                 requestHealth);
         var replica = new Replica(replication, loop.environment(), loop.dispatcher(), loop.store());
         return new Coordinator(replication, loop.environment(), loop.transport(), loop.dispatcher(), replica);

@@ -17,6 +17,7 @@ import dev.tessaline.core.repair.protocol.RecordBatch;
 import dev.tessaline.core.repair.protocol.RepairException;
 import dev.tessaline.core.repair.settings.RepairSettings;
 import dev.tessaline.core.replication.context.LoadFence;
+import dev.tessaline.core.replication.context.ReservationFence;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.IntervalSnapshot;
 import dev.tessaline.core.ring.RangeSet;
@@ -46,6 +47,7 @@ public final class LocalCopy {
     private final ChangeFeed feed;
     private final RangeLoads loads;
     private final LoadFence loadFence = new LoadFence();
+    private final ReservationFence reservationFence;
     private final RestoreMarker restoreMarker;
     private final PublishedRanges publishedRanges;
     private final Metrics.Counter receivedBytes;
@@ -81,6 +83,7 @@ public final class LocalCopy {
         this.requestCacheCapacity = Math.max(16_384, settings.streaming().chunkBytes() / 8);
         this.publishedRanges = publishedRanges;
         this.bounds = new PurgeBoundsTable(metadata);
+        this.reservationFence = new ReservationFence(metadata, environment.loop());
         this.cursors = new CursorTable(metadata);
         this.rangesWithLoadedCursors = cursors.getCoveredRanges();
         this.gaps = new ChangeLogGaps(metadata);
@@ -118,6 +121,10 @@ public final class LocalCopy {
 
     public LoadFence getLoadFence() {
         return loadFence;
+    }
+
+    public ReservationFence getReservationFence() {
+        return reservationFence;
     }
 
     public RestoreMarker getRestoreMarker() {

@@ -3,6 +3,7 @@ package dev.tessaline.core.repair.protocol;
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.messaging.RpcMethod;
 import dev.tessaline.core.messaging.Transport;
+import dev.tessaline.core.replication.context.ReservationFence;
 import dev.tessaline.core.ring.Interval;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.store.ChangeCursor;
@@ -54,6 +55,7 @@ public final class CopyProtocol {
      * @param transferring whether the source is busy with a transfer, which background comparisons give way to
      * @param unfinishedRestore the restore that has yet to load a part of the ranges. It is omitted if null, as it is below level 2.
      * @param restoreStatus omitted if null, as it is below level 4 and in a cluster that has had no restore
+     * @param reservationFenceMicros the source's {@link ReservationFence}, omitted if it has none
      */
     public record Description(
             List<Interval<CopyState>> states,
@@ -61,10 +63,14 @@ public final class CopyProtocol {
             List<PeerCursors> cursors,
             boolean transferring,
             @Nullable UnfinishedRestore unfinishedRestore,
-            @Nullable RestoreStatus restoreStatus)
+            @Nullable RestoreStatus restoreStatus,
+            long reservationFenceMicros)
             implements Encodable {
         /** Stands for a null {@code unfinishedRestore} that a status follows. */
         private static final UnfinishedRestore NO_RESTORE = new UnfinishedRestore("", 0);
+
+        /** Stands for a null {@code restoreStatus} that a fence follows. */
+        private static final RestoreStatus NO_STATUS = new RestoreStatus(0, null, 0);
 
         static Description decode(WireReader reader) {
             return new Description(
@@ -73,7 +79,13 @@ public final class CopyProtocol {
                     reader.readList(PeerCursors::decode),
                     reader.readBoolean(),
                     reader.getRemainingBytes() == 0 ? null : decodeRestore(reader),
-                    reader.getRemainingBytes() == 0 ? null : RestoreStatus.decode(reader));
+                    reader.getRemainingBytes() == 0 ? null : decodeStatus(reader),
+                    reader.getRemainingBytes() == 0 ? ReservationFence.NONE : reader.readVarLong());
+        }
+
+        private static @Nullable RestoreStatus decodeStatus(WireReader reader) {
+            RestoreStatus status = RestoreStatus.decode(reader);
+            return status.equals(NO_STATUS) ? null : status;
         }
 
         private static @Nullable UnfinishedRestore decodeRestore(WireReader reader) {
@@ -87,11 +99,15 @@ public final class CopyProtocol {
             head.encode(writer);
             writer.writeList(cursors);
             writer.writeBoolean(transferring);
-            if (restoreStatus != null) {
+            boolean hasFence = reservationFenceMicros != ReservationFence.NONE;
+            if (restoreStatus != null || hasFence) {
                 Objects.requireNonNullElse(unfinishedRestore, NO_RESTORE).encode(writer);
-                restoreStatus.encode(writer);
+                Objects.requireNonNullElse(restoreStatus, NO_STATUS).encode(writer);
             } else if (unfinishedRestore != null) {
                 unfinishedRestore.encode(writer);
+            }
+            if (hasFence) {
+                writer.writeVarLong(reservationFenceMicros);
             }
         }
     }

@@ -16,11 +16,13 @@ import dev.tessaline.core.repair.protocol.RestoreStatus;
 import dev.tessaline.core.repair.protocol.ThrottledReply;
 import dev.tessaline.core.repair.protocol.ThrottledRequest;
 import dev.tessaline.core.repair.protocol.UnfinishedRestore;
+import dev.tessaline.core.replication.context.ReservationFence;
 import dev.tessaline.core.ring.IntervalSnapshot;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.RecordLoader;
 import dev.tessaline.core.wire.Encodable;
@@ -135,6 +137,7 @@ public final class PeerSession implements LocalCopy.Writer {
             if (status != null) {
                 marker.recordEndedRestore(status.endedNumber());
             }
+            Completion onRecorded = failure -> continueIfOpen(failure, () -> inheritFence(description, onReply));
             if (restore != null && priority == Priority.TRANSFER) {
                 // A copy of a partly restored range is partial too, so it must not vote without the marker.
                 // A copy of a loaded range must not purge, or the restore could not be repeated.
@@ -142,11 +145,20 @@ public final class PeerSession implements LocalCopy.Writer {
                         restore,
                         status == null ? 0 : status.number(),
                         description.unfinishedRestore() == null,
-                        failure -> continueIfOpen(failure, () -> onReply.accept(description)));
+                        onRecorded);
             } else {
-                onReply.accept(description);
+                onRecorded.onComplete(null);
             }
         });
+    }
+
+    /** A transfer precedes a vote, which must report every fence that a store quorum of the range has acknowledged. */
+    private void inheritFence(CopyProtocol.Description description, Consumer<CopyProtocol.Description> onDurable) {
+        context.copy()
+                .getReservationFence()
+                .inheritFence(
+                        priority == Priority.TRANSFER ? description.reservationFenceMicros() : ReservationFence.NONE,
+                        failure -> continueIfOpen(failure, () -> onDurable.accept(description)));
     }
 
     /** Runs {@code step} when the throttle allows. The end of the session releases the permit if the step has not. */

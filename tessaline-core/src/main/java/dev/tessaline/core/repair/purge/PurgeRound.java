@@ -49,9 +49,6 @@ final class PurgeRound {
     private List<KeyedValue> erasableTombstones = List.of();
     private long round;
 
-    /** The latest expiry of the erasable records. One may have announced a job's reservation up to then, which later writes must exceed. */
-    private long minRound;
-
     PurgeRound(
             PurgeContext context,
             Metrics.Counter abortedRounds,
@@ -77,13 +74,6 @@ final class PurgeRound {
                     .filter(header -> header.getPurgeDueMillis() <= dueByMillis)
                     .map(header -> createTombstone(header.key(), header.version()))
                     .toList();
-            minRound = 1000
-                    * candidates.stream()
-                            .filter(header -> !header.version().hasReportHistory())
-                            .mapToLong(RecordHeader::getPurgeDueMillis)
-                            .filter(dueMillis -> dueMillis <= dueByMillis)
-                            .max()
-                            .orElse(0);
             erasableTombstones = tombstones.stream()
                     .filter(tombstone -> !tombstone.getHeader().isPermanentTombstone())
                     .toList();
@@ -147,8 +137,7 @@ final class PurgeRound {
     }
 
     private void startPass(RecordBatch tombstones, List<Reply> latestReplies, Completion outcome) {
-        round = Math.max(
-                minRound, latestReplies.stream().mapToLong(Reply::promise).max().orElseThrow() + 1);
+        round = latestReplies.stream().mapToLong(Reply::promise).max().orElseThrow() + 1;
         for (KeyedValue tombstone : tombstones.getRecords()) {
             round = Math.max(
                     round, tombstone.value().version().withoutPendingErasure().timestampMicros());

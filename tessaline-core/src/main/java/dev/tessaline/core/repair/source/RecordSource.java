@@ -125,7 +125,8 @@ public final class RecordSource {
                 copy.getRestoreMarker().findUnfinishedRestore(ranges),
                 localProcess.isActive(FeatureLevel.LEVEL_4)
                         ? copy.getRestoreMarker().findStatus()
-                        : null);
+                        : null,
+                copy.getReservationFence().getMicros());
     }
 
     private ChangesReply adaptToLevel(ChangesReply page) {

@@ -14,6 +14,7 @@ public record ReplicationContext(
         PublishedRanges ranges,
         PurgeFence purgeFence,
         LoadFence loadFence,
+        ReservationFence reservationFence,
         RequestHealth health,
         RecentReports recentReports) {
     public ReplicationContext(
@@ -24,7 +25,18 @@ public record ReplicationContext(
             PublishedRanges ranges,
             PurgeFence purgeFence,
             LoadFence loadFence,
+            ReservationFence reservationFence,
             RequestHealth health) {
-        this(settings, localProcess, cluster, clusterClock, ranges, purgeFence, loadFence, health, new RecentReports());
+        this(
+                settings,
+                localProcess,
+                cluster,
+                clusterClock,
+                ranges,
+                purgeFence,
+                loadFence,
+                reservationFence,
+                health,
+                new RecentReports());
     }
 }

@@ -1,6 +1,7 @@
 package dev.tessaline.core.replication.protocol;
 
 import dev.tessaline.core.messaging.Message;
+import dev.tessaline.core.replication.context.ReservationFence;
 import dev.tessaline.core.store.PackedRecords;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.VersionedValue;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * query  roundId:8 key maxValueBytes:varint knownVersion?
  * store  roundId:8 key record sourceReplicatedRound:varint newReport:1 deadlineMillis:varint
+ * fence  a store with the byte 2 for newReport, and the reserved timestamp for sourceReplicatedRound; since level 4
  * scan   roundId:8 firstToken:8 recordCount:varint
  * </pre>
  */
@@ -28,6 +30,7 @@ public final class ReplicaRequest implements Message {
     /** This many keys of the largest size fit in the reply to a scan. */
     public static final int MAX_SCAN_RECORD_COUNT = 2000;
 
+    private static final int FENCE_UPDATE_TAG = 2;
     private static final int OVERHEAD_BYTES = 48;
     private static final byte[] NO_BYTES = {};
 
@@ -41,6 +44,7 @@ public final class ReplicaRequest implements Message {
     private long sourceReplicatedRound;
     private boolean newReport;
     private long deadlineMillis;
+    private long fenceMicros;
     private int recordCount;
 
     /** The received message that holds the value of a decoded store, which is copied only once, to storage. */
@@ -80,6 +84,13 @@ public final class ReplicaRequest implements Message {
         sourceReplicatedRound = replicatedRound;
         newReport = isNewReport;
         deadlineMillis = newDeadlineMillis;
+        fenceMicros = ReservationFence.NONE;
+    }
+
+    /** Prepares a store that only raises the {@link ReservationFence} of the replicas of {@code key} to {@code reservedMicros}. */
+    public void prepareFenceUpdate(RecordBuffer key, long reservedMicros) {
+        prepareStore(key, 0, false, NO_DEADLINE);
+        fenceMicros = reservedMicros;
     }
 
     /** Prepares the store of a report that was read under {@code replicatedRound}, whose reply tells whether it is superseded. */
@@ -149,6 +160,11 @@ public final class ReplicaRequest implements Message {
         return deadlineMillis == CONFIRMATION_DEADLINE;
     }
 
+    /** Returns the timestamp of a fence update, or {@link ReservationFence#NONE} for the store of a record. */
+    public long getFenceMicros() {
+        return fenceMicros;
+    }
+
     public long getDeadlineMillis() {
         return deadlineMillis;
     }
@@ -185,6 +201,7 @@ public final class ReplicaRequest implements Message {
             copy.record.copyRecord(record);
         }
         copy.prepareStore(copy.record, sourceReplicatedRound, newReport, deadlineMillis);
+        copy.fenceMicros = fenceMicros;
         copy.roundId = roundId;
         copy.maxValueBytes = maxValueBytes;
         copy.versionKnown = versionKnown;
@@ -215,8 +232,13 @@ public final class ReplicaRequest implements Message {
             case STORE -> {
                 RecordCodec.writeKey(writer, record);
                 RecordCodec.writeRecord(writer, record);
-                writer.writeVarLong(sourceReplicatedRound);
-                writer.writeBoolean(newReport);
+                if (fenceMicros == ReservationFence.NONE) {
+                    writer.writeVarLong(sourceReplicatedRound);
+                    writer.writeBoolean(newReport);
+                } else {
+                    writer.writeVarLong(fenceMicros);
+                    writer.writeByte(FENCE_UPDATE_TAG);
+                }
                 writer.writeVarLong(deadlineMillis);
             }
             case SCAN -> {
@@ -243,9 +265,12 @@ public final class ReplicaRequest implements Message {
                 RecordCodec.readKey(reader, record);
                 valueOffset = RecordCodec.readHeader(reader, record);
                 valueSource = reader.getBuffer();
-                sourceReplicatedRound = reader.readVarLong();
-                newReport = reader.readBoolean();
-                deadlineMillis = reader.readVarLong();
+                long micros = reader.readVarLong();
+                int tag = reader.readByte();
+                prepareStore(record, micros, tag != 0, reader.readVarLong());
+                if (tag == FENCE_UPDATE_TAG) {
+                    prepareFenceUpdate(record, micros);
+                }
             }
             case SCAN -> prepareScan(reader.readLong(), reader.readVarInt(MAX_SCAN_RECORD_COUNT));
         }

@@ -1,6 +1,7 @@
 package dev.tessaline.core.replication.protocol;
 
 import dev.tessaline.core.messaging.Message;
+import dev.tessaline.core.replication.context.ReservationFence;
 import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.RecordHeader;
@@ -15,7 +16,7 @@ import java.util.List;
  * receives it. As a message by itself, it answers a request that was one. Confined to one data loop.
  *
  * <pre>
- * message     roundId:8 stateLength:varint state body timeMillis:varint?
+ * message     roundId:8 stateLength:varint state body (timeMillis:varint fenceMicros:varint?)?
  * body        {@link ReplyStatus}, and then for
  * FOUND       replicatedRound:varint purgedRound:varint record?
  * MATCHED     replicatedRound:varint purgedRound:varint
@@ -35,6 +36,7 @@ public final class Reply implements Message {
     private long replicatedRound;
     private long purgedRound;
     private long timeMillis = ClusterClock.NO_PEER_TIME;
+    private long fenceMicros;
     private List<NodeId> targets = List.of();
     private ScannedRange scanned = new ScannedRange(Long.MIN_VALUE, List.of());
 
@@ -65,6 +67,15 @@ public final class Reply implements Message {
     /** Sets the replica's advertised time, from which a coordinator that was paused with all its clocks learns that. */
     public void setTimeMillis(long newTimeMillis) {
         timeMillis = newTimeMillis;
+    }
+
+    /** Sets the replica's {@link ReservationFence}, as of any time after the query arrived. */
+    public void setFenceMicros(long newFenceMicros) {
+        fenceMicros = newFenceMicros;
+    }
+
+    public long getFenceMicros() {
+        return status.isQueryResult() ? fenceMicros : ReservationFence.NONE;
     }
 
     public long getRoundId() {
@@ -114,8 +125,12 @@ public final class Reply implements Message {
         writer.writeLong(roundId);
         writer.writeBytes(state.bytes());
         encodeBody(writer);
-        if (timeMillis != ClusterClock.NO_PEER_TIME) {
+        boolean hasFence = getFenceMicros() != ReservationFence.NONE;
+        if (timeMillis != ClusterClock.NO_PEER_TIME || hasFence) {
             writer.writeVarLong(timeMillis);
+        }
+        if (hasFence) {
+            writer.writeVarLong(fenceMicros);
         }
     }
 
@@ -123,6 +138,7 @@ public final class Reply implements Message {
     public void decode(WireReader reader, StateCache states) {
         decodeBody(reader.readLong(), states.decodeState(reader), reader);
         timeMillis = reader.getRemainingBytes() > 0 ? reader.readVarLong() : ClusterClock.NO_PEER_TIME;
+        fenceMicros = reader.getRemainingBytes() > 0 ? reader.readVarLong() : ReservationFence.NONE;
     }
 
     void encodeBody(WireWriter writer) {

@@ -2,6 +2,7 @@ package dev.tessaline.core.replication.protocol;
 
 import dev.tessaline.core.messaging.Message;
 import dev.tessaline.core.messaging.Sender;
+import dev.tessaline.core.replication.context.ReservationFence;
 import dev.tessaline.core.wire.WireReader;
 import dev.tessaline.core.wire.WireWriter;
 import java.util.ArrayList;
@@ -12,7 +13,7 @@ import java.util.List;
  * Since feature level 3. Confined to one data loop.
  *
  * <pre>
- * isStore:1 acknowledgedPosition:varint timeMillis:varint count:varint roundId:8*
+ * flags:1 fenceMicros:varint? acknowledgedPosition:varint timeMillis:varint count:varint roundId:8*
  * (stateIndex:varint (stateLength:varint state)? body)*
  * </pre>
  */
@@ -21,6 +22,11 @@ public final class ReplyBatch implements Message {
 
     private static final int MAX_RETAINED_BYTES = 2 << 20;
 
+    private static final int STORE_FLAG = 1;
+
+    /** Since level 4: the highest {@link Reply#getFenceMicros} of the replies follows. */
+    private static final int FENCE_FLAG = 2;
+
     private final List<StateCache.EncodedState> states = new ArrayList<>();
     private final WireWriter roundIds = new WireWriter();
     private WireWriter replies = new WireWriter();
@@ -28,6 +34,7 @@ public final class ReplyBatch implements Message {
     private boolean store;
     private long acknowledgedPosition;
     private long timeMillis;
+    private long fenceMicros;
 
     @SuppressWarnings("ReferenceEquality") // Equal states are mostly one instance, and a repetition costs only bytes.
     public void addReply(Reply reply) {
@@ -42,6 +49,7 @@ public final class ReplyBatch implements Message {
             replies.writeBytes(reply.getState().bytes());
         }
         reply.encodeBody(replies);
+        fenceMicros = Math.max(fenceMicros, reply.getFenceMicros());
         count++;
     }
 
@@ -57,6 +65,7 @@ public final class ReplyBatch implements Message {
         coordinator.reply(this);
         states.clear();
         count = 0;
+        fenceMicros = ReservationFence.NONE;
         roundIds.truncate(0);
         replies.truncate(0);
         if (replies.getBuffer().length > MAX_RETAINED_BYTES) {
@@ -71,7 +80,11 @@ public final class ReplyBatch implements Message {
 
     @Override
     public void encode(WireWriter writer) {
-        writer.writeBoolean(store);
+        boolean hasFence = fenceMicros != ReservationFence.NONE;
+        writer.writeByte((store ? STORE_FLAG : 0) | (hasFence ? FENCE_FLAG : 0));
+        if (hasFence) {
+            writer.writeVarLong(fenceMicros);
+        }
         writer.writeVarLong(acknowledgedPosition);
         writer.writeVarLong(timeMillis);
         writer.writeVarInt(count);
@@ -82,7 +95,9 @@ public final class ReplyBatch implements Message {
     /** Decodes each reply of the message in {@code reader} into {@code reply}, and passes it to {@code receiver}. {@code roundIds} is scratch space. */
     public static void decode(
             WireReader reader, StateCache cache, Reply reply, long[] roundIds, ReplyReceiver receiver) {
-        RequestKind kind = reader.readBoolean() ? RequestKind.STORE : RequestKind.QUERY;
+        int flags = reader.readByte();
+        RequestKind kind = (flags & STORE_FLAG) != 0 ? RequestKind.STORE : RequestKind.QUERY;
+        reply.setFenceMicros((flags & FENCE_FLAG) != 0 ? reader.readVarLong() : ReservationFence.NONE);
         long position = reader.readVarLong();
         reply.setTimeMillis(reader.readVarLong());
         List<StateCache.EncodedState> states = new ArrayList<>();

@@ -4,6 +4,7 @@ import dev.tessaline.core.ownership.descriptor.PublishedRanges;
 import dev.tessaline.core.replication.context.LoadFence;
 import dev.tessaline.core.replication.context.PurgeFence;
 import dev.tessaline.core.replication.context.ReplicationContext;
+import dev.tessaline.core.replication.context.ReservationFence;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.replication.protocol.ReplyReceiver;
 import dev.tessaline.core.replication.protocol.ReplyStatus;
@@ -19,6 +20,7 @@ final class QueryServer {
     private final PublishedRanges ranges;
     private final PurgeFence purgeFence;
     private final LoadFence loadFence;
+    private final ReservationFence reservationFence;
     private final RecordStore store;
     private final ReplyBuilder replies;
     private final ReplyBuilder.Attempt reusedAttempt = new ReplyBuilder.Attempt();
@@ -30,6 +32,7 @@ final class QueryServer {
         this.ranges = context.ranges();
         this.purgeFence = context.purgeFence();
         this.loadFence = context.loadFence();
+        this.reservationFence = context.reservationFence();
         this.store = store;
         this.replies = replies;
     }
@@ -106,6 +109,7 @@ final class QueryServer {
     /** Like the range state, the replicated round in a reply is the one that held while the record was read. */
     private ReplyStatus selectStatus(ReplicaRequest query, RecordBuffer found, long replicatedRound) {
         replies.getReply().setPurgeBounds(replicatedRound, purgeFence.getPurgedRound(query.getToken()));
+        replies.getReply().setFenceMicros(reservationFence.getMicros());
         if (replicatedRound != purgeFence.getReplicatedRound(query.getToken())) {
             return ReplyStatus.STATE_CHANGED;
         }

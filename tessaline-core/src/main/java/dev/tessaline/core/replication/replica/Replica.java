@@ -38,7 +38,7 @@ public final class Replica {
         this.clock = environment.clock();
         replies = new ReplyBuilder(context, environment.metrics());
         queries = new QueryServer(context, store, replies);
-        stores = new StoreServer(context, clock, store, replies);
+        stores = new StoreServer(context, environment, store, replies);
         scans = new ScanServer(context, store, replies);
         registerHandlers(dispatcher, new RequestBatch(RequestKind.QUERY));
         registerHandlers(dispatcher, new RequestBatch(RequestKind.STORE));

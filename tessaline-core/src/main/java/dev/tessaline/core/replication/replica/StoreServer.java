@@ -5,6 +5,7 @@ import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.replication.context.RecentReports;
 import dev.tessaline.core.replication.context.ReplicationContext;
 import dev.tessaline.core.replication.context.RequestHealth;
+import dev.tessaline.core.replication.context.ReservationFence;
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.replication.protocol.ReplyReceiver;
 import dev.tessaline.core.replication.protocol.ReplyStatus;
@@ -12,6 +13,8 @@ import dev.tessaline.core.replication.protocol.RequestBatch;
 import dev.tessaline.core.replication.protocol.RequestKind;
 import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.runtime.Environment;
+import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.store.PackedRecords;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.RecordStore;
@@ -33,6 +36,7 @@ final class StoreServer {
     private final StorageException queueFullError = StorageException.createQueueFullError();
     private final ReplicationContext context;
     private final Clock clock;
+    private final EventLoop loop;
     private final RecordStore store;
     private final ReplyBuilder replies;
     private final ArrayDeque<Commit> spareCommits = new ArrayDeque<>();
@@ -50,6 +54,7 @@ final class StoreServer {
 
         private boolean newReport;
         private boolean confirmation;
+        private long fenceMicros;
 
         /** The reply to a new report names a later record. A store below the purged round needs no write if the replica has it. */
         boolean needsPresentRecord() {
@@ -77,9 +82,10 @@ final class StoreServer {
         }
     }
 
-    StoreServer(ReplicationContext context, Clock clock, RecordStore store, ReplyBuilder replies) {
+    StoreServer(ReplicationContext context, Environment environment, RecordStore store, ReplyBuilder replies) {
         this.context = context;
-        this.clock = clock;
+        this.clock = environment.clock();
+        this.loop = environment.loop();
         this.store = store;
         this.replies = replies;
     }
@@ -136,6 +142,11 @@ final class StoreServer {
             attempt.begin(request, context.ranges());
             attempt.newReport = request.isNewReport();
             attempt.confirmation = request.isConfirmation();
+            attempt.fenceMicros = request.getFenceMicros();
+            if (attempt.fenceMicros != ReservationFence.NONE) {
+                attempt.status = attempt.state.acceptsStores() ? ReplyStatus.STORED : ReplyStatus.NOT_OWNER;
+                return;
+            }
             attempt.status = attempt.state.acceptsStores() ? admitStore(request) : ReplyStatus.NOT_OWNER;
             if (copiesRecord && (attempt.status == ReplyStatus.STORED || keepsDuringCatchUp(request, attempt.state))) {
                 request.addRecordTo(records);
@@ -201,6 +212,9 @@ final class StoreServer {
                     status = replies.countStorageFailure();
                 } else if (attempt.needsPresentRecord()) {
                     status = compareWithPresentRecord(index, destination);
+                } else if (status == ReplyStatus.STORED
+                        && attempt.fenceMicros > context.reservationFence().getMicros()) {
+                    status = raiseFence(index, destination);
                 }
                 replies.addReply(attempt, status, destination);
             }
@@ -211,6 +225,17 @@ final class StoreServer {
                 spareBytes += records.getCapacityBytes();
                 spareCommits.push(this);
             }
+        }
+
+        /** The reply follows the fence's durability, and names a changed range state. So no later transfer misses an acknowledged fence. */
+        private ReplyStatus raiseFence(int index, ReplyReceiver destination) {
+            StoreAttempt attempt = attempts.set(index, new StoreAttempt());
+            context.reservationFence().coverReservation(attempt.fenceMicros, loop, failure -> {
+                replies.addReply(
+                        attempt, failure == null ? ReplyStatus.STORED : replies.countStorageFailure(), destination);
+                destination.finishReplies(RequestKind.STORE, ReplyReceiver.NO_POSITION);
+            });
+            return ReplyStatus.DEFERRED;
         }
 
         private void prefetchPresentRecords() {

@@ -46,7 +46,11 @@ class RepairCodecsTest {
                             List.of(new PeerCursors(new NodeId(1), List.of(new RangeCursor(RangeSet.ALL, CURSOR)))),
                             true,
                             new UnfinishedRestore("backup", 7),
-                            null),
+                            null,
+                            0),
+                    CopyProtocol.Description::decode),
+            new Sample(
+                    new CopyProtocol.Description(STATES, CURSOR, List.of(), false, null, null, 9),
                     CopyProtocol.Description::decode),
             new Sample(
                     new CopyProtocol.Description(
@@ -55,7 +59,8 @@ class RepairCodecsTest {
                             List.of(),
                             false,
                             null,
-                            new RestoreStatus(1, new UnfinishedRestore("backup", 7), 2)),
+                            new RestoreStatus(1, new UnfinishedRestore("backup", 7), 2),
+                            0),
                     CopyProtocol.Description::decode),
             new Sample(
                     new CopyProtocol.ChunkRequest(new ScanPosition(RangeSet.ALL, KEY), 99),

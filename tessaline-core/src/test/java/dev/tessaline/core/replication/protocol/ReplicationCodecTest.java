@@ -121,6 +121,23 @@ class ReplicationCodecTest {
     }
 
     @Test
+    void aReplyCarriesTheFenceOfItsReplica() {
+        String hex = ROUND_ID + encodeState() + "04" + "0908" + "00" + "e807";
+        Reply reply = decodeReply(createReader(hex));
+        assertThat(reply.getFenceMicros()).isEqualTo(1000);
+        assertThat(HexFormat.of().formatHex(reply.toBytes())).isEqualTo(hex);
+    }
+
+    @Test
+    void aFenceUpdateIsAStoreWithItsOwnTag() {
+        String hex = ROUND_ID + KEY + RECORD + "05" + "02" + "00";
+        ReplicaRequest update = decodeRequest(RequestKind.STORE, createReader(hex));
+        assertThat(update.getFenceMicros()).isEqualTo(5);
+        assertThat(update.getSourceReplicatedRound()).isZero();
+        assertThat(update.isNewReport()).isFalse();
+    }
+
+    @Test
     void aBatchOfRepliesHasEachStateOnce() {
         String noState = HexFormat.of().toHexDigits((byte) ReplicaState.NONE.toBytes().length)
                 + HexFormat.of().formatHex(ReplicaState.NONE.toBytes());
