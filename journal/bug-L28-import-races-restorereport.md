@@ -1,10 +1,19 @@
-# L28: an import replaces a later report that a concurrent `RESTOREREPORT` stored (open)
+# L28: an import and a concurrent `RESTOREREPORT` did not end with the later report
 
-Found by a model tester: 15 of 6,000 keys that held a restored report ended with the import's earlier event time. 0.5.0 has it too.
+Found by a model tester of backups: 15 of 6,000 keys that held a restored report ended with the import's earlier event time. 0.5.0 has it too.
+The tests of the fix found the reverse as well: an earlier `RESTOREREPORT` replaced the import's later report, or its value without an event time.
 
-**Cause.** The import stores one microsecond above the restored report. A `RESTOREREPORT` that has not seen the import's reservation stays at that report's timestamp, and loses.
+**Cause.** Event times decide between restored reports only at one timestamp, and the two commands chose different ones. The import went one microsecond above the key's record. `RESTOREREPORT` stayed at a
+restored report's timestamp, went three above a tombstone, and went above any reservation that it saw.
 
-**Not fixed.** The import could stay at that timestamp too, so that event times decide. But a `RESTOREREPORT` that does see the reservation moves above it, and would then win with an earlier event time. Both sides
-have to change together, and there was no time to test that.
+**Fix.** A job's report takes the timestamp that `RESTOREREPORT` would take (`JobRead.findSharedVersion`). At an equal event time it raises its hash to win, and an equal record keeps its version.
+`RESTOREREPORT` shares the timestamp of a reservation instead of exceeding it. The reservation of a restored report now keeps the whole write id, so a later job can tell whether it beats that store at the same timestamp.
 
-**Test.** `EndedJobTest.anImportLeavesALaterReportThatIsRestoredConcurrently`, which is expected to fail.
+**What remains.** A job whose report is earlier than the key's, or than an interrupted job's unfinished write, must take a higher timestamp. A `RESTOREREPORT` that overlaps that write has not seen its reservation, and loses.
+For an import, that needs an interrupted job with a later record. For a restore, it is a valid order, but `--changed-before` should leave the key. Sharing the timestamp would let the ended job win instead.
+A second store after `RESTOREREPORT` has read the reservations again would make its value visible twice, which [lost writes before](bug-L18-job-value-stored-twice.md).
+
+**Cost.** None. An earlier `RESTOREREPORT` no longer defeats the delayed store of an ended job's later report; like any report, it is ordered by event time.
+
+**Tests.** In `EndedJobTest`, five cases of `eventTimesDecideBetweenAnImportAndAConcurrentRestoreReport` failed before the fix, and so did `anImportOfALaterValueBeatsAReportThatIsRestoredBeforeItsStore`.
+`anImportAfterAnInterruptedJobLeavesALaterReportThatIsRestoredConcurrently` is expected to fail.

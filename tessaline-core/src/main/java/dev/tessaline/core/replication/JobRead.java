@@ -5,6 +5,7 @@ import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.store.WriteKind;
 import dev.tessaline.core.time.ClusterClock;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** What a {@link JobWriter} has read of one key, and the version that follows from it. The time of the read is known. */
 public final class JobRead {
@@ -59,9 +60,15 @@ public final class JobRead {
 
     /** Returns whether the key's record follows the write of {@code reservation}, and no job may still store the key above it. */
     public boolean hasPassed(JobWriter.Reservation reservation) {
-        return stored.value() != null
-                && stored.getTimestampMicros() > reservation.version().timestampMicros()
-                && stored.getTimestampMicros() > reservations.getOpenMicros();
+        if (stored.value() == null) {
+            return false;
+        }
+        Version current = stored.value().version().withoutPendingErasure();
+        // An ended job may have stored a higher version at the timestamp of an inconclusive reservation.
+        boolean later = reservation.conclusive()
+                ? current.compareTo(reservation.version()) > 0
+                : current.timestampMicros() > reservation.version().timestampMicros();
+        return later && reservations.areCoveredBy(current);
     }
 
     /** Returns whether the key has no value, and a purge will remove its record or has done so. */
@@ -86,7 +93,8 @@ public final class JobRead {
 
     /**
      * Returns the lowest version for {@code expected} that exceeds the key's record, reaches its open reservations, and rejects
-     * the reports that {@code expected} rejected. It is at least {@code minMicros}.
+     * the reports that {@code expected} rejected. It is at least {@code minMicros}. A report takes a {@linkplain #findSharedVersion shared
+     * timestamp} if it can.
      */
     Version chooseVersion(VersionedValue expected, long minMicros) {
         VersionedValue current = stored.value();
@@ -102,6 +110,10 @@ public final class JobRead {
         OptionalLong eventTimeMillis = getEventTimeMillis(expected);
         if (eventTimeMillis.isPresent()) {
             var report = new Version(eventTimeMillis.getAsLong() * 1000, WriteKind.REPORT.createWriteId(hash));
+            Version shared = isAbsent(expected) ? null : findSharedVersion(report, hasSameState(expected));
+            if (shared != null) {
+                return shared;
+            }
             return value != null && report.timestampMicros() == timestampMicros
                     ? report
                     : Versions.createRestoredVersion(report, timestampMicros);
@@ -112,6 +124,49 @@ public final class JobRead {
                 hasHistory
                         ? WriteKind.AFTER_REPORT.createWriteId(hash | JOB_WRITE_BIT)
                         : WriteKind.PLAIN.createWriteId(hash));
+    }
+
+    /**
+     * Returns a version at the timestamp that a concurrent RESTOREREPORT takes, so that event times decide between the two. It is
+     * null if that would not exceed the key's record or a reservation.
+     */
+    private @Nullable Version findSharedVersion(Version report, boolean unchanged) {
+        VersionedValue current = stored.value();
+        if (current == null || report.timestampMicros() > stored.getTimestampMicros()) {
+            return null;
+        }
+        Version reserved = reservations.findReservedReport();
+        Version winner = reserved == null ? report : Versions.breakTie(report, reserved);
+        Version version;
+        if (isAbsent(current)) {
+            if (stored.getTimestampMicros() > maxReportMicros) {
+                // Far in the future, reports take the next timestamp, as every job does.
+                return null;
+            }
+            version = Versions.createRestoredVersion(winner, stored.getTimestampMicros() + Versions.WRITE_STEP_MICROS);
+        } else if (!Versions.isRestored(current.version())) {
+            return null;
+        } else if (unchanged) {
+            version = current.version();
+        } else {
+            version = RestoreOperation.createVersionBeside(
+                    Versions.breakTie(winner, current.version()),
+                    current.version(),
+                    current.expiresAtMillis(),
+                    reservations.getReportFloorMicros(false),
+                    stored.time());
+        }
+        // Neither may a closed reservation hide the new one.
+        VersionedValue reservation = reservations.withHistory().value();
+        int minOrder = unchanged ? 0 : 1;
+        return version.compareTo(current.version().withoutPendingErasure()) >= minOrder
+                        && reservations.areCoveredBy(version)
+                        && (reservation == null
+                                || Reservations.createReservationVersion(version)
+                                                .compareTo(reservation.version().withoutPendingErasure())
+                                        >= minOrder)
+                ? version
+                : null;
     }
 
     /** Returns a time that every coordinator's cluster time has passed. */

@@ -139,7 +139,8 @@ public final class JobWriter {
                 });
     }
 
-    private void raiseFence(Key key, JobRead read, Version version, long deadlineNanos, Callback<Reservation> callback) {
+    private void raiseFence(
+            Key key, JobRead read, Version version, long deadlineNanos, Callback<Reservation> callback) {
         if (version.timestampMicros() < read.getStoredRecord().getTimestampMicros() + Versions.WRITE_STEP_MICROS) {
             openReservation(key, read, version, deadlineNanos, callback);
         } else {
@@ -158,7 +159,7 @@ public final class JobWriter {
         var reservation = new Reservation(
                 version,
                 read.getStoredRecord().sourceReplicatedRound(),
-                version.timestampMicros() > read.getReservations().getOpenMicros());
+                read.getReservations().areCoveredBy(version));
         storeReservation(
                 key,
                 version,
@@ -223,10 +224,9 @@ public final class JobWriter {
 
     private void storeReservation(
             Key key, Version version, byte @Nullable [] value, long sourceReplicatedRound, ClientCall<Empty> call) {
-        var plainVersion = new Version(version.timestampMicros(), WriteKind.PLAIN.createWriteId(version.writeId()));
         coordinator.storeRecord(
                 ReservationKeys.createReservationKey(key, version.hasReportHistory()),
-                new VersionedValue(plainVersion, value, VersionedValue.NO_EXPIRY),
+                new VersionedValue(Reservations.createReservationVersion(version), value, VersionedValue.NO_EXPIRY),
                 sourceReplicatedRound,
                 call);
     }

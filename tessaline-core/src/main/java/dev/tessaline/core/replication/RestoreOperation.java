@@ -94,7 +94,9 @@ final class RestoreOperation extends Operation {
     private void storeAbove(QueryResult result) {
         Consumer<Reservations> onRead = latestReservations -> {
             setChosenVersion(Versions.createVersionAbove(
-                    report.getVersion(), result.getLatest().getVersion(), latestReservations.getLatestMicros()));
+                    report.getVersion(),
+                    result.getLatest().getVersion(),
+                    latestReservations.getReportFloorMicros(true)));
             storeLaterRecord(result);
         };
         jobWriter.readReservations(
@@ -136,13 +138,23 @@ final class RestoreOperation extends Operation {
         if (!Versions.isRestored(found.getVersion())) {
             return version;
         }
-        long reservedMicros = Objects.requireNonNull(reservations).getLatestMicros();
-        if (Expiry.mayBeExpired(
-                found.getExpiresAtMillis(), TimeBounds.ofExact(now.latestMicros() + EXPIRY_MARGIN_MICROS))) {
-            // A concurrent restore may find the value expired. Sharing its timestamp lets the event times decide.
-            reservedMicros = Math.max(reservedMicros, foundMicros + Versions.WRITE_STEP_MICROS - 1);
-        }
-        return Versions.createVersionBeside(version, found.getVersion(), reservedMicros);
+        long floorMicros = Objects.requireNonNull(reservations)
+                .getReportFloorMicros(timeAdmission.isFarInFuture(foundMicros / 1000, now));
+        return createVersionBeside(version, found.getVersion(), found.getExpiresAtMillis(), floorMicros, now);
+    }
+
+    /** Like {@link Versions#createVersionBeside}, for a restored report {@code found} that may be about to expire. */
+    static Version createVersionBeside(
+            Version report, Version found, long foundExpiresAtMillis, long floorMicros, TimeBounds now) {
+        // A concurrent restore may find the value expired. Sharing its timestamp lets the event times decide.
+        boolean expiring = Expiry.mayBeExpired(
+                foundExpiresAtMillis, TimeBounds.ofExact(now.latestMicros() + EXPIRY_MARGIN_MICROS));
+        return Versions.createVersionBeside(
+                report,
+                found,
+                expiring
+                        ? Math.max(floorMicros, found.timestampMicros() + Versions.WRITE_STEP_MICROS - 1)
+                        : floorMicros);
     }
 
     private boolean isSameReport(RecordBuffer record) {

@@ -158,7 +158,7 @@ final class SetNewerOperation extends Operation {
     private void storeAtFutureTimestamp(KeyRequest report, Version found, boolean sharesTimestamp) {
         RecordBuffer record = report.getRecord();
         Consumer<Reservations> storeAgain = reservations -> {
-            long reservedMicros = reservations.getLatestMicros();
+            long reservedMicros = reservations.getReportFloorMicros(true);
             Version version = sharesTimestamp
                     ? Versions.createVersionBeside(record.getVersion(), found, reservedMicros)
                     : Versions.createVersionAbove(record.getVersion(), found, reservedMicros);

@@ -88,6 +88,18 @@ public final class Versions {
         return createRestoredVersion(report, Math.max(found.timestampMicros(), reservedMicros) + 1);
     }
 
+    /** Returns {@code report} with a hash that beats the restored report {@code other}, if their event times are equal and one exists. */
+    static Version breakTie(Version report, Version other) {
+        long ownHash = report.writeId() & DATED_WRITE_BITS;
+        long otherHash = other.writeId() & DATED_WRITE_BITS;
+        if (getOrderTimeMillis(other) != getOrderTimeMillis(report) || ownHash > otherHash) {
+            return report;
+        }
+        // The low bits keep different values apart.
+        long hash = Math.min(otherHash + 1 + (ownHash & 0xFF), DATED_WRITE_BITS);
+        return new Version(report.timestampMicros(), WriteKind.REPORT.createWriteId(hash));
+    }
+
     /** Returns the unique bits of a write id that every repetition of a write shares. */
     public static long hashContents(byte[] value, long expiryMillis) {
         return hashContents(value, value.length, expiryMillis);

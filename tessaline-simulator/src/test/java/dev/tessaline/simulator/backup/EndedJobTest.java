@@ -35,8 +35,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A job ends while its permit is on the way to a node. That node stores the key only after a later write. */
@@ -310,25 +312,103 @@ class EndedJobTest {
         assertThat(readAfterDelayedStores()).isNull();
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "true, 2000, imported, 3000, client",
+        "true, 3000, imported, 2000, imported",
+        "true, 1000, imported, 3000, client",
+        "true, 1000, first, 3000, client",
+        "false, 2000, imported, 3000, client",
+        "false, 3000, imported, 2000, imported"
+    })
+    void eventTimesDecideBetweenAnImportAndAConcurrentRestoreReport(
+            boolean restored, long importMillis, String importValue, long clientMillis, String expected) {
+        assertWinnerOfRace(restored, () -> {}, createReport(importMillis, importValue), clientMillis, expected);
+    }
+
     @Test
-    @ExpectedToFail("an import stores above a restored report, and a concurrent RESTOREREPORT beside it")
-    void anImportLeavesALaterReportThatIsRestoredConcurrently() {
-        for (int delayMicros = 0; delayMicros < 20_000; delayMicros += 500) {
+    @ExpectedToFail("the import must exceed the reservation of the ended job, whose timestamp RESTOREREPORT shares")
+    void anImportAfterAnInterruptedJobLeavesALaterReportThatIsRestoredConcurrently() {
+        Runnable endJob = () -> {
+            interruptJob(Kind.IMPORT, createReport(9000, "ended"));
+            delayedPermits.clear();
+        };
+
+        assertWinnerOfRace(true, endJob, createReport(2000, "imported"), 3000, "client");
+    }
+
+    /** Starts an import of a deleted or {@code restored} key at each millisecond around a RESTOREREPORT of "client". */
+    private void assertWinnerOfRace(
+            boolean restored, Runnable preparation, VersionedValue imported, long clientMillis, String expected) {
+        for (int delayMicros = -20_000; delayMicros < 20_000; delayMicros += 1000) {
             sendReport(1000, "first");
             this.<WriteResult>runRequest((service, call) -> service.delete(KEY, call));
-            var first = new EventTimeWrite(1000, "first".getBytes(UTF_8));
-            this.<Boolean>runRequest((service, call) -> service.restoreReport(KEY, first, call));
-            SimulatedJob job = createDelayedJob(Kind.IMPORT, createReport(2000, "imported"));
+            if (restored) {
+                restoreReport(1000, "first");
+            }
+            preparation.run();
+            SimulatedJob job = createDelayedJob(Kind.IMPORT, imported);
             cluster.getSimulation()
                     .getScheduler()
-                    .schedule(Duration.ofNanos(1000L * delayMicros), () -> job.startTask(cluster.getNode("b1")));
-            var latest = new EventTimeWrite(3000, "latest".getBytes(UTF_8));
-            this.<Boolean>runRequest((service, call) -> service.restoreReport(KEY, latest, call));
+                    .schedule(
+                            Duration.ofNanos(1000L * (20_000 + delayMicros)),
+                            () -> job.startTask(cluster.getNode("b1")));
+            cluster.runFor(Duration.ofMillis(20));
+            restoreReport(clientMillis, "client");
             cluster.runUntil("the job has read the key", () -> job.hasEnded() || !delayedPermits.isEmpty());
             finishJob(job);
 
-            assertThat(readAfterDelayedStores()).isEqualTo("latest");
+            assertThat(this.<VersionedValue>runRequest((service, call) -> service.get(KEY, call))
+                            .value())
+                    .as("with the import %d us after RESTOREREPORT", delayMicros)
+                    .asString(UTF_8)
+                    .isEqualTo(expected);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anImportOfALaterValueBeatsAReportThatIsRestoredBeforeItsStore(boolean hasEventTime) {
+        this.<WriteResult>runRequest((service, call) -> service.delete(KEY, call));
+        restoreReport(1000, "first");
+        cluster.runFor(Duration.ofSeconds(10));
+        SimulatedJob job = startJob(
+                Kind.IMPORT, hasEventTime ? createReport(getTimeMillis(), "imported") : createValue("imported"));
+        restoreReport(2000, "client");
+        finishJob(job);
+
+        assertThat(readAfterDelayedStores()).isEqualTo("imported");
+    }
+
+    @ParameterizedTest
+    @MethodSource("getKindPairs")
+    void losesToALaterJobOfARestoredKeyWhateverTheEventTimes(Kind endedKind, Kind laterKind) {
+        for (boolean restored : List.of(false, true)) {
+            for (long laterMillis : List.of(1000L, 2000L, 3000L, 4000L)) {
+                sendReport(1000, "first");
+                this.<WriteResult>runRequest((service, call) -> service.delete(KEY, call));
+                if (restored) {
+                    restoreReport(1000, "first");
+                }
+                interruptJob(endedKind, createReport(3000, "wrong"));
+                runJob(laterKind, createReport(laterMillis, "first"));
+
+                assertThat(readAfterDelayedStores()).isEqualTo("first");
+            }
+        }
+    }
+
+    @Test
+    void anImportedReportReplacesARestoredOneOfTheSameEventTime() {
+        this.<WriteResult>runRequest((service, call) -> service.delete(KEY, call));
+        restoreReport(1000, "exported");
+        for (String value : List.of("one", "two", "three", "one", "exported")) {
+            runJob(Kind.IMPORT, createReport(1000, value));
+
+            assertThat(readAfterDelayedStores()).isEqualTo(value);
+        }
+        cluster.runFor(Duration.ofMinutes(3));
+        assertThat(cluster.getNode("a1").getDisk().getImage().getRecords()).containsOnlyKeys(KEY);
     }
 
     @Test
@@ -632,8 +712,8 @@ class EndedJobTest {
     /** Leaves an ended import's reservation 30 s above the store of a SET whose query preceded the import. */
     private void interruptJobDuringSet() {
         setValue("current");
-        cluster.runFor(Duration.ofSeconds(30));
         long timestampMicros = getTimestampMicros("a1");
+        cluster.runFor(Duration.ofSeconds(30));
         interruptJob(Kind.IMPORT, createValue("wrong"));
         var overlapping = new VersionedValue(
                 new Version(timestampMicros + 1000, WriteKind.PLAIN.createWriteId(2)),
@@ -647,7 +727,9 @@ class EndedJobTest {
         return (getTimeMillis() - JobWriter.MAX_BACKDATING.toMillis()) * 1000;
     }
 
+    /** Waits for the third replica first. */
     private long getTimestampMicros(String nodeName) {
+        cluster.runFor(Duration.ofSeconds(1));
         return cluster.getNode(nodeName).getStoredValue(KEY).version().timestampMicros();
     }
 
@@ -691,6 +773,11 @@ class EndedJobTest {
     private void sendReport(long eventTimeMillis, String value) {
         var report = new EventTimeWrite(eventTimeMillis, value.getBytes(UTF_8));
         this.<WriteResult>runRequest((service, call) -> service.setNewer(KEY, report, call));
+    }
+
+    private void restoreReport(long eventTimeMillis, String value) {
+        var report = new EventTimeWrite(eventTimeMillis, value.getBytes(UTF_8));
+        this.<Boolean>runRequest((service, call) -> service.restoreReport(KEY, report, call));
     }
 
     private <T> T runRequest(BiConsumer<KeyValueService, ClientCall<T>> request) {
