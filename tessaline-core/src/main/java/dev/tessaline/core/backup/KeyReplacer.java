@@ -59,7 +59,7 @@ public final class KeyReplacer {
     }
 
     /**
-     * Which keys that differ from the backup count as changed: those whose last write or event time is within the bounds, and
+     * Which keys that differ from the backup count as changed: those whose event time, or else last write, is within the bounds, and
      * those that have no value and no report history. A purge removes the time of the latter, and must not change the result.
      *
      * @param dryRun whether they are only counted
@@ -86,9 +86,26 @@ public final class KeyReplacer {
             long eventMicros = Versions.getEventTimeMillis(value.version().withoutPendingErasure())
                             .orElse(-1)
                     * 1000;
-            // A restored report has the timestamp of the record that it replaced, which may be outside the bounds.
-            return isWithinBounds(Math.max(stored.getTimestampMicros(), eventMicros))
-                    || (eventMicros >= 0 && isWithinBounds(eventMicros) && stored.getTimestampMicros() < startMicros);
+            if (eventMicros < 0) {
+                return isWithinBounds(stored.getTimestampMicros());
+            }
+            // A restored report has the timestamp of the record that it replaced. That only shows whether it follows
+            // the job's start.
+            return isWithinBounds(eventMicros)
+                    && stored.getTimestampMicros() <= Math.max(maxTimestampMicros, startMicros - 1);
+        }
+
+        /**
+         * Returns whether a purge may have erased the tombstone of a DEL from after the job's start, which must stay. A round in the future
+         * comes from wrong clocks; later tombstones exceed it, and are not due yet.
+         */
+        boolean mayMissDelete(StoredRecord stored) {
+            return stored.value() == null
+                    && !dryRun
+                    && maxTimestampMicros != Long.MAX_VALUE
+                    && startMicros != 0
+                    && startMicros <= stored.purgedRound()
+                    && stored.purgedRound() <= stored.time().latestMicros();
         }
 
         private boolean isWithinBounds(long timeMicros) {
@@ -145,6 +162,10 @@ public final class KeyReplacer {
         VersionedValue expected = state.expected.value();
         StoredRecord stored = read.getStoredRecord();
         boolean same = read.hasSameState(expected);
+        if (!same && selection.mayMissDelete(stored)) {
+            completion.onComplete(new UnknownDeleteTimeException());
+            return;
+        }
         JobWriter.Reservation previous = state.reservation;
         // The store of this job or an ended one may have changed the timestamp, but only up to the reserved one.
         boolean reserved = previous != null
@@ -275,7 +296,7 @@ public final class KeyReplacer {
             failedAttemptCount = remainingKeys.removeIf(key -> key.done) ? 0 : failedAttemptCount + 1;
             if (remainingKeys.isEmpty()) {
                 callback.onSuccess(total);
-            } else if (failedAttemptCount < MAX_ATTEMPT_COUNT) {
+            } else if (failedAttemptCount < MAX_ATTEMPT_COUNT && !(lastFailure instanceof UnknownDeleteTimeException)) {
                 // Most keys need a second write, for which there is nothing to wait for.
                 loop.schedule(stepFailed || failedAttemptCount > 1 ? RETRY_DELAY : Duration.ZERO, this::startAttempt);
             } else {

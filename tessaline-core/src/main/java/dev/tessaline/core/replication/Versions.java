@@ -122,7 +122,8 @@ public final class Versions {
     }
 
     private static long getMinTimestampMicros(QueryResult query, TimeBounds now) {
-        return Math.max(roundDownForRestore(now.earliestMicros()), query.getHighestTimestampMicros() + WRITE_STEP_MICROS);
+        return Math.max(
+                roundDownForRestore(now.earliestMicros()), query.getHighestTimestampMicros() + WRITE_STEP_MICROS);
     }
 
     static boolean isRestored(Version version) {

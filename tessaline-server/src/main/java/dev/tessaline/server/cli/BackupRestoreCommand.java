@@ -44,13 +44,13 @@ final class BackupRestoreCommand extends ClientCommand {
             names = "--changed-after",
             paramLabel = "TIME",
             description =
-                    "With --match: leave keys whose last write or event time is before this time, such as 2027-01-07T09:00:00Z.")
+                    "With --match: leave keys whose event time, or else last write, is before this time, such as 2027-01-07T09:00:00Z.")
     private @Nullable Instant changedAfter;
 
     @Option(
             names = "--changed-before",
             paramLabel = "TIME",
-            description = "With --match: leave keys whose last write or event time is after this time.")
+            description = "With --match: leave keys whose event time, or else last write, is after this time.")
     private @Nullable Instant changedBefore;
 
     @Option(

@@ -13,6 +13,7 @@ import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.ScanPage;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
@@ -28,6 +29,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -433,6 +435,40 @@ class EndedJobTest {
                 .isOne();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theTimesOfARestoreLeaveAReplayedReportFromBeforeThem(boolean imported) {
+        long eventTimeMillis = getTimeMillis() - 60_000;
+        sendReport(eventTimeMillis, "latest");
+        long minMicros = (getTimeMillis() - 1000) * 1000;
+        this.<WriteResult>runRequest((service, call) -> service.delete(KEY, call));
+        cluster.runFor(Duration.ofSeconds(10));
+        long maxMicros = getTimeMillis() * 1000;
+        if (imported) {
+            runJob(Kind.IMPORT, createReport(eventTimeMillis, "latest"));
+        } else {
+            restoreReport(eventTimeMillis, "latest");
+        }
+
+        replaceKey(new KeyReplacer.Selection(minMicros, maxMicros, false, getTimeMillis() * 1000));
+
+        assertThat(readAfterDelayedStores()).isEqualTo("latest");
+    }
+
+    @Test
+    void aRestoreRefusesAnAbsentKeyOnceAPurgeHasPassedItsStart() {
+        long startMicros = (getTimeMillis() - 500) * 1000;
+        deleteAndPurge();
+        var result = new CompletableFuture<KeyReplacer.Result>();
+        startReplacement(
+                new KeyReplacer.Selection(0, 1, false, startMicros),
+                Callback.of(result::complete, result::completeExceptionally));
+        cluster.runUntil("the restore has ended", result::isDone);
+
+        assertThat(readAfterDelayedStores()).isNull();
+        assertThat(result.exceptionNow()).hasMessageContaining("may have been deleted during the command");
+    }
+
     @Test
     void aRepeatedImportEndsWithTheSameFutureReport() {
         VersionedValue report = createReport(getTimeMillis() + 120_000, "second line");
@@ -664,16 +700,18 @@ class EndedJobTest {
     }
 
     private KeyReplacer.Result replaceKey(KeyReplacer.Selection selection) {
-        return cluster.runCommand(
-                "replace",
-                callback -> cluster.getNode("a1")
-                        .getNode()
-                        .getBackupService()
-                        .replaceKeys(
-                                List.of(new KeyedValue(KEY, createValue("good"))),
-                                selection,
-                                permit -> permit.onComplete(null),
-                                callback));
+        return cluster.runCommand("replace", callback -> startReplacement(selection, callback));
+    }
+
+    private void startReplacement(KeyReplacer.Selection selection, Callback<KeyReplacer.Result> callback) {
+        cluster.getNode("a1")
+                .getNode()
+                .getBackupService()
+                .replaceKeys(
+                        List.of(new KeyedValue(KEY, createValue("good"))),
+                        selection,
+                        permit -> permit.onComplete(null),
+                        callback);
     }
 
     private SimulatedJob createDelayedJob(Kind kind, VersionedValue value) {

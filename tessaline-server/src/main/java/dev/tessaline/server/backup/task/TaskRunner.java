@@ -2,6 +2,7 @@ package dev.tessaline.server.backup.task;
 
 import dev.tessaline.core.backup.BackupService;
 import dev.tessaline.core.backup.KeyReplacer;
+import dev.tessaline.core.backup.UnknownDeleteTimeException;
 import dev.tessaline.core.repair.pacing.Direction;
 import dev.tessaline.server.backup.format.DamagedFileException;
 import dev.tessaline.server.backup.format.FileNames.Stage;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -107,7 +109,10 @@ final class TaskRunner implements AutoCloseable {
         } catch (IOException failure) {
             return createFailure(
                     String.valueOf(failure.getMessage()),
-                    failure instanceof DamagedFileException || failure.getCause() instanceof FileSystemException);
+                    failure instanceof DamagedFileException
+                            || failure.getCause() instanceof FileSystemException
+                            || (failure.getCause() instanceof ExecutionException cause
+                                    && cause.getCause() instanceof UnknownDeleteTimeException));
         } catch (RejectedExecutionException _) {
             return createFailure("the node is stopping", false);
         } catch (RuntimeException failure) {

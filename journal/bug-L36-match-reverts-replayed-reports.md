@@ -1,0 +1,13 @@
+# L36: `restore --match --changed-before` reverted replayed reports
+
+Found by a model tester of the operator's tools and the disk. 0.5.0 has it too.
+
+**Symptom.** A key was deleted between the two times, and its latest report replayed later by `RESTOREREPORT` or `import`. The restore, or its repetition, reverted all 100 such keys.
+
+**Cause.** A restored report has the timestamp of the record that it replaced, and the selection took that for the time of the write.
+
+**Fix.** A record with an event time is selected by that, as the manual says. Its timestamp can only exclude it, if it follows both `--changed-before` and the command's start.
+
+**Cost.** Times that enclose the replaced record but not the event time no longer undo a wrong import or restore of reports. Nothing stores when such a write was made.
+
+**Test.** `EndedJobTest.theTimesOfARestoreLeaveAReplayedReportFromBeforeThem`.
