@@ -56,7 +56,7 @@ public final class LocalCopy {
     private final Set<Writer> writers = new LinkedHashSet<>();
     private final List<RangeSet> pendingErasures = new ArrayList<>();
     private RangeSet rangesWithLoadedCursors;
-    private RangeSet salvagedRanges = RangeSet.EMPTY;
+    private RangeSet salvagedRanges;
     private @Nullable FingerprintCache requestedWrites;
     private long mergeCount;
 
@@ -82,7 +82,8 @@ public final class LocalCopy {
         this.store = store;
         this.requestCacheCapacity = Math.max(16_384, settings.streaming().chunkBytes() / 8);
         this.publishedRanges = publishedRanges;
-        this.bounds = new PurgeBoundsTable(metadata);
+        this.bounds = new PurgeBoundsTable(metadata, this::findRecoveringSalvagedRanges);
+        this.salvagedRanges = PurgeBoundsTable.loadSalvagedRanges(metadata);
         this.reservationFence = new ReservationFence(metadata, environment.loop());
         this.cursors = new CursorTable(metadata);
         this.rangesWithLoadedCursors = cursors.getCoveredRanges();
@@ -222,6 +223,11 @@ public final class LocalCopy {
     /** Returns the ranges with records from a copy whose bounds were unknown. Their bounds may understate what they hold. */
     public RangeSet getSalvagedRanges() {
         return salvagedRanges;
+    }
+
+    /** A recovery that a restart interrupts must still keep these records. Once it has made this node the owner, it has merged every copy. */
+    private RangeSet findRecoveringSalvagedRanges() {
+        return salvagedRanges.subtract(findOwnedRanges(salvagedRanges));
     }
 
     /** Records that the intervals of {@code source} have merged every record of a copy with those bounds. */

@@ -73,7 +73,8 @@ class DurableIntervalMap<V extends Encodable> {
         dirtyShards.save(metadata, this::addShard, onDurable);
     }
 
-    private void addShard(MetadataBatch batch, int shard) {
+    /** Adds a shard to the batch of a save. */
+    void addShard(MetadataBatch batch, int shard) {
         long firstToken = ((long) shard << (Long.SIZE - SHARD_BITS)) ^ Long.MIN_VALUE;
         TokenRange range = new TokenRange(firstToken, firstToken | (-1L >>> SHARD_BITS));
         batch.put(keyPrefix + shard, writer -> Intervals.encode(writer, values.getIntervals(range)));
