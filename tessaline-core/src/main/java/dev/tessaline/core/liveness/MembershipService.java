@@ -55,6 +55,7 @@ public final class MembershipService implements ClusterView, MembershipControl {
     private final CoalescingTimer publicationTimer;
     private final List<Runnable> listeners = new ArrayList<>();
     private final Map<NodeId, Member> unpublishedMembers = new TreeMap<>();
+    private final List<Member> savingLocalMembers = new ArrayList<>();
     private volatile ViewSnapshot view = new ViewSnapshot(MemberTable.EMPTY, TokenMap.EMPTY, Verdicts.ALL_UP);
     private LongConsumer supersededListener = _ -> {};
     private @Nullable Protocols protocols;
@@ -164,6 +165,16 @@ public final class MembershipService implements ClusterView, MembershipControl {
         publishDurably(getProtocols().localId(), state, getProtocols().gossiper()::publishMember, onDurable);
     }
 
+    @Override
+    public boolean isPublishing() {
+        return !savingLocalMembers.isEmpty();
+    }
+
+    /** Returns whether the departure of the local node is being saved. No later change can undo it. */
+    public boolean isPublishingDeparture() {
+        return savingLocalMembers.stream().anyMatch(member -> member.state().isDeparted());
+    }
+
     /** Publishes the permanent removal of another node. */
     public void publishRemoval(NodeId id, Completion onDurable) {
         publishDurably(id, NodeState.REMOVED, getProtocols().gossiper()::publishRemoval, onDurable);
@@ -194,7 +205,12 @@ public final class MembershipService implements ClusterView, MembershipControl {
 
     private void saveAndPublish(
             NodeId id, UnaryOperator<Member> change, Consumer<Member> publisher, Completion onDurable) {
-        store.saveNow(List.of(change.apply(table.getEntry(id).member())), failure -> {
+        Member changed = change.apply(table.getEntry(id).member());
+        if (id.equals(getProtocols().localId())) {
+            savingLocalMembers.add(changed);
+        }
+        store.saveNow(List.of(changed), failure -> {
+            savingLocalMembers.remove(changed);
             Member current = table.getEntry(id).member();
             if (failure == null && !current.state().isDeparted()) {
                 publisher.accept(change.apply(current));

@@ -6,4 +6,7 @@ import dev.tessaline.core.runtime.Completion;
 public interface MembershipControl {
     /** Publishes a new lifecycle state of the local node. */
     void publishState(NodeState state, Completion onDurable);
+
+    /** Returns whether a change of the local node is being saved, which the cluster view does not show yet. */
+    boolean isPublishing();
 }

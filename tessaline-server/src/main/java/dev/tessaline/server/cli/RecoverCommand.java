@@ -55,8 +55,10 @@ final class RecoverCommand extends ClientCommand {
         }
         List<String> unreachableNames = RecoveryMonitor.listSilentNames(status);
         if (!unreachableNames.isEmpty()) {
-            throw new CliException("no answer from %s; restart, replace or remove each such node first"
-                    .formatted(OperatorText.formatNames(unreachableNames)));
+            throw new CliException(
+                    ("no answer from %s; restart each such node first. If its disk is lost, start it with an empty data directory and"
+                                    + " the same --name, or `tessaline remove` it. --replace waits until the ranges are available")
+                            .formatted(OperatorText.formatNames(unreachableNames)));
         }
     }
 }

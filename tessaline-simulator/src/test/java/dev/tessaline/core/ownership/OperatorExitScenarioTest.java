@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.messaging.Lane;
 import dev.tessaline.core.node.admin.NodeAdmin;
+import dev.tessaline.core.node.context.NodeMessages;
 import dev.tessaline.core.ownership.persistence.Stage;
 import dev.tessaline.core.ownership.status.MoveKind;
 import dev.tessaline.core.ownership.status.MoveStatus;
@@ -282,6 +283,62 @@ class OperatorExitScenarioTest {
         scenario.awaitVoting(scenario.ownerA);
 
         assertThat(scenario.ownerA.getStoredValue(Key.of(KEY))).isEqualTo(expected);
+    }
+
+    /** The old disk is merged first, and gives the copy without metadata bounds that predate the survivor's purge. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recoverKeepsTheWriteOfACopyWithoutMetadata(boolean targetRestarts) {
+        DiskImage imageBeforePurge = scenario.ownerB.getDisk().getImage().copy();
+        purgeKey();
+        scenario.withholdWrites(scenario.ownerC);
+        scenario.writeKey(scenario.ownerA);
+        VersionedValue expected = Objects.requireNonNull(scenario.ownerA.getStoredValue(Key.of(KEY)));
+        cluster.acceptDataLoss();
+        scenario.network.drop(OwnershipScenario.matchTransferRequests(scenario.ownerB));
+        NetworkRule survivorTransfers = scenario.network.drop(OwnershipScenario.matchTransferRequests(scenario.ownerA)
+                .and(packet -> packet.destination().equals(scenario.ownerC.getHost())));
+        scenario.ownerA.restartWithDisk(SimulatedDisk::corruptMetadata);
+        scenario.ownerB.restartWithDisk(disk -> disk.rollBack(imageBeforePurge));
+        scenario.ownerC.restartWithDisk(SimulatedDisk::discardProof);
+        cluster.runFor(LONG_WAIT);
+        startRecovery();
+        cluster.runFor(LONG_WAIT);
+        if (targetRestarts) {
+            scenario.ownerA.restart();
+            cluster.runFor(LONG_WAIT);
+            startRecovery();
+        }
+
+        survivorTransfers.remove();
+        scenario.awaitVoting(scenario.ownerA);
+
+        assertThat(scenario.ownerA.getStoredValue(Key.of(KEY))).isEqualTo(expected);
+    }
+
+    @Test
+    void lateRequestOfAnEarlierRecoverAcceptsNoFurtherLoss() {
+        scenario.ownerA.restartWithDisk(SimulatedDisk::wipe);
+        scenario.ownerB.restartWithDisk(SimulatedDisk::wipe);
+        cluster.acceptDataLoss();
+        cluster.runFor(LONG_WAIT);
+        NetworkRule lateRequests = scenario.network.hold(packet -> packet.type() == NodeMessages.RECOVER.type());
+        NodeAdmin admin = scenario.ownerC.getAdmin();
+        cluster.<RangeSet>runCommand("recover", callback -> admin.recoverUnavailableRanges(callback::onSuccess));
+        lateRequests.remove();
+        recoverAndSettle();
+        long recoveryCount = scenario.countEvents(OwnershipEvent.RECOVERY_STARTED);
+        cluster.acceptDataLoss();
+        scenario.ownerA.restartWithDisk(SimulatedDisk::wipe);
+        scenario.ownerB.restartWithDisk(SimulatedDisk::wipe);
+        cluster.runFor(LONG_WAIT);
+
+        lateRequests.release();
+        cluster.runFor(LONG_WAIT);
+
+        assertThat(lateRequests.getMatchCount()).isPositive();
+        assertThat(scenario.countEvents(OwnershipEvent.RECOVERY_STARTED)).isEqualTo(recoveryCount);
+        scenario.assertKeyIsRefused(scenario.ownerC);
     }
 
     /** The survivor moves to the tokens that are farthest from its range, in a rack of 25 nodes. */

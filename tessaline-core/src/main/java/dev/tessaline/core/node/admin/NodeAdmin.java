@@ -2,6 +2,7 @@ package dev.tessaline.core.node.admin;
 
 import dev.tessaline.core.liveness.MembershipService;
 import dev.tessaline.core.messaging.FeatureLevel;
+import dev.tessaline.core.messaging.Sender;
 import dev.tessaline.core.node.context.AdminException;
 import dev.tessaline.core.node.context.ControlContext;
 import dev.tessaline.core.node.context.NodeMessages;
@@ -32,6 +33,7 @@ import dev.tessaline.core.ring.TokenSets;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.store.Key;
+import dev.tessaline.core.wire.Empty;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -59,6 +61,9 @@ public final class NodeAdmin {
     /** The members whose removal is accepted but not yet published. */
     private final List<NodeId> removingIds = new ArrayList<>();
 
+    /** The ranges of each request for a recovery whose replies this node still awaits. */
+    private final List<RangeSet> requestedRecoveries = new ArrayList<>();
+
     public NodeAdmin(ControlContext context, NodeLifecycle lifecycle, NodeServices services) {
         this.context = context;
         this.lifecycle = lifecycle;
@@ -68,13 +73,12 @@ public final class NodeAdmin {
         this.rebalancer = new Rebalancer(context);
         this.creation = new ClusterCreation(context, lifecycle.getDiscovery());
         this.statusCollector = new StatusCollector(context, services, lifecycle.getClusterName(), lifecycle::isStarted);
+        context.rpc().register(NodeMessages.RECOVER, this::handleRecoverRequest);
         context.rpc()
                 .register(
-                        NodeMessages.RECOVER,
-                        (_, request, reply) -> reply.accept(
-                                lifecycle.isStarted()
-                                        ? services.getOwnership().recoverRanges(request)
-                                        : RangeSet.EMPTY));
+                        NodeMessages.GET_RECOVERY_REQUEST,
+                        (_, _, reply) ->
+                                reply.accept(requestedRecoveries.stream().reduce(RangeSet.EMPTY, RangeSet::union)));
     }
 
     /** Creates a cluster of {@code expectedCount} blank nodes. The caller repeats the call until the phase is final. */
@@ -177,6 +181,11 @@ public final class NodeAdmin {
     /** Reverses this node's unfinished join or leave, and returns its new state. */
     public NodeState cancelMove(Completion onDurable) throws AdminException {
         Member local = getLocalMember();
+        if (membership.isPublishingDeparture()) {
+            throw new AdminException(
+                    "node %s has handed off all its ranges and is leaving for good, so it is too late to cancel"
+                            .formatted(local.name()));
+        }
         if (local.state() == NodeState.JOINING) {
             startLeave(onDurable);
             return NodeState.LEAVING;
@@ -230,13 +239,32 @@ public final class NodeAdmin {
                     .filter(MemberStatus::up)
                     .map(MemberStatus::member)
                     .toList();
+            requestedRecoveries.add(status.unavailableRanges());
             context.createPoll(NodeMessages.RECOVER, RECOVER_TIMEOUT)
-                    .collectReplies(
-                            upMembers,
-                            status.unavailableRanges(),
-                            replies -> onStarted.accept(
-                                    replies.values().stream().reduce(RangeSet.EMPTY, RangeSet::union)));
+                    .collectReplies(upMembers, status.unavailableRanges(), replies -> {
+                        requestedRecoveries.remove(status.unavailableRanges());
+                        onStarted.accept(replies.values().stream().reduce(RangeSet.EMPTY, RangeSet::union));
+                    });
         });
+    }
+
+    /** A delayed request would accept a later loss that the operator has not seen, so its sender must confirm it. */
+    private void handleRecoverRequest(Sender sender, RangeSet ranges, Consumer<RangeSet> reply) {
+        Member requester = membership.getMember(sender.getNodeId());
+        if (!lifecycle.isStarted() || requester == null) {
+            reply.accept(RangeSet.EMPTY);
+        } else if (context.localProcess().isActive(FeatureLevel.LEVEL_4)) {
+            context.rpc()
+                    .call(
+                            NodeMessages.GET_RECOVERY_REQUEST,
+                            requester.address(),
+                            Empty.INSTANCE,
+                            RECOVER_TIMEOUT,
+                            (_, requestedRanges) -> reply.accept(
+                                    services.getOwnership().recoverRanges(ranges.intersect(requestedRanges))));
+        } else {
+            reply.accept(services.getOwnership().recoverRanges(ranges));
+        }
     }
 
     /** A node without data, such as a cancelled replacement, must not take the sets of the member that has the data. */

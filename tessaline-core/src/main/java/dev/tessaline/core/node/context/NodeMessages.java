@@ -48,6 +48,10 @@ public final class NodeMessages {
     public static final RpcMethod<RangeSet, RangeSet> RECOVER =
             new RpcMethod<>(7, Lane.CONTROL, RangeSet::decode, RangeSet::decode);
 
+    /** Asks the sender of {@link #RECOVER} for the ranges that it is requesting now. Since level 4. */
+    public static final RpcMethod<Empty, RangeSet> GET_RECOVERY_REQUEST =
+            new RpcMethod<>(172, Lane.CONTROL, Empty::decode, RangeSet::decode);
+
     public static final RpcMethod<HealthRequest, HealthReply> GET_HEALTH =
             new RpcMethod<>(160, Lane.DATAGRAM, HealthRequest::decode, HealthReply::decode);
 

@@ -63,7 +63,10 @@ final class LifecyclePublisher {
         Member checkedMember = context.clusterView().getMember(context.process().node());
         committer.runAfterCommit(() -> {
             // An operator may have cancelled the join or the leave during the commit, or the tokens may have changed.
-            if (Objects.equals(context.clusterView().getMember(context.process().node()), checkedMember)) {
+            if (membershipControl.isPublishing()) {
+                scheduleNextCheck(context.settings().minRetryInterval());
+            } else if (Objects.equals(
+                    context.clusterView().getMember(context.process().node()), checkedMember)) {
                 membershipControl.publishState(to, this::finishPublishing);
             } else {
                 finishPublishing(null);
@@ -72,7 +75,10 @@ final class LifecyclePublisher {
     }
 
     private void finishPublishing(@Nullable Exception failure) {
-        Duration delay = failure == null ? Duration.ZERO : context.settings().maxRetryInterval();
+        scheduleNextCheck(failure == null ? Duration.ZERO : context.settings().maxRetryInterval());
+    }
+
+    private void scheduleNextCheck(Duration delay) {
         context.environment().loop().schedule(delay, () -> {
             stateBeingPublished = null;
             committer.requestCycle();
