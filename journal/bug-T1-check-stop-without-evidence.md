@@ -18,11 +18,15 @@ only the named peers count. And an older member that the probe missed still coun
 **Rejected.** Continuous probes would make an idle node sync for ever, and would still be seconds old. Probing every member in every poll costs 16,000 pings at 1,000 nodes.
 Counting a member as out because one peer misses it would report an outage for one cut link, which every request survives.
 
-**Limits.** A member probes at most 32 partners, which is all of them with replica groups, and a sample with independent tokens in a large cluster. A node that only coordinates a range needs two of its
-owners too (T20, found by a model tester of the fixes). `check-stop` probes those links from every member of a cluster of up to 32, and in a larger one only from members with a symptom.
-A hung disk of an idle member of an earlier release is not noticed. `status` probes nothing in a cluster without any symptom.
+**Limits.** For `status`, a member probes at most 32 partners, which is all of them with replica groups, and a sample with independent tokens in a large cluster. A node that only coordinates a range needs two of its
+owners too (T20, found by a model tester of the fixes). `check-stop` probes those links from every member that keeps running, to every participant of the stopping ranges, in requests of 32 peers.
+At first it did so only in clusters of up to 32. The requests are spread over 5 ms per member, because peer TLS handshakes run on the control loop: a node then gets about 200 new connections per second.
+A hung disk of an idle member of an earlier release is not noticed, nor its cut link to a group that it only coordinates. That release has no probe, and refusing would stop every upgrade. `status` probes nothing in a cluster without any symptom.
 
 **Cost.** While a replica is missing, each poll costs its partners one sync and a few pings. A poll that meets a fault takes 1.8 s longer.
+`check-stop` takes 5 ms longer per member, which is 2 s at 400, and other polls of that node wait for it. It costs every member one sync. Computed for 400 members, one node's check needs 1,200 links,
+and a whole rack's 106,000, whose connections close after two idle minutes. That size was not run on real processes.
 
 **Tests.** `AvailabilityTest`: the new conditions of `stopIsSafeExactlyIfEveryWriteThenSucceeds`, `replicaThatOnlyAnswersDatagramsCountsInNoQuorum`, `everyStepOfAnUpgradeIsSafe`,
 `cutLinkBetweenOldMembersMakesNoKeyUnavailable`, `oldMemberThatAProbeMissesProvesNoLink`, `stopIsUnsafeIfAnyCoordinatorWouldLoseItsQuorum`.
+`stopInALargeClusterIsUnsafeIfAnyCoordinatorWouldLoseItsQuorum` and `stopOfOneNodeOfALargeClusterNeedsOnlyTheLinksToItsGroup` failed with the limit of 32. `stopIsUnsafeBesideTheHungDiskOfAnIdleOldMember` is expected to fail.

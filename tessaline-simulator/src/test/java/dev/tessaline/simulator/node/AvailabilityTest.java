@@ -12,6 +12,7 @@ import dev.tessaline.core.store.Key;
 import dev.tessaline.simulator.client.Call;
 import dev.tessaline.simulator.cluster.MixedReleases;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
+import dev.tessaline.simulator.environment.NetworkRule;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares what status and {@code check-stop} say with the requests that then succeed. */
 class AvailabilityTest {
@@ -39,6 +41,7 @@ class AvailabilityTest {
         B1_NOT_VOTING,
         A3_RECEIVING,
         A3_RECEIVING_FROM_DEAD_A1,
+        A3_CANCELLED_BESIDE_DEAD_A1,
         A3_REFUSING_HANDOFFS,
         A3_AND_B3_RECEIVING
     }
@@ -68,6 +71,7 @@ class AvailabilityTest {
         "A3_RECEIVING, b1 a3, false",
         "A3_REFUSING_HANDOFFS, b1, false",
         "A3_RECEIVING_FROM_DEAD_A1, a3, false",
+        "A3_CANCELLED_BESIDE_DEAD_A1, a3, false",
         "A3_AND_B3_RECEIVING, a3 b3, false"
     })
     void stopIsSafeExactlyIfEveryWriteThenSucceeds(Condition condition, String names, boolean expectedSafe) {
@@ -140,6 +144,101 @@ class AvailabilityTest {
 
         assertThat(check.safe()).isFalse();
         assertThat(check.reason()).contains("a1 does not reach b2");
+    }
+
+    /** The members of 12 groups do not fit in one probe, nor do the partners of a whole rack. */
+    @Test
+    void stopInALargeClusterIsUnsafeIfAnyCoordinatorWouldLoseItsQuorum() {
+        SimulatedCluster large = SimulatedCluster.create(1, 36);
+        List<String> rackNames = large.getNodes().getActiveNodes(2).stream()
+                .map(SimulatedNode::getName)
+                .toList();
+        SimulatedNode coordinator = large.getNode("a1");
+        assertThat(checkStop(large, rackNames).safe()).isTrue();
+
+        for (SimulatedNode replica : large.getNodes().getActiveNodes(1)) {
+            NetworkRule cut = large.getNetwork()
+                    .drop(packet -> packet.lane() != Lane.DATAGRAM
+                            && packet.involvesHost(coordinator.getHost())
+                            && packet.involvesHost(replica.getHost()));
+
+            assertThat(checkStop(large, rackNames).reason()).contains("a1 does not reach " + replica.getName());
+            cut.remove();
+        }
+    }
+
+    @Test
+    void stopOfOneNodeOfALargeClusterNeedsOnlyTheLinksToItsGroup() {
+        SimulatedCluster large = SimulatedCluster.create(1, 36);
+        SimulatedNode replica = large.getTarget("vehicle", 1);
+        SimulatedNode partner = large.getTarget("vehicle", 2);
+        SimulatedNode coordinator = large.getNodes().getActiveNodes(0).stream()
+                .filter(node -> !node.equals(large.getTarget("vehicle", 0)))
+                .findFirst()
+                .orElseThrow();
+        large.getNetwork()
+                .drop(packet -> packet.lane() != Lane.DATAGRAM
+                        && packet.involvesHost(coordinator.getHost())
+                        && packet.involvesHost(replica.getHost()));
+
+        assertThat(checkStop(large, List.of(replica.getName())).safe()).isTrue();
+        assertThat(checkStop(large, List.of(partner.getName())).safe()).isFalse();
+
+        partner.crash();
+        assertThat(large.set(coordinator.getName(), "vehicle").isSuccessful()).isFalse();
+    }
+
+    @Test
+    void stopIsUnsafeBetweenTheAbortOfAHandoffAndItsNextAttempt() {
+        cluster.getNetwork().drop(packet -> packet.lane() == Lane.BULK);
+        cluster.join("a3");
+        cluster.runFor(Duration.ofSeconds(30));
+        cluster.runUntil("a handoff is pending", this::hasPendingEntry);
+        cluster.runUntil("every handoff is aborted", () -> !hasPendingEntry());
+
+        StopCheck check = checkStop(cluster, List.of("b1"));
+
+        assertThat(hasPendingEntry()).isFalse();
+        assertThat(check.safe()).as(check.reason()).isFalse();
+        cluster.getNode("b1").crash();
+        cluster.runUntil("a handoff is pending again", this::hasPendingEntry);
+        cluster.runFor(Duration.ofMillis(500));
+        assertThat(tryWrites()).isFalse();
+    }
+
+    private boolean hasPendingEntry() {
+        return !cluster.getNode("a1")
+                .getStates()
+                .findRanges(state -> state.descriptor().getEntry(0).pending() != null)
+                .isEmpty();
+    }
+
+    @Test
+    void oldCoordinatorThatNobodyProbesDoesNotCountAsMissed() {
+        SimulatedCluster mixed = new SimulatedCluster(1, ClusterSettings.DEFAULT);
+        MixedReleases releases = MixedReleases.initializeCluster(mixed, 6, TokenScheme.GROUPED, FeatureLevel.LEVEL_3);
+        for (String name : List.of("a1", "b1")) {
+            releases.upgradeNode(mixed.getNode(name));
+            mixed.awaitSettled();
+        }
+
+        StopCheck check = checkStop(mixed, List.of("a1"));
+
+        assertThat(check.safe()).as(check.reason()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "an earlier release has no probe of its disk", withExceptions = AssertionError.class)
+    void stopIsUnsafeBesideTheHungDiskOfAnIdleOldMember() {
+        SimulatedCluster mixed = createClusterWithUpgradedA1(3);
+        mixed.getNode("b1").getDisk().setLatency(Duration.ofDays(1));
+
+        assertThat(checkStop(mixed, List.of("c1")).safe()).isFalse();
+    }
+
+    private static StopCheck checkStop(SimulatedCluster target, List<String> names) {
+        return target.runCommand(
+                "check-stop", callback -> target.getNode("a1").getAdmin().checkStop(names, callback::onSuccess));
     }
 
     @Test
@@ -274,6 +373,11 @@ class AvailabilityTest {
                 startStalledJoins("a3");
                 cluster.getNode("a1").crash();
                 cluster.runFor(DOWN_VERDICT_DURATION);
+            }
+            case A3_CANCELLED_BESIDE_DEAD_A1 -> {
+                applyCondition(Condition.A3_RECEIVING_FROM_DEAD_A1);
+                cluster.leave("a3");
+                cluster.runFor(Duration.ofSeconds(5));
             }
             case A3_AND_B3_RECEIVING -> startStalledJoins("a3", "b3");
         }

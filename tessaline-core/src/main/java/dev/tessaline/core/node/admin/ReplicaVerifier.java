@@ -12,11 +12,13 @@ import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -33,6 +35,12 @@ import java.util.stream.Stream;
  * report decides.
  */
 final class ReplicaVerifier {
+    /** Ten requests per millisecond keep the replies within a default UDP receive buffer. */
+    static final Duration PARTNER_PROBE_INTERVAL = Duration.ofNanos(100_000);
+
+    /** If every member pings the same peers, this limits each of those to 200 new connections per second. */
+    static final Duration COORDINATOR_PROBE_INTERVAL = Duration.ofMillis(5);
+
     private static final Duration REPLY_ALLOWANCE = Duration.ofMillis(500);
 
     private final ControlContext context;
@@ -56,11 +64,13 @@ final class ReplicaVerifier {
      * Passes the faults among the keys of {@code peersByMember} to {@code onComplete}.
      *
      * @param peersByMember for each member, those with which it must form quorums
+     * @param memberInterval the time per probed member over which the requests are spread
      */
     void findFaults(
             Map<Member, List<Member>> peersByMember,
             Function<NodeId, HealthReport> reports,
             Lane lane,
+            Duration memberInterval,
             Consumer<List<ReplicaFault>> onComplete) {
         List<Member> probedMembers = peersByMember.keySet().stream()
                 .filter(member -> supportsProbe(reports.apply(member.id())))
@@ -72,30 +82,65 @@ final class ReplicaVerifier {
             return;
         }
         Set<NodeId> pendingIds = probedMembers.stream().map(Member::id).collect(Collectors.toCollection(HashSet::new));
-        var poll = context.createPoll(ReplicaProbe.PROBE.withLane(lane), probeTimeout.plus(REPLY_ALLOWANCE));
+        Duration duration = memberInterval.multipliedBy(probedMembers.size());
         for (int index = 0; index < probedMembers.size(); index++) {
             Member member = probedMembers.get(index);
-            var request = new ReplicaProbe.Request(
-                    context.environment().random().nextLong(),
-                    Objects.requireNonNull(peersByMember.get(member)).stream()
-                            .map(Member::id)
-                            .toList());
-            Consumer<Map<NodeId, ReplicaProbe.Result>> onReply = reply -> {
-                results.putAll(reply);
-                pendingIds.remove(member.id());
-                if (pendingIds.isEmpty()) {
-                    finish.run();
+            List<NodeId> peerIds = Objects.requireNonNull(peersByMember.get(member)).stream()
+                    .map(Member::id)
+                    .collect(Collectors.toCollection(ArrayList::new));
+            int requestCount = Math.max(1, Math.ceilDiv(peerIds.size(), ReplicaProbe.MAX_PEER_COUNT));
+            // The members begin with different peers, so that the connections to each peer are spread too.
+            Collections.rotate(peerIds, index % requestCount * ReplicaProbe.MAX_PEER_COUNT);
+            List<Optional<ReplicaProbe.Result>> parts = new ArrayList<>();
+            Consumer<Optional<ReplicaProbe.Result>> onPart = part -> {
+                parts.add(part);
+                if (parts.size() == requestCount) {
+                    mergeResults(parts).ifPresent(result -> results.put(member.id(), result));
+                    pendingIds.remove(member.id());
+                    if (pendingIds.isEmpty()) {
+                        finish.run();
+                    }
                 }
             };
-            // Ten requests per millisecond keep the replies within a default UDP receive buffer.
-            context.getLoop().schedule(Duration.ofMillis(index / 10), () -> {
-                if (member.id().equals(context.localProcess().getNodeId())) {
-                    localProbe.runProbe(request, result -> onReply.accept(Map.of(member.id(), result)));
-                } else {
-                    poll.collectReplies(List.of(member), request, onReply);
-                }
-            });
+            for (int requestIndex = 0; requestIndex < requestCount; requestIndex++) {
+                List<NodeId> requestPeerIds = peerIds.stream()
+                        .skip((long) requestIndex * ReplicaProbe.MAX_PEER_COUNT)
+                        .limit(ReplicaProbe.MAX_PEER_COUNT)
+                        .toList();
+                Duration delay = duration.multipliedBy(requestIndex)
+                        .plus(memberInterval.multipliedBy(index))
+                        .dividedBy(requestCount);
+                context.getLoop().schedule(delay, () -> probeMember(member, requestPeerIds, lane, onPart));
+            }
         }
+    }
+
+    /** Passes empty to {@code onResult} if {@code member} does not answer. */
+    private void probeMember(
+            Member member, List<NodeId> peerIds, Lane lane, Consumer<Optional<ReplicaProbe.Result>> onResult) {
+        var request = new ReplicaProbe.Request(context.environment().random().nextLong(), peerIds);
+        if (member.id().equals(context.localProcess().getNodeId())) {
+            localProbe.runProbe(request, result -> onResult.accept(Optional.of(result)));
+        } else {
+            context.createPoll(ReplicaProbe.PROBE.withLane(lane), probeTimeout.plus(REPLY_ALLOWANCE))
+                    .collectReplies(
+                            List.of(member),
+                            request,
+                            replies -> onResult.accept(Optional.ofNullable(replies.get(member.id()))));
+        }
+    }
+
+    /** Returns empty unless the member has answered every request. */
+    private static Optional<ReplicaProbe.Result> mergeResults(List<Optional<ReplicaProbe.Result>> parts) {
+        List<ReplicaProbe.Result> answers =
+                parts.stream().flatMap(Optional::stream).toList();
+        return answers.size() < parts.size()
+                ? Optional.empty()
+                : Optional.of(new ReplicaProbe.Result(
+                        answers.stream().allMatch(ReplicaProbe.Result::writeDurable),
+                        answers.stream()
+                                .flatMap(answer -> answer.reachedPeers().stream())
+                                .toList()));
     }
 
     private List<ReplicaFault> evaluateResults(
@@ -115,12 +160,13 @@ final class ReplicaVerifier {
                         "the disk of %s completed no write within %d ms"
                                 .formatted(member.name(), probeTimeout.toMillis())));
             } else {
-                boolean missed = result == null && isMissedByProbe(member, peers, results);
+                boolean missed = result == null && isMissedByProbe(member, peersByMember, results);
+                Set<NodeId> reachedIds = result == null ? Set.of() : Set.copyOf(result.reachedPeers());
                 for (Member peer : peers) {
                     boolean probed = result != null || supportsProbe(reports.apply(peer.id()));
                     if (result == null
                             ? !probed && reportsUnreachable(report, peer)
-                            : !result.reachedPeers().contains(peer.id())) {
+                            : !reachedIds.contains(peer.id())) {
                         faults.add(new ReplicaFault(
                                 member, peer, "%s does not reach %s over TCP".formatted(member.name(), peer.name())));
                     } else if (missed && !probed) {
@@ -136,10 +182,11 @@ final class ReplicaVerifier {
         return faults;
     }
 
-    /** Returns whether one of {@code peers} reaches some member, but not {@code member}. */
+    /** Returns whether a peer of {@code member} has pinged it in vain, and reaches some other member. */
     private static boolean isMissedByProbe(
-            Member member, List<Member> peers, Map<NodeId, ReplicaProbe.Result> results) {
-        return peers.stream()
+            Member member, Map<Member, List<Member>> peersByMember, Map<NodeId, ReplicaProbe.Result> results) {
+        return peersByMember.getOrDefault(member, List.of()).stream()
+                .filter(peer -> peersByMember.getOrDefault(peer, List.of()).contains(member))
                 .flatMap(peer -> Stream.ofNullable(results.get(peer.id())))
                 .anyMatch(result -> !result.reachedPeers().isEmpty()
                         && !result.reachedPeers().contains(member.id()));

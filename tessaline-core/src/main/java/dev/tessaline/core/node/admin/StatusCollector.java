@@ -154,6 +154,13 @@ final class StatusCollector {
         Map<NodeId, Member> membersById =
                 replies.members.stream().collect(Collectors.toMap(Member::id, member -> member));
         Set<NodeId> participants = availability.findParticipants(ranges, Integer.MAX_VALUE);
+        RangeSet stoppedRanges = replies.members.stream()
+                .filter(member -> stoppedNames.contains(member.name()))
+                .map(member -> availability.getHeldRanges(member.id()))
+                .reduce(RangeSet.EMPTY, RangeSet::union);
+        List<Member> stoppedRangeParticipants = availability.findParticipants(stoppedRanges, Integer.MAX_VALUE).stream()
+                .flatMap(id -> Stream.ofNullable(membersById.get(id)))
+                .toList();
         Map<Member, List<Member>> peersByMember = new LinkedHashMap<>();
         for (Member member : replies.members) {
             Set<Member> peers = new LinkedHashSet<>();
@@ -162,27 +169,28 @@ final class StatusCollector {
                 availability.findParticipants(sharedRanges, ReplicaProbe.MAX_PEER_COUNT).stream()
                         .flatMap(id -> Stream.ofNullable(membersById.get(id)))
                         .filter(peer -> peer.rack() != member.rack())
-                        .forEach(peers::add);
-            }
-            // Every member coordinates every key. In a large cluster, only those with a symptom show that they can.
-            if (!stoppedNames.isEmpty()
-                    && replies.summaries.containsKey(member.id())
-                    && (replies.members.size() <= ReplicaProbe.MAX_PEER_COUNT
-                            || verifier.hasSymptom(reports.apply(member.id())))) {
-                participants.stream()
-                        .filter(id -> !id.equals(member.id()))
-                        .flatMap(id -> Stream.ofNullable(membersById.get(id)))
                         .limit(ReplicaProbe.MAX_PEER_COUNT)
                         .forEach(peers::add);
             }
+            // Every member that keeps running coordinates every key.
+            if (replies.summaries.containsKey(member.id()) && !stoppedNames.contains(member.name())) {
+                stoppedRangeParticipants.stream()
+                        .filter(peer -> !peer.id().equals(member.id()))
+                        .forEach(peers::add);
+            }
             if (participants.contains(member.id()) || !peers.isEmpty()) {
-                peersByMember.put(
-                        member,
-                        peers.stream().limit(ReplicaProbe.MAX_PEER_COUNT).toList());
+                peersByMember.put(member, List.copyOf(peers));
             }
         }
         Lane lane = services.getPeerStatus().hasRefutedVerdict() ? Lane.CONTROL : Lane.DATAGRAM;
-        verifier.findFaults(peersByMember, reports, lane, onComplete);
+        verifier.findFaults(
+                peersByMember,
+                reports,
+                lane,
+                stoppedNames.isEmpty()
+                        ? ReplicaVerifier.PARTNER_PROBE_INTERVAL
+                        : ReplicaVerifier.COORDINATOR_PROBE_INTERVAL,
+                onComplete);
     }
 
     private void pollMembers(Consumer<Replies> onComplete) {
@@ -315,7 +323,12 @@ final class StatusCollector {
             members.add(new Availability.UnsettledMember(
                     member,
                     reply != null && reply.summary().diskWritable(),
-                    detail != null && detail.moves().stream().anyMatch(move -> move.kind() == MoveKind.HANDOFF_IN),
+                    detail == null
+                            ? RangeSet.EMPTY
+                            : RangeSet.of(detail.moves().stream()
+                                    .filter(move -> move.kind() == MoveKind.HANDOFF_IN)
+                                    .map(MoveStatus::range)
+                                    .toList()),
                     blockingIds.contains(member.id()),
                     detail == null ? null : detail.votingRanges()));
         }

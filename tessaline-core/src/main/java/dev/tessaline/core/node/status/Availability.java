@@ -44,14 +44,14 @@ public final class Availability {
     /**
      * A member that may not vote on exactly its target ranges.
      *
-     * @param awaitsHandoffs whether the member reports incoming handoffs, whose owner may be silent
+     * @param receivingRanges the incoming handoffs that the member reports, whose owner may be silent
      * @param blocksHandoffs whether an owner reports that its handoffs to the member fail
      * @param votingRanges null if the member did not answer
      */
     public record UnsettledMember(
             Member member,
             boolean diskWritable,
-            boolean awaitsHandoffs,
+            RangeSet receivingRanges,
             boolean blocksHandoffs,
             @Nullable RangeSet votingRanges) {
         boolean isWorking() {
@@ -151,9 +151,10 @@ public final class Availability {
         unsettledById.put(
                 member.id(),
                 node == null
-                        ? new UnsettledMember(member, false, false, false, tokenMap.getTargetRanges(member.id()))
+                        ? new UnsettledMember(
+                                member, false, RangeSet.EMPTY, false, tokenMap.getTargetRanges(member.id()))
                         : new UnsettledMember(
-                                member, false, node.awaitsHandoffs, node.blocksHandoffs, node.votingRanges));
+                                member, false, node.receivingRanges, node.blocksHandoffs, node.votingRanges));
     }
 
     private RangeSet findAffectedRanges(ReplicaFault fault) {
@@ -243,8 +244,13 @@ public final class Availability {
         RangeSet ownedRanges = unite(listUnsettled(rack).map(UnsettledMember::getVotingRanges));
         listUnsettled(rack).forEach(node -> {
             RangeSet missingRanges = tokenMap.getTargetRanges(node.member.id()).subtract(node.getVotingRanges());
+            // Only its owner aborts a handoff, so the member of a silent owner stays pending when it is no longer the
+            // target.
             incomingRangesById.put(
-                    node.member.id(), node.awaitsHandoffs ? missingRanges : missingRanges.intersect(ownedRanges));
+                    node.member.id(),
+                    node.receivingRanges.isEmpty()
+                            ? missingRanges.intersect(ownedRanges)
+                            : missingRanges.union(node.receivingRanges));
         });
     }
 
