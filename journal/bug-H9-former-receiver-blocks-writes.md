@@ -6,8 +6,10 @@
 
 **Cause.** Without a proof the receiver's refusal does not count, so writes need a takeover. Only a node that was both the former receiver and the target began one.
 
-**Fix.** The former receiver makes the takeover even if it is not the target. If it has lost its disk and so does not know of the handoff, the target does. A wiped receiver whose range has the dead owner as its target again is not covered: both nodes of that handoff are then lost, and `remove` ends it.
+**Fix.** The former receiver makes the takeover even if it is not the target. If it has lost its disk and so does not know of the handoff, the target does. If the target is the dead owner again, because the join was cancelled, the wiped receiver is LEAVING
+and awaits a successor for those ranges. While their target is silent it now asks the witnesses, learns of its handoff, and makes the takeover. A wiped receiver that is not LEAVING, beside a dead owner and a dead target, is not covered;
+a restart or `remove` of either ends that.
 
 **Cost.** The few ranges that were in handoff may move twice.
 
-**Tests.** `HandoffScenarioTest.writesResumeAfterAFormerReceiverRebootsWhileTheOwnerIsDown`.
+**Tests.** `HandoffScenarioTest.writesResumeAfterAFormerReceiverRebootsWhileTheOwnerIsDown`, `TakeoverScenarioTest.writesResumeAfterACancelledJoinerIsWipedWhileItsSourceIsDown`.

@@ -29,7 +29,6 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One scenario for each rule of the takeover. */
 class TakeoverScenarioTest {
@@ -194,12 +193,44 @@ class TakeoverScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "neither the wiped receiver nor any target knows that its handoff needs a takeover",
-            withExceptions = AssertionError.class)
     void writesResumeAfterACancelledJoinerIsWipedWhileItsSourceIsDown() {
         OwnershipScenario moving = new OwnershipScenario(3);
         SimulatedNode joiner = moving.cluster.join("a2");
+        String key = cancelJoinWhileSourceIsDown(moving, joiner);
+
+        joiner.restartWithDisk(SimulatedDisk::wipe);
+        moving.cluster.runFor(Duration.ofMinutes(1));
+
+        assertThat(moving.cluster.set("b1", key).isSuccessful())
+                .as("the write succeeds")
+                .isTrue();
+        moving.ownerA.start();
+        moving.healAndVerify();
+    }
+
+    @Test
+    void formerReceiverResumesItsTakeoverAfterARestart() {
+        OwnershipScenario moving = new OwnershipScenario(3);
+        SimulatedNode joiner = moving.cluster.join("a2");
+        String key = cancelJoinWhileSourceIsDown(moving, joiner);
+        NetworkRule stall = moving.network.drop(matchTransferRequests(joiner));
+        joiner.restartWithDisk(SimulatedDisk::discardProof);
+        moving.cluster.runFor(LONG_WAIT.multipliedBy(2));
+        assertThat(moving.countEvents(OwnershipEvent.TAKEOVER_STARTED)).isPositive();
+
+        joiner.restart();
+        stall.remove();
+        moving.cluster.runFor(Duration.ofMinutes(1));
+
+        assertThat(moving.cluster.set("b1", key).isSuccessful())
+                .as("the write succeeds")
+                .isTrue();
+        moving.ownerA.start();
+        moving.healAndVerify();
+    }
+
+    /** Returns a key that {@code joiner} was receiving. */
+    private static String cancelJoinWhileSourceIsDown(OwnershipScenario moving, SimulatedNode joiner) {
         moving.cluster.runUntil(
                 "a2 receives",
                 () -> !joiner.getStates()
@@ -216,12 +247,6 @@ class TakeoverScenarioTest {
         moving.network.heal();
         moving.cancelMove(joiner);
         moving.cluster.runFor(Duration.ofSeconds(2));
-
-        joiner.restartWithDisk(SimulatedDisk::wipe);
-        moving.cluster.runFor(Duration.ofMinutes(1));
-
-        assertThat(moving.cluster.set("b1", key).isSuccessful())
-                .as("the write succeeds")
-                .isTrue();
+        return key;
     }
 }

@@ -3,6 +3,7 @@ package dev.tessaline.core.ownership.procedure;
 import dev.tessaline.core.ownership.message.RangeReport;
 import dev.tessaline.core.ownership.message.RangeRequest;
 import dev.tessaline.core.ownership.peer.OwnerLocator;
+import dev.tessaline.core.ownership.peer.RangeClient;
 import dev.tessaline.core.ownership.persistence.Stage;
 import dev.tessaline.core.ownership.state.LocalRange;
 import dev.tessaline.core.ownership.state.OwnershipContext;
@@ -14,10 +15,12 @@ import dev.tessaline.core.ring.Member;
 /** Finishes with a range in which this node has no role: closes its abandoned claims and deletes its copy (step 5). */
 final class RangeCleanup implements RangeProcedure {
     private final OwnershipContext context;
+    private final RangeClient client;
     private final OwnerLocator locator;
     private final CopyDiscarder discarder;
 
-    RangeCleanup(OwnershipContext context, OwnerLocator locator, CopyDiscarder discarder) {
+    RangeCleanup(OwnershipContext context, RangeClient client, OwnerLocator locator, CopyDiscarder discarder) {
+        this.client = client;
         this.context = context;
         this.locator = locator;
         this.discarder = discarder;
@@ -47,6 +50,11 @@ final class RangeCleanup implements RangeProcedure {
     private void awaitSuccessor(LocalRange range) {
         RangeReport owner = locator.askOwner(range, context.rack(), new RangeRequest.Poll());
         if (owner == null || !owner.isVotingAndRecorded()) {
+            if (range.awaitsSuccessor && owner == null && client.isSilent(range, range.target)) {
+                // The silent owner's entry may name a process of this node whose disk is lost, which calls for a
+                // takeover.
+                context.getWitnessRacks().forEach(rack -> locator.askOwner(range, rack, new RangeRequest.Poll()));
+            }
             range.getWork()
                     .waitFor(MoveKind.CLEANUP, WaitCause.OWNER, range.getEntry().owner());
             return;

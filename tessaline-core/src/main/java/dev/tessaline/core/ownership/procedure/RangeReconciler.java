@@ -77,7 +77,7 @@ public final class RangeReconciler {
                 handoffSender,
                 new HandoffReceiver(context, client, puller, discarder),
                 new TakeoverTrigger(context, client, locator, takeover, predecessorDelay),
-                new RangeCleanup(context, locator, discarder));
+                new RangeCleanup(context, client, locator, discarder));
     }
 
     /** Reconciles the due ranges and queues their effects, unless this process is not a member yet or any more. */

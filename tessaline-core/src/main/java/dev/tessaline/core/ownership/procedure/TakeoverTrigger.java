@@ -98,7 +98,7 @@ final class TakeoverTrigger implements RangeProcedure {
     /** Only the pending node can tell that its process has ended, so it makes the claim even if it is no longer the target. */
     private boolean awaitOwnFormerHandoff(LocalRange range) {
         if (!range.mayOtherProcessReceive()
-                || range.isFenced()
+                || isClaimedByOtherNode(range)
                 || context.findPeer(range.getEntry().owner()) == null) {
             return false;
         }
@@ -107,6 +107,12 @@ final class TakeoverTrigger implements RangeProcedure {
                     .waitFor(MoveKind.CLEANUP, WaitCause.OWNER, range.getEntry().owner());
         }
         return awaitOrphanedHandoff(range);
+    }
+
+    /** A claim of an earlier process of this node has no claimant any more. */
+    private boolean isClaimedByOtherNode(LocalRange range) {
+        return range.getDescriptor().claims().stream()
+                .anyMatch(claim -> claim.rack() == context.rack() && !context.isLocal(claim.node()));
     }
 
     /** Writes lack a majority while the owner is silent, and the pending node cannot vouch that its pending process has ended. */
