@@ -17,3 +17,23 @@ a jump of that wall clock. Both must be served with one witness, so no rule can 
 **Cost.** One round of datagrams at each start. A machine that was paused between the last samples of its former process and its start needs both witnesses, as after a reboot.
 
 **Tests.** `DisputedProofScenarioTest.snapshotServesNoOldValueOnAMachineThatWasPausedWithAllItsClocks` failed before the fix. `snapshotServesNoOldValueAfterItsWitnessWasPausedEquallyLong` is expected to fail.
+
+## Why the default cannot close the rest at a bounded cost
+
+Take two histories, which both end with the processes of racks A and B starting while C is down for good.
+
+- In the first, all three crash, and A and B restart a second later.
+- In the second, the machines of A and B pause with all their clocks at the crash. A's volume is confirmed on another machine, and acknowledges a write with C. Then both of those die, the paused machines resume, and A gets a snapshot from the crash.
+
+A and B have the same disks, proofs and clock readings in both, and exchange the same messages. So they serve in both or in neither, however long they wait: the write is only on nodes that never answer.
+A safe default must therefore give up one of two things.
+
+| It refuses | Outage |
+|---|---|
+| The first history: every restart needs both witnesses | Any crash or graceful restart beside a dead replica refuses its keys until that replica returns or an operator confirms the disk. Beside a replica that is being rebuilt, each waits for the other. This is `--require-both-witnesses`. |
+| The write of the second: `confirm-disk` fails on another machine | A moved volume, or a new container, waits for the missing replica with no remedy but `recover --accept-data-loss`. |
+
+Neither outage ends by time, and the first follows two ordinary faults, where the stale read needs a moved volume, an operator's confirmation, a restored snapshot and two equal pauses of whole machines. So the default stays.
+
+Two narrower rules were considered and not built. Requiring that the witness's process has not restarted fails if that process is paused with its machine. Binding the proof to one mount of the file system
+would notice most moves, but not a snapshot below or inside a mounted file system, and would void the proof at each restart of a pod whose volume is mounted again.

@@ -10,4 +10,4 @@
 
 **Cost.** As for W6.
 
-**Tests.** `NameConflictTest.reusedGenerationIsRaisedAlthoughDigestsShowNoDifference` and the tests of W6.
+**Tests.** `NameConflictTest.reusedGenerationIsRaisedAlthoughDigestsShowNoDifference` and the tests of W6. `cutOffStartFromAnOldDiskHasANewGeneration` shows the rest, and is expected to fail.

@@ -11,3 +11,7 @@
 **Cost.** `PARTIAL_OWNER` is a new wire value, sent from feature level 4.
 
 **Tests.** `CloneScenarioTest`: `restartedOriginalDisplacesACloneThatCannotVote`, `cloneThatCaughtUpOnSomeRangesDoesNotEndTheOriginal`.
+
+**Open: an original without its proof.** After a reboot, its peers have seen the clone's later generation, so it is exactly an old copy of the clone's directory. If it went on, it would count as stale and be rebuilt,
+which gives up the one copy that it keeps by exiting. Preferring it would also let any old snapshot end a running node that is being rebuilt. The exit loses no write and stays.
+`CloneScenarioTest.rebootedOriginalDisplacesACloneThatCannotVote` is expected to fail.

@@ -28,7 +28,7 @@ import java.util.random.RandomGenerator;
 final class MembershipCluster {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
     private static final Duration DISK_WRITE_TIME = Duration.ofMillis(20);
-    private static final Duration WARM_UP_TIME = Duration.ofSeconds(3);
+    static final Duration WARM_UP_TIME = Duration.ofSeconds(3);
 
     private final Simulation simulation;
     private final RandomGenerator random;

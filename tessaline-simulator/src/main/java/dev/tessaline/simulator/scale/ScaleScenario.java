@@ -1,5 +1,6 @@
 package dev.tessaline.simulator.scale;
 
+import dev.tessaline.core.liveness.MembershipSettings;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.simulator.scale.HostFaults.LinkFault;
 import dev.tessaline.simulator.scale.PartitionScenarios.Shape;
@@ -17,6 +18,7 @@ enum ScaleScenario {
     RACK_RESTART,
     CRASH_LOOP,
     CRASH,
+    CRASH_AFTER_START,
     PAUSES,
     LOSS,
     INBOUND_CUT,
@@ -59,6 +61,9 @@ enum ScaleScenario {
             case RACK_RESTART -> GossipScenarios.runRackRestart(cluster.get());
             case CRASH_LOOP -> GossipScenarios.runCrashLoop(cluster.get());
             case CRASH -> LivenessScenarios.runCrash(cluster.get());
+            case CRASH_AFTER_START ->
+                LivenessScenarios.runCrash(new MembershipCluster(
+                        seed, nodeCount, MembershipSettings.DEFAULT, MembershipCluster.WARM_UP_TIME));
             case PAUSES -> LivenessScenarios.runPauses(cluster.get());
             case LOSS -> LivenessScenarios.runLinkFault(cluster.get(), LinkFault.LOSS);
             case INBOUND_CUT -> LivenessScenarios.runLinkFault(cluster.get(), LinkFault.INBOUND_CUT);

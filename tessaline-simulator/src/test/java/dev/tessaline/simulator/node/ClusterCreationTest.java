@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tessaline.core.node.context.NodeMessages;
 import dev.tessaline.core.node.status.InitProgress;
 import dev.tessaline.core.node.status.InitProgress.Phase;
+import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.simulator.check.SingleClusterChecker;
@@ -98,6 +99,22 @@ class ClusterCreationTest {
 
         assertThatThrownBy(() -> initialize("a1", 4)).hasMessageContaining("founders [c2] stopped or restarted");
         assertThat(cluster.getNode("c2").getMember().generation()).isEqualTo(2);
+    }
+
+    @Test
+    void recoverStartsAClusterWhoseFoundersOfTwoRacksRestartedFirst() {
+        startBlankNodes("a1", "b1", "c1");
+        initialize("a1", 3);
+        cluster.runUntil("a1 has created the cluster", cluster.getNode("a1")::isMember);
+        Stream.of("b1", "c1").map(cluster::getNode).forEach(SimulatedNode::restart);
+        cluster.runFor(Duration.ofSeconds(15));
+        assertThat(cluster.get("a1", "vehicle").isSuccessful()).isFalse();
+        assertThatThrownBy(() -> initialize("a1", 3)).hasMessageContaining("recover --accept-data-loss");
+
+        cluster.<RangeSet>runCommand(
+                "recover", callback -> cluster.getNode("a1").getAdmin().recoverUnavailableRanges(callback::onSuccess));
+
+        cluster.verifyFinalState();
     }
 
     @Test

@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two blank nodes named x join on the two sides of a partition, of which only one has a quorum. */
 class NameConflictTest {
@@ -138,6 +139,22 @@ class NameConflictTest {
 
         partition.remove();
         cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(node.getMember().generation()).isGreaterThan(usedGeneration);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the same disk gives the same generation", withExceptions = AssertionError.class)
+    void cutOffStartFromAnOldDiskHasANewGeneration() {
+        SimulatedNode node = cluster.getNode("a1");
+        DiskImage snapshot = node.getDisk().getImage().copy();
+        node.restart();
+        cluster.awaitSettled();
+        long usedGeneration = node.getMember().generation();
+        cluster.partition("a1");
+
+        node.restartWithDisk(disk -> disk.rollBack(snapshot));
+        cluster.runUntil("a1 has started", node::isMember);
 
         assertThat(node.getMember().generation()).isGreaterThan(usedGeneration);
     }

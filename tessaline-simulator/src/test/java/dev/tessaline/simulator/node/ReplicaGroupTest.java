@@ -6,16 +6,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tessaline.core.node.context.AdminException;
 import dev.tessaline.core.node.status.InitProgress;
 import dev.tessaline.core.node.status.RebalanceEstimate;
+import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeId;
 import dev.tessaline.core.ring.NodeState;
 import dev.tessaline.core.ring.TokenChoices;
+import dev.tessaline.core.ring.TokenMap;
 import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.ring.TokenSets;
+import dev.tessaline.core.ring.VacancyPlanner;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.disk.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplicaGroupTest {
     private final SimulatedCluster cluster = new SimulatedCluster(1, ClusterSettings.DEFAULT);
@@ -101,6 +107,27 @@ class ReplicaGroupTest {
         assertThat(listSets("a1", "a2", "a3")).containsExactlyInAnyOrder(0, 1, 2);
         assertThat(listUnbalancedRacks()).containsExactly("b", "c");
         assertThat(cluster.get("a3", "vehicle").getValueId()).isEqualTo(valueId);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a single vacancy waits for a joiner or a rebalance", withExceptions = AssertionError.class)
+    void vacancyInARackOfFourLeavesSharesWithinTenPercent() {
+        createGroupedCluster(12);
+        List<Member> members = cluster.getNode("a1").getView().getMembers();
+
+        for (Member leaver :
+                members.stream().filter(member -> member.rack() == 0).toList()) {
+            List<Member> remainingMembers =
+                    members.stream().filter(member -> !member.equals(leaver)).toList();
+            Map<NodeId, TokenSets> moves = VacancyPlanner.planMoves(remainingMembers, 0);
+            TokenMap map = TokenMap.of(remainingMembers.stream()
+                    .map(member -> moves.containsKey(member.id()) ? member.withTokens(moves.get(member.id())) : member)
+                    .toList());
+
+            assertThat(remainingMembers)
+                    .allSatisfy(
+                            member -> assertThat(map.getOwnership(member.id())).isLessThan(1.1 / 3));
+        }
     }
 
     private void createGroupedCluster(int nodeCount) {

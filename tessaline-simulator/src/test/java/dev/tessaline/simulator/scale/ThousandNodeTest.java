@@ -50,6 +50,11 @@ class ThousandNodeTest {
     }
 
     @Test
+    void crashDuringTheStartUpAllowanceIsDetectedInTime() {
+        assertThat(ScaleScenario.CRASH_AFTER_START.run(SEED, CLUSTER_SIZE)).allMatch(Measurement::isWithinLimit);
+    }
+
+    @Test
     void pausesCauseNoVerdict() {
         assertThat(ScaleScenario.PAUSES.run(SEED, CLUSTER_SIZE)).allMatch(Measurement::isWithinLimit);
     }

@@ -95,9 +95,8 @@ public final class ClusterCreation {
     private InitProgress getProgress(int candidateCount, int expectedCount) throws AdminException {
         if (!failedNames.isEmpty()) {
             throw new AdminException(
-                    ("founders %s stopped or restarted before they confirmed the new cluster. If they are all "
-                                    + "in one rack, start them and they rebuild from the others; otherwise stop every node, empty the data "
-                                    + "directories and run init again")
+                    ("founders %s stopped or restarted before they confirmed the new cluster. Start them, and if they are all in one rack"
+                                    + " they rebuild from the others; otherwise also run `tessaline recover --accept-data-loss`, which loses nothing in a new cluster")
                             .formatted(failedNames));
         }
         if (discovery.getWaitCause() != null) {
