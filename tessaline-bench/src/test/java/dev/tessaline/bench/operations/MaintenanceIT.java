@@ -163,7 +163,8 @@ class MaintenanceIT {
         cluster.getNode(1).kill();
         importKeys();
         cluster.getNode(2).kill();
-        runTessaline("recover", "--accept-data-loss", host).assertFailure(1, "no answer from n2, n3");
+        runTessaline("recover", "--accept-data-loss", host)
+                .assertFailure(1, "no answer from n2, n3; restart each such node first. If its disk is lost");
         for (NodeProcess node : List.of(cluster.getNode(1), cluster.getNode(2))) {
             node.deleteData();
             node.start();
