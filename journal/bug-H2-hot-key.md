@@ -9,8 +9,11 @@
 **Fix.** While 32 batches wait, a read whose connection has nothing else running joins the first waiting reads. The reports that arrive meanwhile are adjacent and form one batch, so the backlog stays near 32 batches.
 All waiting requests are concurrent, so any order between connections is linearizable.
 
+A model tester of clients and requests then found that one pipeline suffices if a sync takes 40 ms, since 32 batches exceed the timeout. A backlog now also begins once its batches would take a sixth of the
+request timeout, by the recent duration of the loop's writes. With writes under 9 ms nothing changes. After a sudden slowdown, the first writes can still fail.
+
 **Rejected.** Letting writes overtake too. A client that has timed out and reconnected relies on its old write running before its new one.
 
 **What remains.** Hundreds of connections that alternate reports with `SET`s, `DEL`s or `RESTOREREPORT`s of one key still add a batch each.
 
-**Tests.** `HotKeyTest.aWriteBehindThemSucceeds` failed before the fix. `aWriteBehindAlternatingWritesAndReportsSucceeds` is expected to fail.
+**Tests.** `HotKeyTest.aWriteBehindThemSucceeds` and `theWritesOfAPipelineSucceedUpToItsBacklogOnSlowDisks` failed before the fixes. `aWriteBehindAlternatingWritesAndReportsSucceeds` is expected to fail.

@@ -62,7 +62,7 @@ public final class Coordinator implements KeyValueService {
                 new QueryResult(),
                 new JobWriter(this, rounds, timeAdmission, writeDates, context.localProcess()),
                 writeDates);
-        queue = new KeyQueue(operations, environment.random().nextLong());
+        queue = new KeyQueue(operations, environment.random().nextLong(), timeoutNanos);
     }
 
     @Override

@@ -23,8 +23,13 @@ final class KeyQueue {
     private static final int INDEX_BITS = 13;
     private static final int MAX_SPARE_BATCH_COUNT = 8192;
 
-    /** Another client's request waits behind this many batches of a pipeline, and one for each further client. */
+    /** Another client's request waits behind at most this many batches of a pipeline, and one for each further client. */
     private static final int BACKLOG_BATCH_COUNT = 32;
+
+    /** A write keeps its deadline while it waits, so a backlog also begins once its batches take this part of the request timeout. */
+    private static final int BACKLOG_TIME_DIVISOR = 6;
+
+    private static final int DURATION_SMOOTHING_DIVISOR = 8;
 
     /** A request whose deadline is out of order fails at most about this late. */
     private static final Duration DEADLINE_TOLERANCE = Duration.ofMillis(50);
@@ -37,9 +42,14 @@ final class KeyQueue {
     private final ObjectPool<Batch> spareBatches =
             new ObjectPool<>(Batch::new, batch -> batch.registerOperation.prefetchStart(), MAX_SPARE_BATCH_COUNT);
 
+    private final long maxBacklogNanos;
     private int backloggedKeyCount;
 
-    KeyQueue(Operation.Context context, long hashSeed) {
+    /** The moving average of the duration of successful batches that begin with a write. */
+    private long meanWriteNanos;
+
+    KeyQueue(Operation.Context context, long hashSeed, long requestTimeoutNanos) {
+        this.maxBacklogNanos = requestTimeoutNanos / BACKLOG_TIME_DIVISOR;
         this.context = context;
         this.hashMultiplier = hashSeed | 1;
     }
@@ -71,8 +81,14 @@ final class KeyQueue {
     }
 
     boolean hasBacklog(RecordBuffer key) {
-        Batch batch = backloggedKeyCount == 0 ? null : findBatch(getBucket(key), key);
-        return batch != null && batch.waitingBatchCount >= BACKLOG_BATCH_COUNT;
+        Batch batch = backloggedKeyCount == 0 && !exceedsBacklogTime(BACKLOG_BATCH_COUNT)
+                ? null
+                : findBatch(getBucket(key), key);
+        return batch != null && batch.hasBacklog();
+    }
+
+    private boolean exceedsBacklogTime(int batchCount) {
+        return batchCount * meanWriteNanos >= maxBacklogNanos;
     }
 
     private int getBucket(RecordBuffer key) {
@@ -133,6 +149,7 @@ final class KeyQueue {
         private @Nullable Batch nextInBucket;
         private int bucket;
         private boolean hadLargeValue;
+        private long startNanos;
         private long lastSuccessNanos;
         private long latestDeadlineNanos;
         private boolean expiryScheduled;
@@ -167,6 +184,10 @@ final class KeyQueue {
         /** Reports the success of the running requests, which hold their results. */
         void complete() {
             KeyRequest request = first;
+            if (!getFirst().isRead()) {
+                meanWriteNanos +=
+                        (context.rounds().getTimeNanos() - startNanos - meanWriteNanos) / DURATION_SMOOTHING_DIVISOR;
+            }
             if (firstSuccessor == null) {
                 removeBatch(this);
             } else {
@@ -249,7 +270,7 @@ final class KeyQueue {
          * only a client's own order binds. A write overtakes nothing, since its client may have given up an earlier one.
          */
         private boolean tryJoinWaitingReads(KeyRequest request) {
-            if (waitingBatchCount < BACKLOG_BATCH_COUNT || !request.isRead() || !request.isOnlyRequestOfClient()) {
+            if (!hasBacklog() || !request.isRead() || !request.isOnlyRequestOfClient()) {
                 return false;
             }
             for (KeyRequest waiting = firstSuccessor; waiting != null && waiting.next != null; waiting = waiting.next) {
@@ -274,6 +295,10 @@ final class KeyQueue {
             } else {
                 latestDeadlineNanos = request.getDeadlineNanos();
             }
+        }
+
+        private boolean hasBacklog() {
+            return waitingBatchCount >= BACKLOG_BATCH_COUNT || exceedsBacklogTime(waitingBatchCount);
         }
 
         private void setWaitingBatchCount(int count) {
@@ -371,6 +396,7 @@ final class KeyQueue {
 
         private void start(KeyRequest request) {
             first = request;
+            startNanos = context.rounds().getTimeNanos();
             recordValue(request.getRecord());
             if (request.exclusiveOperation != null) {
                 request.exclusiveOperation.apply(this).start();

@@ -7,6 +7,7 @@ import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.replication.context.ReplicationSettings;
 import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.store.RecordBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +44,24 @@ class HotKeyTest extends CoordinatorFixture {
         cluster.simulation.runFor(Duration.ofSeconds(30));
 
         assertThat(write).isCompleted();
+    }
+
+    @Test
+    void theWritesOfAPipelineSucceedUpToItsBacklogOnSlowDisks() {
+        cluster.nodes.forEach(node -> node.host.getDisk().setLatency(Duration.ofMillis(100)));
+        createKeys(20).stream().map(key -> first.set(key, "value")).toList().forEach(cluster::awaitResult);
+        List<CompletableFuture<?>> results = new ArrayList<>();
+
+        while (!first.coordinator.hasBacklog(RecordBuffer.of(KEY, null))) {
+            results.add(first.set(KEY, "value", START_MILLIS + 60_000));
+            results.add(first.get(KEY));
+        }
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(results)
+                .isNotEmpty()
+                .noneMatch(CompletableFuture::isCompletedExceptionally)
+                .allMatch(CompletableFuture::isDone);
     }
 
     @Test
