@@ -14,6 +14,8 @@
 
 The reply that supersedes a report names the version, so other keys pay nothing. The first version of this fix covered only keys with a report history, and missed the case in which a purge makes the report query first.
 
+A model tester of clients and requests found independently that one purge under the wrong clocks spreads the timestamp to keys that are first used after the correction. The dates cover those too.
+
 **What remains,** and why:
 
 | Case | Reason |
@@ -32,6 +34,7 @@ The reply that supersedes a report names the version, so other keys pay nothing.
 | An error in place of `OK` | It stores no report either, and a sender that retries in order would stop for good. |
 
 **Cost.** A report of such a key takes four round trips. A `SET` or `DEL` without a report history takes three, and two records. After a purge under wrong clocks that applies to every write of the range, until the time of that purge.
+On three processes on a busy 32-vCPU host, in the last three of four runs of 1,000 serial requests each, the median `SET` took 2.5-3.4 ms instead of 1.5-1.9 ms, and the median report 2.1-2.7 ms instead of 1.2-1.6 ms.
 [L34](bug-L34-delayed-report-replaces-later-write.md) has the cases in which a valid timestamp looks far in the future.
 
-**Tests.** The cases of `FutureTimestampTest`, except one that guards a `DEL`, each failed before its part of the fix. `aReportTakesEffectShortlyBeforeTheFutureTimestamp` is expected to fail.
+**Tests.** The cases of `FutureTimestampTest`, except one that guards a `DEL` and one that overlaps random requests, each failed before its part of the fix. `aReportTakesEffectShortlyBeforeTheFutureTimestamp` is expected to fail.

@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -240,6 +241,42 @@ class FutureTimestampTest {
 
             assertThat(readValue()).as("delayMicros=%d", delayMicros).hasValue("later");
             cluster.runFor(Duration.ofMillis(20));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SET", "DEL", "SETNEWER"})
+    void theLatestOfConcurrentReportsAndRestoresWins(String command) {
+        writeWhileClocksAreAhead(command);
+        var random = new SplittableRandom(1);
+        for (int round = 0; round < 30; round++) {
+            long firstMillis = getTrueTimeMillis() + 10;
+            int latestIndex = random.nextInt(6);
+            List<Object> outcomes = new ArrayList<>();
+            for (int index = 0; index < 6; index++) {
+                // Only a restore may be earlier than the preceding write, and undo it.
+                boolean restores = random.nextBoolean();
+                long offsetMillis = index == latestIndex ? 9 : restores ? random.nextInt(-5000, 9) : index;
+                var report = new EventTimeWrite(
+                        firstMillis + offsetMillis, ("offset " + offsetMillis).getBytes(StandardCharsets.UTF_8));
+                String name = List.of("a1", "b1", "c1").get(random.nextInt(3));
+                Runnable start = restores
+                        ? () -> this.<Boolean>startRequest(
+                                name,
+                                (service, call) -> service.restoreReport(KEY, report, call),
+                                Callback.of(outcomes::add, outcomes::add))
+                        : () -> this.<WriteResult>startRequest(
+                                name,
+                                (service, call) -> service.setNewer(KEY, report, call),
+                                Callback.of(outcomes::add, outcomes::add));
+                cluster.getSimulation().getScheduler().schedule(Duration.ofNanos(random.nextLong(8_000_000)), start);
+            }
+            cluster.runUntil("every request has ended", () -> outcomes.size() == 6);
+
+            assertThat(outcomes).noneMatch(Exception.class::isInstance);
+            assertThat(readValue()).as("round %d", round).hasValue("offset 9");
+            cluster.runFor(Duration.ofMillis(30));
+            runWrite(random.nextBoolean() ? "SET" : "DEL");
         }
     }
 
