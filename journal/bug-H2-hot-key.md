@@ -1,4 +1,4 @@
-# H2: a write behind hundreds of clients of one key got NOQUORUM
+# H2 and H49: a write in the queue of a hot key got NOQUORUM
 
 **Found by** a model's review of the fix for [L26](bug-L25-L26-late-writes-again.md), which gave a `SET` or `DEL` its fixed deadline back.
 
@@ -9,7 +9,7 @@
 **Fix.** While 32 batches wait, a read whose connection has nothing else running joins the first waiting reads. The reports that arrive meanwhile are adjacent and form one batch, so the backlog stays near 32 batches.
 All waiting requests are concurrent, so any order between connections is linearizable.
 
-A model tester of clients and requests then found that one pipeline suffices if a sync takes 40 ms, since 32 batches exceed the timeout. A backlog now also begins once its batches would take a sixth of the
+A model tester of clients and requests then found (H49) that one pipeline suffices if a sync takes 40 ms, since 32 batches exceed the timeout. A backlog now also begins once its batches would take a sixth of the
 request timeout, by the recent duration of the loop's writes. With writes under 9 ms nothing changes. After a sudden slowdown, the first writes can still fail.
 
 **Rejected.** Letting writes overtake too. A client that has timed out and reconnected relies on its old write running before its new one.

@@ -14,7 +14,7 @@
 
 The reply that supersedes a report names the version, so other keys pay nothing. The first version of this fix covered only keys with a report history, and missed the case in which a purge makes the report query first.
 
-A model tester of clients and requests found independently that one purge under the wrong clocks spreads the timestamp to keys that are first used after the correction. The dates cover those too.
+A model tester of clients and requests found independently (L38) that one purge under the wrong clocks spreads the timestamp to keys that are first used after the correction. The dates cover those too.
 
 **What remains,** and why:
 

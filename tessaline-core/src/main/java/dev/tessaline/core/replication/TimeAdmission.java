@@ -75,6 +75,11 @@ final class TimeAdmission {
         return !isFarInFuture(Versions.getEventTimeMillis(version).orElse(Long.MAX_VALUE), now);
     }
 
+    /** See {@link ClusterClock#ensureCheckedSince}. */
+    boolean ensureCheckedSince(long timeNanos) {
+        return clock.ensureCheckedSince(timeNanos);
+    }
+
     /** See {@link ClusterClock#getStableSinceMicros}. */
     long getStableSinceMicros() {
         return clock.getStableSinceMicros();

@@ -58,13 +58,17 @@ final class WriteDates {
      * the future. So the time of this read decides, which follows that version and has been checked against another rack's.
      */
     void readOrder(Key key, Version found, long deadlineNanos, Callback<Order> callback) {
+        readOrder(key, found, rounds.getTimeNanos(), deadlineNanos, callback);
+    }
+
+    private void readOrder(Key key, Version found, long seenNanos, long deadlineNanos, Callback<Order> callback) {
         Consumer<StoredRecord> onRead = stored -> {
             TimeBounds now = stored.time();
-            if (!now.isKnown()) {
+            if (!now.isKnown() || mayFollowUnseenStep(found, seenNanos, now)) {
                 rounds.getLoop()
                         .schedule(
                                 ClusterClock.UNKNOWN_TIME_RETRY_DELAY,
-                                () -> readOrder(key, found, deadlineNanos, callback));
+                                () -> readOrder(key, found, seenNanos, deadlineNanos, callback));
                 return;
             }
             long stableMillis = timeAdmission.getStableSinceMicros() / 1000;
@@ -125,6 +129,13 @@ final class WriteDates {
                 VersionedValue.createTombstone(new Version(replacedMicros, writeId)),
                 Long.MAX_VALUE,
                 new JobCall<>(rounds, deadlineNanos, null, onStored));
+    }
+
+    /** The writer of an undated version may have followed a forward step of two racks that this node and its peer have yet to notice. */
+    private boolean mayFollowUnseenStep(Version found, long seenNanos, TimeBounds now) {
+        return timeAdmission.isFarInFuture(Versions.getOrderTimeMillis(found), now)
+                && timeAdmission.getStableSinceMicros() != Long.MAX_VALUE
+                && !timeAdmission.ensureCheckedSince(seenNanos);
     }
 
     private void readDateRecord(Key key, long deadlineNanos, Callback<StoredRecord> callback) {

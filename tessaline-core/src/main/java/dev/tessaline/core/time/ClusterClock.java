@@ -47,6 +47,11 @@ public interface ClusterClock {
         return Long.MAX_VALUE;
     }
 
+    /** Returns whether the racks' clocks have been read since {@code timeNanos} of the monotonic clock, and otherwise has them read. */
+    default boolean ensureCheckedSince(long timeNanos) {
+        return true;
+    }
+
     /** Returns the time against which peers check theirs. It never sets their time, so it need not be right. */
     default long getAdvertisedTimeMillis() {
         return getTime().getLatestMillis();

@@ -163,6 +163,15 @@ public final class ClusterTimeService implements ClusterClock {
     }
 
     @Override
+    public boolean ensureCheckedSince(long timeNanos) {
+        boolean checked = lastRoundMicros >= timeNanos / 1000;
+        if (!checked) {
+            requestRound();
+        }
+        return checked;
+    }
+
+    @Override
     public long getStableSinceMicros() {
         return stableSinceMicros;
     }

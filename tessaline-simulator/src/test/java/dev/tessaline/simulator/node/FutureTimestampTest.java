@@ -281,6 +281,24 @@ class FutureTimestampTest {
     }
 
     @Test
+    void aNodeThatHasYetToFollowAStepAheadUndoesNoDelete() {
+        cluster.getNode("c1").getHost().setClockSkew(YEAR);
+        cluster.runFor(Duration.ofSeconds(20));
+        long eventTimeMillis = getTrueTimeMillis();
+        sendReport(eventTimeMillis, "deleted");
+        cluster.getNode("a1").getHost().setClockSkew(YEAR);
+        runWrite("DEL");
+        // Of b1's peers, only a1 knows of the step.
+        cluster.getNetwork()
+                .drop(packet -> packet.type() == RequestBatch.QUERY_TYPE
+                        && packet.destination().equals(cluster.getNode("a1").getHost()));
+
+        sendReport(eventTimeMillis, "deleted");
+
+        assertThat(readValue()).isEmpty();
+    }
+
+    @Test
     void aDelayedReportReplacesNoLaterOneAtTheLimitOfEventTimes() {
         cluster.runFor(Duration.ofSeconds(10));
         sendReport(getTrueTimeMillis() - 1000, "initial");
