@@ -10,6 +10,7 @@ import dev.tessaline.server.resp.connection.Request;
 import dev.tessaline.server.resp.connection.ServiceCall;
 import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.Reply;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +87,7 @@ final class ScanCommand extends ServiceCall<ScanPage> {
 
     private long parseCursor() {
         try {
-            return Long.parseUnsignedLong(request.getText(1));
+            return Long.parseUnsignedLong(new String(request.getBytes(1), StandardCharsets.ISO_8859_1));
         } catch (NumberFormatException _) {
             throw new CommandException("ERR invalid cursor");
         }

@@ -58,7 +58,9 @@ final class UnsupportedCommands {
     private static void beginTransaction(Request request) {
         ClientSession session = request.getSession();
         if (session.inTransaction) {
-            throw new CommandException("ERR MULTI calls can not be nested");
+            // As in Redis, this error does not abort the block.
+            request.complete(Reply.ofError("ERR MULTI calls can not be nested"));
+            return;
         }
         session.inTransaction = true;
         session.transactionHasCommands = false;

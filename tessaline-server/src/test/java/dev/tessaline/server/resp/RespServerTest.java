@@ -107,6 +107,22 @@ class RespServerTest {
     }
 
     @Test
+    void nestedMultiDoesNotAbortTheBlock() throws IOException {
+        Client client = startAndConnect(RespSettings.DEFAULT);
+        assertThat(client.runInline("MULTI")).isEqualTo("+OK");
+        assertThat(client.runInline("MULTI")).isEqualTo("-ERR MULTI calls can not be nested");
+        assertThat(client.runInline("EXEC")).isEqualTo("*[]");
+    }
+
+    @Test
+    void refusesACursorWithAnythingButAsciiDigits() throws IOException {
+        Client client = startAndConnect(RespSettings.DEFAULT);
+        assertThat(client.runInline("SCAN " + "0".repeat(130) + "x")).isEqualTo("-ERR invalid cursor");
+        // This is an Arabic-Indic zero in UTF-8.
+        assertThat(client.runInline("SCAN \"\\xd9\\xa0\"")).isEqualTo("-ERR invalid cursor");
+    }
+
+    @Test
     void runsNoCommandOfAMultiBlock() throws IOException {
         Client client = startAndConnect(RespSettings.DEFAULT);
         assertThat(client.runInline("MULTI")).isEqualTo("+OK");

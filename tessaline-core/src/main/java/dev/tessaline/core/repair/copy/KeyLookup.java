@@ -5,19 +5,17 @@ import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.Completions;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.RecordStore;
 import dev.tessaline.core.store.VersionedValue;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Reads the records of a prefix of a list of keys, up to a budget of bytes. */
 public final class KeyLookup {
     public static final int MAX_KEY_COUNT = 512;
 
-    /** Sizes are unknown before the read, so this also bounds how far memory use can exceed the budget. */
+    /** Sizes are unknown before the read, so each concurrent one may load a value as large as the rest of the budget. */
     private static final int MAX_CONCURRENT_READS = 8;
 
     private final RecordStore store;
@@ -49,27 +47,35 @@ public final class KeyLookup {
         }
         int fittingCount = records.isEmpty() ? 1 : remainingBytes / largestRecordBytes;
         int readCount = Math.clamp(fittingCount, 1, Math.min(MAX_CONCURRENT_READS, keys.size() - keyCount));
-        @Nullable VersionedValue[] values = new VersionedValue[readCount];
+        int maxValueBytes = readCount == 1 ? VersionedValue.MAX_VALUE_BYTES : remainingBytes;
+        List<RecordBuffer> buffers = keys.subList(keyCount, keyCount + readCount).stream()
+                .map(key -> RecordBuffer.of(key, null))
+                .toList();
         Completion onRead = Completions.joinAll(readCount, failure -> {
             if (failure == null) {
-                addRecords(values);
+                addRecords(buffers, maxValueBytes);
             } else {
                 callback.onFailure(failure);
             }
         });
-        List<Key> nextKeys = keys.subList(keyCount, keyCount + readCount);
-        IntStream.range(0, readCount).forEach(index -> {
-            Consumer<@Nullable VersionedValue> onValue = value -> {
-                values[index] = value;
+        for (RecordBuffer buffer : buffers) {
+            if (store.tryRead(buffer, maxValueBytes)) {
                 onRead.onComplete(null);
-            };
-            store.read(nextKeys.get(index), Callback.<@Nullable VersionedValue>of(onValue, onRead::onComplete));
-        });
+            } else {
+                store.read(buffer, maxValueBytes, RecordStore.NO_DEADLINE, onRead);
+            }
+        }
     }
 
-    private void addRecords(@Nullable VersionedValue[] values) {
-        for (int index = 0; index < values.length && remainingBytes > 0; index++, keyCount++) {
-            VersionedValue value = values[index];
+    private void addRecords(List<RecordBuffer> buffers, int maxValueBytes) {
+        for (int index = 0; index < buffers.size() && remainingBytes > 0; index++, keyCount++) {
+            RecordBuffer buffer = buffers.get(index);
+            if (buffer.getValueLength() > maxValueBytes) {
+                // The next step reads it alone.
+                largestRecordBytes = Math.max(largestRecordBytes, buffer.getValueLength());
+                break;
+            }
+            VersionedValue value = buffer.toRecord();
             if (value != null) {
                 KeyedValue record = new KeyedValue(keys.get(keyCount), value);
                 records.add(record);
