@@ -381,6 +381,21 @@ class RedirectTest {
     }
 
     @Test
+    @ExpectedToFail("a cluster client that is idle during a stop learns of it only from a closed connection")
+    void idleClusterClientIsRedirectedAfterAStop() throws Exception {
+        try (TestServer node = new TestServer(RespSettings.DEFAULT)) {
+            node.startServing(new TestClusterView(3));
+            List<String> keys = findLocalKeys(node);
+            Client idleClient = connectClusterClient(node, keys);
+
+            node.server.handOverClients(false);
+            node.server.drain(Duration.ofSeconds(1));
+
+            assertThat(idleClient.runInline("GET " + keys.getFirst())).startsWith("-MOVED ");
+        }
+    }
+
+    @Test
     void sendsNoClientBackToAPeerThatMayBeCutOff() throws Exception {
         try (TestServer node = new TestServer(RespSettings.DEFAULT)) {
             TestClusterView cluster = new TestClusterView(3);
@@ -422,6 +437,34 @@ class RedirectTest {
             node.runOnControlLoop(() -> cluster.setSlotReport(0, new SlotReport(SlotReport.FULL_SHARE, List.of())));
             List<String> keys = findLocalKeys(node);
             assertThat(stranded.runInline("GET " + findForeignKey(keys))).isEqualTo("$-1");
+        }
+    }
+
+    /** redis-py reloads its map when a command loses its connection. */
+    @Test
+    void cutOffNodeDisconnectsAFailingConnectionOfRedisPyWithFewKeys() throws Exception {
+        try (TestServer node = new TestServer(RespSettings.DEFAULT)) {
+            TestClusterView cluster = new TestClusterView(3);
+            node.startServing(cluster);
+            List<String> keys = findLocalKeys(node);
+            String tag = keys.getFirst();
+            Client probe = connectClusterClient(node, keys);
+            Client stranded = node.connect();
+            Client plain = node.connect();
+            for (Client connection : List.of(stranded, plain)) {
+                assertThat(connection.runInline("CLIENT SETINFO LIB-NAME redis-py"))
+                        .isEqualTo("+OK");
+                assertThat(connection.runInline("GET NOQUORUM{" + tag + "}")).startsWith("-NOQUORUM ");
+            }
+            assertThat(plain.runInline("GET " + findForeignKey(keys))).isEqualTo("$-1");
+            assertThat(stranded.runInline("GET " + tag)).isEqualTo("$-1");
+            node.runOnControlLoop(() -> cluster.setSlotReport(0, new SlotReport(0, List.of())));
+            waitUntilRedirected(probe, "GET " + tag);
+
+            stranded.send("SET " + tag + " value\r\n");
+
+            assertThat(stranded.isClosedByServer()).isTrue();
+            assertThat(plain.runInline("GET " + tag)).isEqualTo("$-1");
         }
     }
 

@@ -116,6 +116,10 @@ public final class ClientConnection {
         if (redirect != null) {
             throw new CommandException(redirect);
         }
+        if (redirector.shouldDisconnect(firstKeyToken) && isOldest(request) && !reader.hasInput()) {
+            socket.closeImmediately();
+            throw new CommandException("NOQUORUM this node cannot reach the other racks; this attempt was not applied");
+        }
     }
 
     void recordWrittenReply(Request request) {

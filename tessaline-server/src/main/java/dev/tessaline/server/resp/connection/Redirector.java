@@ -162,6 +162,17 @@ public final class Redirector {
         return "MOVED " + slot + " " + target.host() + ":" + target.port();
     }
 
+    /** Returns whether a command that got no redirect should lose its connection instead of failing at this unfit node. */
+    boolean shouldDisconnect(long firstKeyToken) {
+        if (!policy.mayNeedDisconnection() || !server.isServing()) {
+            return false;
+        }
+        SlotHints hints = server.getBackend().slotHints();
+        HintHistory history = hints.findHistory();
+        int slot = KeyTokens.getSlot(firstKeyToken);
+        return history != null && hints.isUnfit() && isPresentTarget(slot, history.getAddress(slot));
+    }
+
     /** Frees the records of the redirects that the client has had time to read. An {@code idle} connection keeps only their slots. */
     void expireRedirects(long nowNanos, boolean idle) {
         if (recent != null && recent.isExpired(nowNanos)) {

@@ -4,6 +4,7 @@ import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeId;
 import java.util.BitSet;
+import java.util.List;
 
 /** The newest slot map, and the slots that recent maps assigned to this node. Immutable. Bit 0 of a map mask is the newest map. */
 public final class HintHistory {
@@ -27,8 +28,13 @@ public final class HintHistory {
                 mapMaskBySlot[slot] = 1;
             }
         }
-        evidenceBitsByMap[0] =
-                Math.log((double) KeyTokens.SLOT_COUNT / Math.max(1, localSlots.cardinality())) / Math.log(2);
+        // The last node of a replica group has exactly the keys that fail, which a plain client may repeat.
+        List<NodeId> coHolders = slotMap.getCoHolders(localId);
+        boolean lastOfGroup =
+                coHolders.size() > 1 && coHolders.stream().allMatch(node -> slotMap.getSlotCount(node) == 0);
+        evidenceBitsByMap[0] = lastOfGroup
+                ? 0
+                : Math.log((double) KeyTokens.SLOT_COUNT / Math.max(1, localSlots.cardinality())) / Math.log(2);
     }
 
     /** Adds the newest map and forgets the oldest. A map that named only this node is forgotten too: any key would match it. */
@@ -68,6 +74,10 @@ public final class HintHistory {
     /** Returns the number of maps added so far. */
     public int getVersion() {
         return version;
+    }
+
+    NodeId getLocalId() {
+        return localId;
     }
 
     SlotMap getSlotMap() {

@@ -36,7 +36,7 @@ final class NodeSubsetDetector {
     }
 
     /** Returns whether chance would produce the slots since the last reset with a probability below 2^-40. */
-    boolean observeSlot(SlotMap slotMap, int slot) {
+    boolean observeSlot(SlotMap slotMap, NodeId localId, int slot) {
         if (hasRefutation()) {
             return false;
         }
@@ -50,7 +50,15 @@ final class NodeSubsetDetector {
         previousSlot = slot;
         double subsetCount = Math.pow(slotMap.getNodeCount(), nodes.size());
         double probability = Math.pow((double) slotCount / KeyTokens.SLOT_COUNT, visitedBlocks.cardinality());
-        return subsetCount * probability < Math.scalb(1.0, -REQUIRED_EVIDENCE_BITS);
+        return subsetCount * probability < Math.scalb(1.0, -REQUIRED_EVIDENCE_BITS)
+                && splitsLocalGroup(slotMap, localId);
+    }
+
+    /** The keys that a plain client repeats after an outage are those of whole replica groups. */
+    private boolean splitsLocalGroup(SlotMap slotMap, NodeId localId) {
+        return nodes.contains(localId)
+                && slotMap.getCoHolders(localId).stream()
+                        .anyMatch(node -> slotMap.getSlotCount(node) > 0 && !nodes.contains(node));
     }
 
     private boolean hasRefutation() {

@@ -29,6 +29,8 @@ public final class RedirectPolicy {
     private boolean hadFailure;
     private boolean jedis;
     private boolean nodeRedis;
+    private boolean redisPy;
+    private boolean mayBeIoredis = true;
     private boolean synchronous;
     /** The map that was newest at {@code outdatedSinceNanos}, when Jedis sent a slot of another node. It is 0 before that. */
     private int outdatedVersion;
@@ -48,7 +50,8 @@ public final class RedirectPolicy {
         if (enabled && !followsSlotMap && !(hadFailure && requiredEvidenceBits == LATER_RUN_EVIDENCE_BITS)) {
             adoptHistory(history);
             gatherEvidence(history, slot, history.getMapMask(slot));
-            followsSlotMap |= subsetDetector.observeSlot(history.getSlotMap(), slot);
+            followsSlotMap |=
+                    mayBeIoredis && subsetDetector.observeSlot(history.getSlotMap(), history.getLocalId(), slot);
         }
         return enabled && followsSlotMap;
     }
@@ -70,7 +73,17 @@ public final class RedirectPolicy {
     public void setLibraryName(String name) {
         jedis = name.startsWith("jedis");
         nodeRedis = name.startsWith("node-redis");
-        synchronous = jedis || name.startsWith("redis-py") || name.startsWith("go-redis");
+        redisPy = name.startsWith("redis-py");
+        mayBeIoredis = name.startsWith("ioredis") || name.startsWith("iovalkey");
+        synchronous = jedis || redisPy || name.startsWith("go-redis");
+    }
+
+    /**
+     * Returns whether this may be a cluster client with too few keys to be recognized, which only a lost connection makes reload its
+     * map. redis-py has no periodic reload, and in plain mode it takes the loss for one more failure.
+     */
+    public boolean mayNeedDisconnection() {
+        return enabled && redisPy && hadFailure && !followsSlotMap && mayFollowSlotMap();
     }
 
     /** Returns whether the library reads all replies of a connection before it sends the next call or pipeline. */

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,9 +59,22 @@ final class SlotAssigner {
                 assigner.poolsByHolders.values(), assigner.poolBySlot, FIRST_ORDER, Assignee::getWeight);
         assigner.relieveUnfitNodes();
         assigner.limitLargestNode();
-        return new SlotMap(Arrays.stream(assigner.nodeBySlot)
-                .map(node -> node.candidate.member())
-                .toList());
+        return new SlotMap(
+                Arrays.stream(assigner.nodeBySlot)
+                        .map(node -> node.candidate.member())
+                        .toList(),
+                assigner.listCoHolders());
+    }
+
+    private Map<NodeId, List<NodeId>> listCoHolders() {
+        Map<NodeId, List<NodeId>> coHoldersByNode = new HashMap<>();
+        nodes.forEach((id, node) -> coHoldersByNode.put(
+                id,
+                node.sharedSlotCounts.keySet().stream()
+                        .filter(other -> !other.equals(node))
+                        .map(other -> other.candidate.member().id())
+                        .toList()));
+        return coHoldersByNode;
     }
 
     private void findHolders(TokenMap tokenMap) {

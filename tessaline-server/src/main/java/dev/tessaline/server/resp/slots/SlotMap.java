@@ -13,7 +13,11 @@ final class SlotMap {
     private final List<Member> nodeBySlot;
     private final Map<NodeId, Integer> slotCounts = new HashMap<>();
 
-    SlotMap(List<Member> nodeBySlot) {
+    private final Map<NodeId, List<NodeId>> coHoldersByNode;
+
+    /** {@code coHoldersByNode} has, for each node, the others that hold any of the same slots. */
+    SlotMap(List<Member> nodeBySlot, Map<NodeId, List<NodeId>> coHoldersByNode) {
+        this.coHoldersByNode = coHoldersByNode;
         this.nodeBySlot = nodeBySlot;
         nodeBySlot.forEach(node -> slotCounts.merge(node.id(), 1, Integer::sum));
     }
@@ -27,6 +31,11 @@ final class SlotMap {
 
     int getSlotCount(NodeId node) {
         return slotCounts.getOrDefault(node, 0);
+    }
+
+    /** Returns the other replicas of the slots that {@code node} holds, whether or not they have slots themselves. */
+    List<NodeId> getCoHolders(NodeId node) {
+        return coHoldersByNode.getOrDefault(node, List.of());
     }
 
     /** Returns the number of nodes that have a slot. */

@@ -3,7 +3,9 @@ package dev.tessaline.server.resp.slots;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.ring.KeyTokens;
+import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.NodeId;
+import dev.tessaline.core.ring.SlotReport;
 import dev.tessaline.core.ring.TestClusterView;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -11,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RedirectPolicyTest {
@@ -105,6 +108,26 @@ class RedirectPolicyTest {
         assertThat(findRedirectedSlots(policy, AFTER_JOIN, failedSlots)).isEmpty();
     }
 
+    /** The members with indexes 0 to 2 form one replica group, which lost its quorum, and of which {@code downCount} are still down. */
+    @ParameterizedTest
+    @CsvSource({"0,0", "0,1", "0,2", "3,0", "3,1"})
+    void neverRedirectsANewConnectionThatRepeatsTheKeysOfOneReplicaGroup(int localIndex, int downCount) {
+        TestClusterView cluster = new TestClusterView(6);
+        List<Member> group = cluster.getMembers().subList(0, 3);
+        SlotMap healthyMap = SlotMapTest.computeSlotMap(cluster);
+        HintHistory history = new HintHistory(
+                        healthyMap, cluster.getMembers().get(localIndex).id())
+                .withMap(computeMapWithout(cluster, group.subList(1, 3)))
+                .withMap(computeMapWithout(cluster, group.subList(1, 1 + downCount)));
+        IntStream failedSlots = random.ints(0, KeyTokens.SLOT_COUNT)
+                .filter(slot -> group.contains(healthyMap.getNode(slot)))
+                .limit(500);
+
+        assertThat(findRedirectedSlots(
+                        policy, history, IntStream.concat(failedSlots, random.ints(100, 0, KeyTokens.SLOT_COUNT))))
+                .isEmpty();
+    }
+
     @Test
     void neverRedirectsRandomKeys() {
         assertThat(findRedirectedSlots(policy, AFTER_JOIN, random.ints(2_000_000, 0, KeyTokens.SLOT_COUNT)))
@@ -139,6 +162,15 @@ class RedirectPolicyTest {
             assertThat(findRedirectedSlots(new RedirectPolicy(), history, slots))
                     .isEmpty();
         }
+    }
+
+    private static SlotMap computeMapWithout(TestClusterView cluster, List<Member> downMembers) {
+        return SlotAssigner.assignSlots(
+                cluster.getTokenMap(),
+                cluster.getMembers().stream()
+                        .map(member ->
+                                new SlotCandidate(member, SlotReport.getDefault(member), !downMembers.contains(member)))
+                        .toList());
     }
 
     private IntStream chooseLocalSlots(SlotMap slotMap, int count) {
