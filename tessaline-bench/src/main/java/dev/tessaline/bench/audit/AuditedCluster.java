@@ -29,6 +29,11 @@ final class AuditedCluster {
     /** The default request timeout of 1.8 s, and time for a busy machine to deliver the reply. */
     private static final long MAX_REPLY_MICROS = 2_500_000;
 
+    /** A later reply needs a stall of the machine, which delays the replies of one moment only. */
+    private static final long MAX_USUAL_REPLY_MICROS = 1_900_000;
+
+    private static final int MAX_SECONDS_WITH_LATE_REPLIES = 2;
+
     private static final int REPAIR_SECONDS = 15;
 
     /** A part of a scenario. */
@@ -189,14 +194,24 @@ final class AuditedCluster {
 
     /** Expects an error reply within the request timeout for every call to {@code nodes} during the next seconds. */
     void expectRefused(String situation, List<NodeProcess> nodes) throws IOException, InterruptedException {
-        expectCalls(
+        List<Call> calls = expectCalls(
                 "refused in time while " + situation,
                 nodes,
                 () -> sleepSeconds(10),
                 call -> !call.isSuccessful() && call.endMicros() - call.startMicros() <= MAX_REPLY_MICROS);
+        long lateSecondCount = calls.stream()
+                .filter(call -> call.endMicros() - call.startMicros() > MAX_USUAL_REPLY_MICROS)
+                .map(call -> call.endMicros() / 1_000_000)
+                .distinct()
+                .count();
+        if (lateSecondCount > MAX_SECONDS_WITH_LATE_REPLIES) {
+            recording.addViolation("errors took over %d ms in %d different seconds while %s"
+                    .formatted(MAX_USUAL_REPLY_MICROS / 1000, lateSecondCount, situation));
+        }
     }
 
-    void expectCalls(String expectation, List<NodeProcess> nodes, Action action, Predicate<Call> isExpected)
+    /** Returns the calls that it has checked. */
+    List<Call> expectCalls(String expectation, List<NodeProcess> nodes, Action action, Predicate<Call> isExpected)
             throws IOException, InterruptedException {
         Set<String> nodeAddresses =
                 nodes.stream().map(node -> node.getAddress().toString()).collect(Collectors.toSet());
@@ -218,5 +233,6 @@ final class AuditedCluster {
         } else {
             recording.logEvent(summary);
         }
+        return calls;
     }
 }

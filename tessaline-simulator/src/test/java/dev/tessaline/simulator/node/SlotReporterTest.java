@@ -3,6 +3,7 @@ package dev.tessaline.simulator.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tessaline.core.messaging.Lane;
+import dev.tessaline.core.replication.context.ReplicationSettings;
 import dev.tessaline.core.replication.context.RequestHealth;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.NodeId;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks the slot reports as they arrive at node c2. */
 class SlotReporterTest {
@@ -64,6 +66,19 @@ class SlotReporterTest {
                 .containsExactly("b1", "c1");
         cluster.getNetwork().heal();
         waitUntilAllServe();
+    }
+
+    /** The rounds take a second, as on a link that is suddenly very slow, and each request fails after the request timeout. */
+    @Test
+    @ExpectedToFail(
+            value = "A node sheds its slots only after its first requests have failed",
+            withExceptions = AssertionError.class)
+    void nodeWithASuddenlySlowLinkGivesUpItsShareWithinTheRequestTimeout() {
+        runRounds(Duration.ofMillis(1), Duration.ofMillis(1));
+
+        runRounds(Duration.ofSeconds(1), Duration.ofMillis(1), ReplicationSettings.DEFAULT.requestTimeout());
+
+        assertThat(findReport("a1")).isEqualTo(UNFIT);
     }
 
     @Test
@@ -192,9 +207,13 @@ class SlotReporterTest {
 
     /** Makes a1 and the other nodes record rounds of the given durations. */
     private void runRounds(Duration firstDuration, Duration otherDuration) {
+        runRounds(firstDuration, otherDuration, OBSERVATION_TIME);
+    }
+
+    private void runRounds(Duration firstDuration, Duration otherDuration, Duration totalDuration) {
         Duration stepDuration = Duration.ofMillis(100);
         int roundCount = 500;
-        for (int step = 0; step < OBSERVATION_TIME.dividedBy(stepDuration); step++) {
+        for (int step = 0; step < totalDuration.dividedBy(stepDuration); step++) {
             for (String name : NAMES) {
                 long roundNanos = (name.equals("a1") ? firstDuration : otherDuration).toNanos();
                 cluster.getNode(name)
