@@ -11,6 +11,21 @@
 
 **Cost.** An `MSET` whose first value is much larger than the others reserves too much during its upload. A large command can wait for as long as a slow reader takes.
 
-**Left.** H29's `GET` is now answered, but only once the slow reader has freed enough: after 13 s in the tester's case. `ConnectionLimitsTest.unreadReplyLeavesRoomForALargeValue` is expected to fail.
-Room that no reply may use would lower the documented limit on replies, and an overdraft would threaten small heaps; neither was built.
-A reply that is built before its size is known, such as that of `CLUSTER SLOTS`, still gets `OVERLOADED` from full buffers.
+## The rest of H29
+
+That `GET` was then answered only once the slow reader had freed enough, after 13 s, and the manual's promise was narrowed to allow it. The promise has its former wording again.
+
+**Fix.** What a connection holds while it reads under 8 MiB/s does not count against the others, up to the size of the buffers. The tester's `GET` takes 0.04 s.
+Three further causes of `OVERLOADED` that the manual had gained are gone too:
+
+| Case | Now | Test |
+|---|---|---|
+| A long inline command | It waits for the memory of the longest line. | `RequestParserTest.longInlineCommandWaitsInsteadOfBeingRefused` |
+| A long reply without keys, such as that of `CLUSTER SLOTS` | It waits. Such a reply is shared, or holds one of the 16 permits for administrative commands meanwhile. | `ConnectionLimitsTest.longReplyWithoutKeysWaitsForRoom` |
+| A wait for memory without a quorum | It gets `NOQUORUM`. | `LateCommandTest.waitForMemoryCountsWithoutAQuorumAlsoForInputInTheSocket` |
+
+**Rejected.** Room that no reply may use would lower the documented limit on replies. Spilling replies to disk would let a stalled or full disk block reads.
+
+**Cost.** With slow readers, clients can hold half of the heap instead of a quarter. Several slow readers that together hold more than the buffers still delay large commands; any bound on memory has such a point.
+
+**Tests.** `ConnectionLimitsTest.unreadReplyLeavesRoomForALargeValue`, `BufferBudgetTest.slowReadersDelayNobodyUntilTheyHoldMoreThanTheBudget`.

@@ -20,4 +20,4 @@ a `SET`'s success and failure share no first byte. An urgent byte would provoke 
 `servesTheLateWriteOfAClientThatStillReads` is expected to fail.
 
 **H41.** Concurrent commands whose keys alone exceed an eighth of the client buffers get `OVERLOADED`. It is the cause of [H14](bug-H14-H29-refusals-of-large-commands.md), whose fix lifted the cap on the
-estimate only for `MSET`. Test: `RequestParserTest.longListOfEqualKeysWaitsInsteadOfBeingRefused`.
+estimate only for `MSET`. `MGET`, `EXISTS`, `DEL` and `UNLINK` now reserve all their keys too, at the mean size so far plus a quarter, and so wait as a whole. Test: `RequestParserTest.longListOfEqualKeysWaitsInsteadOfBeingRefused`.

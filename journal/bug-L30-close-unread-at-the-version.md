@@ -1,6 +1,6 @@
-# L30: a running write took its version although its client had closed the connection
+# L30 and L37: a running write took its version although its client had closed the connection
 
-**Found by** a model's reading of the fix of [L26](bug-L25-L26-late-writes-again.md), and confirmed by tests with one data loop. It was not shown on processes.
+**Found by** a model's reading of the fix of [L26](bug-L25-L26-late-writes-again.md), and confirmed by tests with one data loop. A model tester of clients and requests showed the second gap on processes (L37): after partitions of 2 s, 62 of 480 keys had an older value, and with the fix none.
 A write that is admitted at 1.7 s gets a new deadline, and can outlast the client timeout of 2.5 s that the manual recommends. Only the check just before its store protects the client's later writes, and that had gaps.
 
 | Gap | Fix | Test |

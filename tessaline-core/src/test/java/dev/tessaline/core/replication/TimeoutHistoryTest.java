@@ -24,6 +24,20 @@ class TimeoutHistoryTest {
         assertThat(getCountedWaitNanos(history, LAST_TIMEOUT_NANOS - 1)).isEqualTo(NOW_NANOS);
     }
 
+    /** The client's first request has waited for cluster time and run no round, so the recorded outage begins later. */
+    @Test
+    void waitBehindATimeoutOfTheSameClientCountsWhileTheOwnersFail() {
+        var history = new TimeoutHistory();
+        history.recordTimeout(new TimeoutHistory.Timeout(false, OWNERS, 1200, false, true), 1500, 1800);
+
+        assertThat(history.getCountedWaitNanos(OWNERS, true, false, 0, 0, 1600, 1500))
+                .isEqualTo(1500);
+
+        history.recordQuorum(false, OWNERS);
+        assertThat(history.getCountedWaitNanos(OWNERS, true, false, 0, 0, 1600, 1500))
+                .isZero();
+    }
+
     /** The request may have waited in its socket since time 0. */
     private static long getCountedWaitNanos(TimeoutHistory history, long readNanos) {
         return history.getCountedWaitNanos(OWNERS, false, false, 0, readNanos, NOW_NANOS, 0);

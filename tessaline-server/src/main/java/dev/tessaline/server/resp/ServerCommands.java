@@ -192,10 +192,7 @@ final class ServerCommands {
                 .thenCompose(adminHandler::execute)
                 .exceptionally(ServerCommands::describeFailure)
                 .thenAcceptAsync(
-                        reply -> {
-                            server.getAdminCommands().release(1);
-                            request.completeIfFits(reply);
-                        },
+                        reply -> request.completeIfFits(reply, server.getAdminCommands()::release),
                         request.getConnection().getLoop());
     }
 

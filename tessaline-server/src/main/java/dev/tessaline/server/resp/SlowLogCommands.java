@@ -11,6 +11,10 @@ import java.util.List;
 /** Serves the node's {@link SlowLog} as {@code SLOWLOG GET}, {@code LEN} and {@code RESET}. Thread-safe. */
 final class SlowLogCommands {
     private static final int DEFAULT_ENTRY_COUNT = 10;
+
+    /** An estimate of the reply for one entry. */
+    private static final int ENTRY_BYTES = 1024;
+
     private static final String COUNT_ERROR = "ERR count should be greater than or equal to -1";
 
     private final SlowLog log;
@@ -36,10 +40,13 @@ final class SlowLogCommands {
         if (count < -1) {
             throw new CommandException(COUNT_ERROR);
         }
-        request.completeIfFits(Reply.ofArray(log.getEntries().stream()
-                .limit(count == -1 ? SlowLog.MAX_ENTRY_COUNT : count)
-                .map(SlowLogCommands::formatEntry)
-                .toList()));
+        long maxCount = count == -1 ? SlowLog.MAX_ENTRY_COUNT : Math.min(count, SlowLog.MAX_ENTRY_COUNT);
+        request.runWhenAdmitted(
+                () -> request.tryReserve(maxCount * ENTRY_BYTES),
+                () -> request.completeIfFits(Reply.ofArray(log.getEntries().stream()
+                        .limit(maxCount)
+                        .map(SlowLogCommands::formatEntry)
+                        .toList())));
     }
 
     private void runLen(Request request) {

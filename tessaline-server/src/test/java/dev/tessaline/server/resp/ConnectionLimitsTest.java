@@ -34,7 +34,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConnectionLimitsTest {
     private static final int MAX_CONNECTION_COUNT = 4;
@@ -84,6 +84,26 @@ class ConnectionLimitsTest {
         assertThat(client.runInline(command + "\r\nSET large new\r\nGET large"))
                 .isEqualTo(expectedFormat.formatted(LARGE_VALUE));
         assertThat(client.readReply() + client.readReply()).isEqualTo("+OKnew");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"CLUSTER SLOTS", "COMMAND", "TESSALINE %s"})
+    void longReplyWithoutKeysWaitsForRoom(String command) throws Exception {
+        try (TestServer node = new TestServer(TestServer.createSettings(1000, 2 << 20))) {
+            node.startServing(new TestClusterView(30));
+            String line = command.formatted("x".repeat(3000));
+            String expectedReply = node.connect().runInline(line);
+            node.connect().send(encodeCommand("SET", "blocked", "x".repeat(2_095_000)));
+            node.service.awaitRequests(1);
+            Client waiting = node.connect();
+            waiting.send(line + "\r\nPING\r\n");
+            Thread.sleep(200);
+
+            node.service.releaseBlocked();
+
+            assertThat(waiting.readReply()).isEqualTo(expectedReply);
+            assertThat(waiting.readReply()).isEqualTo("+PONG");
+        }
     }
 
     @Test
@@ -189,7 +209,6 @@ class ConnectionLimitsTest {
 
     @Test
     @Tag("slow")
-    @ExpectedToFail("an unread reply that fills the client buffers delays the large reads of other clients")
     void unreadReplyLeavesRoomForALargeValue() throws Exception {
         try (TestServer node = new TestServer(TestServer.createSettings(MAX_CONNECTION_COUNT, 32 << 20))) {
             node.startServing(new TestClusterView(3));
@@ -200,9 +219,16 @@ class ConnectionLimitsTest {
             reader.send("MGET large large large large\r\n");
             reader.socket.getInputStream().skipNBytes(1);
             Client other = node.connect();
-            other.socket.setSoTimeout(1000);
+            other.send("GET large\r\n");
 
-            assertThat(other.runInline("GET large").length()).isEqualTo(value.length());
+            // The reader frees no value of its reply within these steps, and is not closed as stalled.
+            for (int step = 0; step < 200 && !other.hasReply(); step++) {
+                reader.socket.getInputStream().skipNBytes(16 << 10);
+                Thread.sleep(100);
+            }
+
+            assertThat(other.hasReply()).isTrue();
+            assertThat(other.readReply().length()).isEqualTo(value.length());
         }
     }
 

@@ -9,9 +9,12 @@ import dev.tessaline.server.resp.session.RespSettings;
 import dev.tessaline.server.system.TcpSockets;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -128,18 +131,24 @@ class LateCommandTest {
     }
 
     /** Neither the time in the network nor that in the node exceeds the request timeout, but their sum exceeds the client's. */
-    @Test
-    void timeInAShortPartitionCountsTowardsTheAgeOfAWrite() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"GET key", "GET blocked"})
+    void timeInAShortPartitionCountsTowardsTheAgeOfAWrite(String earlierCommand) throws Exception {
         server.stopClock();
+        client.send(earlierCommand + "\r\n");
+        server.service.awaitRequests(2);
+        waitForDataLoop();
         advanceClockWithoutPause(Duration.ofMillis(1600));
         client.send("SET querying old\r\n");
-        server.service.awaitRequests(2);
+        server.service.awaitRequests(3);
         advanceClockWithoutPause(Duration.ofMillis(1200));
         client.socket.shutdownOutput();
 
         server.pauseDataLoop(() -> server.service.finishQueries(server.getTimeNanos()))
                 .complete(null);
+        server.service.releaseBlocked();
 
+        assertThat(client.readReply()).doesNotStartWith("-");
         assertThat(client.readReply()).startsWith("-NOQUORUM ");
     }
 
@@ -242,6 +251,75 @@ class LateCommandTest {
         assertThat(client.readReply()).isEqualTo("+OK");
     }
 
+    /** The clock stops at the timeout, so a command with any later deadline is never answered. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5})
+    void withoutAQuorumEveryPipelineFailsWithinOneTimeout(int seed) throws Exception {
+        var random = new SplittableRandom(seed);
+        List<String> commands = List.of(
+                "GET k", "SET k v", "DEL k", "MGET k l m", "MSET k v l v", "SETNEWER k 1 v", "RESTOREREPORT k 1 v");
+        int commandCount = 150;
+        server.stopClock();
+        server.service.loseQuorum(server);
+        server.service.backlogged = random.nextBoolean();
+        List<Client> clients = new ArrayList<>();
+        for (int index = 0; index < 8; index++) {
+            clients.add(server.connect());
+            assertThat(clients.getLast().runInline("PING")).isEqualTo("+PONG");
+            // It fits in the node's first read, so all of it arrives at the stopped time.
+            clients.getLast()
+                    .send(random.ints(commandCount, 0, commands.size())
+                            .mapToObj(choice -> commands.get(choice) + "\r\n")
+                            .collect(Collectors.joining()));
+        }
+        waitForDataLoop();
+
+        advanceClockWithoutPause(TIMEOUT);
+
+        for (Client pipelining : clients) {
+            for (int index = 0; index < commandCount; index++) {
+                assertThat(pipelining.readReply()).startsWith("-NOQUORUM ");
+            }
+        }
+    }
+
+    /** Acts as a client with a timeout per command, which has given up on the later ones. The node cannot tell it from a bulk load. */
+    @Test
+    @ExpectedToFail(
+            "a command that waits behind served ones gets no reply by its client's timeout, and still runs afterwards")
+    void overloadedNodeRefusesACommandThatHasWaitedBeyondTheTimeout() throws Exception {
+        int writeCount = 15;
+        startSequentialWrites(writeCount);
+        for (int index = 0; index < writeCount - 1; index++) {
+            finishWrite(index, Duration.ofMillis(200));
+        }
+
+        assertThat(finishWrite(writeCount - 1, Duration.ZERO)).startsWith("-OVERLOADED ");
+    }
+
+    @Test
+    void secondSuspensionDoesNotPostponeTheDeadlineOfInputFromTheFirst() throws Exception {
+        server.stopClock();
+        long sendNanos = server.getTimeNanos();
+        server.service.outageStartNanos = sendNanos;
+        server.service.backlogged = true;
+        client.send("GET blocked\r\n".repeat(3) + "PING\r\n".repeat(1000) + "GET last\r\n");
+
+        for (int index = 0; index < 3; index++) {
+            // The node suspends reading as it starts this read, and reads ahead once its parser has stood still.
+            server.service.awaitRequests(index + 2);
+            waitForDataLoop();
+            advanceClockWithoutPause(Duration.ofMillis(120));
+            Thread.sleep(index < 2 ? 350 : 0);
+            advanceClockWithoutPause(Duration.ofMillis(360));
+            server.service.releaseBlocked();
+        }
+
+        server.service.awaitRequests(5);
+        waitForDataLoop();
+        assertThat(server.service.deadlinesByKey.get("last") - sendNanos).isEqualTo(TIMEOUT.toNanos());
+    }
+
     @Test
     void waitForMemoryCountsWithoutAQuorumAlsoForInputInTheSocket() throws Exception {
         server.stopClock();
@@ -262,7 +340,7 @@ class LateCommandTest {
         server.advanceClock(TIMEOUT);
 
         for (int count = 0; count < 3; count++) {
-            assertThat(client.readReply()).startsWith("-OVERLOADED ");
+            assertThat(client.readReply()).startsWith("-NOQUORUM ");
         }
         sender.get();
     }

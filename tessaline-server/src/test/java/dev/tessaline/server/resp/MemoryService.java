@@ -11,6 +11,7 @@ import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.ScanPage;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.runtime.Clock;
 import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.RecordBuffer;
@@ -54,6 +55,8 @@ final class MemoryService implements KeyValueService {
     /** If set, every key has a backlog. */
     volatile boolean backlogged;
 
+    private volatile Clock outageClock;
+
     private final EventLoop loop;
     private final NavigableMap<Key, VersionedValue> values = new TreeMap<>();
     private final List<Runnable> pendingResults = new ArrayList<>();
@@ -85,6 +88,22 @@ final class MemoryService implements KeyValueService {
                         },
                         loop)
                 .join();
+    }
+
+    /** Begins an outage at the present time of {@code clock}, in which each request fails at its deadline. */
+    void loseQuorum(Clock clock) {
+        outageStartNanos = clock.getTimeNanos();
+        outageClock = clock;
+    }
+
+    private void failAtDeadline(long deadlineNanos, Callback<?> call) {
+        loop.schedule(Duration.ofMillis(1), () -> {
+            if (outageClock.getTimeNanos() - deadlineNanos >= 0) {
+                call.onFailure(new RequestException(RequestException.Kind.NOQUORUM));
+            } else {
+                failAtDeadline(deadlineNanos, call);
+            }
+        });
     }
 
     /** Ends the queries of the writes whose keys start with {@code querying}. It must run on the loop. */
@@ -223,6 +242,10 @@ final class MemoryService implements KeyValueService {
     private <T> void runRequest(Key key, long deadlineNanos, Callback<T> call, Supplier<T> operation) {
         requestCount.incrementAndGet();
         deadlinesByKey.put(key.toString(), deadlineNanos);
+        if (outageClock != null) {
+            failAtDeadline(deadlineNanos, call);
+            return;
+        }
         for (RequestException.Kind kind : RequestException.Kind.values()) {
             if (key.toString().startsWith(kind.name())) {
                 call.onFailure(new RequestException(kind));

@@ -115,10 +115,12 @@ public final class TimeoutHistory {
         }
         long storeNanos =
                 Objects.requireNonNullElse(stores, Outage.NONE).getOverlapNanos(sinceNanos, readNanos, nowNanos);
+        long queryNanos =
+                Objects.requireNonNullElse(queries, Outage.NONE).getOverlapNanos(sinceNanos, readNanos, nowNanos);
         // A read seldom stores, so failing stores concern it only behind a timeout of its own client.
-        return Math.max(
-                Objects.requireNonNullElse(queries, Outage.NONE).getOverlapNanos(sinceNanos, readNanos, nowNanos),
-                write ? storeNanos : Math.min(storeNanos, pipelineWaitNanos));
+        long outageNanos = Math.max(queryNanos, write ? storeNanos : Math.min(storeNanos, pipelineWaitNanos));
+        // The client's earlier requests may have timed out without a round, as they do while cluster time is unknown.
+        return queryNanos > 0 || (write && storeNanos > 0) ? Math.max(outageNanos, pipelineWaitNanos) : outageNanos;
     }
 
     /** Like the other method, for a request whose key is still unknown. Its wait counts while no query, or no store, succeeds at all. */

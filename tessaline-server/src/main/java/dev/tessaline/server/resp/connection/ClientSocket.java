@@ -217,16 +217,14 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
         updateAutoRead();
     }
 
-    /** A short silence adds to the later wait in the node. It does not replace a longer one whose commands are unanswered. */
+    /** A short silence adds to the later wait in the node. Unanswered commands keep the start of the silence before them. */
     private void observeSilence(long arrivalNanos) {
         long silenceNanos = arrivalNanos - lastInputNanos;
         long timeoutNanos = server.getRequestTimeout().toNanos();
-        if (silenceNanos > timeoutNanos
-                || (silenceNanos > timeoutNanos / 3
-                        && connection.getUnansweredCount() == 0
-                        && !reader.hasInput()
-                        && !reader.isAwaitingClient())) {
-            silenceStartNanos = lastInputNanos;
+        if (silenceNanos > timeoutNanos / 3) {
+            if (connection.getUnansweredCount() == 0 && !reader.hasInput() && !reader.isAwaitingClient()) {
+                silenceStartNanos = lastInputNanos;
+            }
             retransmissionEndNanos = arrivalNanos + BACKLOG_READ_NANOS;
             probe.recordSilence();
         }
@@ -276,7 +274,8 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
             if (!autoRead) {
                 suspensionStartNanos = nowNanos;
             } else if (nowNanos - suspensionStartNanos >= MIN_SUSPENSION_NANOS) {
-                if (suspensionStartNanos - backlogEndNanos >= 0) {
+                // Input of the last backlog that still waits in the node keeps its date.
+                if (suspensionStartNanos - backlogEndNanos >= 0 && reader.getArrivalNanos() - backlogEndNanos >= 0) {
                     backlogStartNanos = suspensionStartNanos;
                 }
                 backlogEndNanos = nowNanos + BACKLOG_READ_NANOS;

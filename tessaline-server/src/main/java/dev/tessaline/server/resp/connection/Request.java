@@ -29,9 +29,6 @@ public final class Request implements UnansweredCommand {
     /** An estimate of the heap that a request holds beyond its arguments and its reply. */
     private static final int OVERHEAD_BYTES = 512;
 
-    private static final Reply BUFFERS_FULL =
-            Reply.ofError("OVERLOADED the reply does not fit in the node's client buffers");
-
     private final Arguments arguments = new Arguments();
     private final WriteOptions options = new WriteOptions();
     private final MultiKeyRead keyRead = new MultiKeyRead(this);
@@ -51,6 +48,7 @@ public final class Request implements UnansweredCommand {
     private boolean resp3;
     private boolean readsKeys;
     private boolean complete;
+    private @Nullable Runnable endListener;
     /** Null in a complete request if {@code keyRead} has the reply. */
     private @Nullable Reply reply;
 
@@ -229,18 +227,35 @@ public final class Request implements UnansweredCommand {
         connection.getAdmission().addCommand(new DeferredCommand(this, reservation, handler));
     }
 
-    /** Completes a request whose reply may be much larger than its arguments and its reservation. */
+    /**
+     * Completes a request whose reply may be much larger than its arguments and its reservation. Without room, {@code result} waits
+     * outside the client buffers, so it must be shared, small, or bounded by the caller.
+     */
     public void completeIfFits(Reply result) {
         long missingBytes = ReplyEncoder.getMaxSizeBytes(result) - promisedBytes;
         if (missingBytes + promisedBytes > getMaxReplyBytes()) {
             complete(createReplySizeError());
-        } else if (missingBytes <= 0) {
+        } else if (missingBytes <= 0 || !connection.getSocket().isOpen()) {
             complete(result);
         } else if (connection.getAccount().tryReserve(missingBytes, Priority.RUNNING)) {
             reservedBytes += missingBytes;
             completeWithReserved(result);
         } else {
-            complete(BUFFERS_FULL);
+            runWhenAdmitted(() -> tryReserve(missingBytes), () -> complete(result));
+            connection.scheduleProgress();
+        }
+    }
+
+    /** Like {@link #completeIfFits(Reply)}. {@code onEnd} runs once {@code result} no longer waits, whatever the outcome. */
+    public void completeIfFits(Reply result, Runnable onEnd) {
+        endListener = onEnd;
+        completeIfFits(result);
+    }
+
+    private void notifyEnd() {
+        if (endListener != null) {
+            endListener.run();
+            endListener = null;
         }
     }
 
@@ -261,6 +276,7 @@ public final class Request implements UnansweredCommand {
     void completeWithReserved(@Nullable Reply result) {
         reply = result;
         complete = true;
+        notifyEnd();
         connection.scheduleProgress();
     }
 
@@ -313,6 +329,7 @@ public final class Request implements UnansweredCommand {
 
     @Override
     public void abandon() {
+        notifyEnd();
         keyRead.release();
         keyRead.beginAttempt();
         keyWrite.beginAttempt();

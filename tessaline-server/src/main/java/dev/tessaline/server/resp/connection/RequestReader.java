@@ -109,7 +109,11 @@ final class RequestReader implements PendingCommand {
 
     @Override
     public void refuse(RequestException cause) {
-        refuseRequest(parser.refuseForLackOfMemory());
+        CommandException refusal = parser.refuseForLackOfMemory();
+        refuseRequest(
+                cause.getKind() == RequestException.Kind.NOQUORUM
+                        ? new CommandException(cause.getKind() + " " + cause.getMessage())
+                        : refusal);
     }
 
     @Override

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * Connections whose oldest command does not fit wait in arrival order, and only much smaller demands overtake them. Their
  * arguments could keep each of them from ever fitting. So once the waiters hold nearly all that is drawn, the first one with large
  * arguments may exceed the budget: it then runs alone, and frees them.
+ *
+ * <p>What slow readers hold does not count against the other connections, up to the size of the budget. So all connections together
+ * hold at most about twice the budget.
  */
 public final class BufferBudget {
     private static final int MIN_UNIT_BYTES = 4 << 10;
@@ -37,6 +40,9 @@ public final class BufferBudget {
     private final AtomicLong totalDrawnBytes = new AtomicLong();
     /** The part of {@code totalDrawnBytes} that the accounts in the wait queue hold. */
     private final AtomicLong waitingDrawnBytes = new AtomicLong();
+
+    /** The part of {@code totalDrawnBytes} that the accounts of slow readers hold. */
+    private final AtomicLong slowReaderBytes = new AtomicLong();
 
     private final AtomicLong readAheadBytes = new AtomicLong();
     private final AtomicLong queueAdvanceCount = new AtomicLong();
@@ -102,9 +108,14 @@ public final class BufferBudget {
         firstWaiter = waiters.isEmpty() ? null : waiters.getFirst();
     }
 
+    private long getExemptBytes() {
+        return Math.min(slowReaderBytes.get(), maxBytes);
+    }
+
     private void notifyFirstWaiter() {
         Account waiter = firstWaiter;
-        if (waiter != null && totalDrawnBytes.get() + waiter.missingBytes <= maxBytes + maxBytes / 8) {
+        if (waiter != null
+                && totalDrawnBytes.get() - getExemptBytes() + waiter.missingBytes <= maxBytes + maxBytes / 8) {
             waiter.onRoom.run();
         }
         Account deadlocked = findDeadlockedWaiter();
@@ -128,6 +139,7 @@ public final class BufferBudget {
         private volatile long missingBytes;
 
         private boolean closed;
+        private boolean slowReader;
 
         private Account(Runnable onRoom) {
             this.onRoom = onRoom;
@@ -216,6 +228,15 @@ public final class BufferBudget {
             }
         }
 
+        /** Records whether the client reads its replies so slowly that others should not wait for their memory. */
+        void setSlowReader(boolean newValue) {
+            if (newValue != slowReader) {
+                slowReader = newValue;
+                slowReaderBytes.addAndGet(newValue ? drawnBytes : -drawnBytes);
+                notifyFirstWaiter();
+            }
+        }
+
         public void cancelWait() {
             if (isWaiting()) {
                 missingBytes = 0;
@@ -232,8 +253,16 @@ public final class BufferBudget {
         }
 
         private void addDrawnBytes(long byteCount) {
-            drawnBytes += byteCount;
             totalDrawnBytes.addAndGet(byteCount);
+            recordDrawnBytes(byteCount);
+        }
+
+        /** {@code totalDrawnBytes} already includes {@code byteCount}. */
+        private void recordDrawnBytes(long byteCount) {
+            drawnBytes += byteCount;
+            if (slowReader) {
+                slowReaderBytes.addAndGet(byteCount);
+            }
             if (isWaiting()) {
                 waitingDrawnBytes.addAndGet(byteCount);
             }
@@ -252,14 +281,12 @@ public final class BufferBudget {
             long maxOtherBytes = priority == Priority.PIPELINED
                     ? maxBytes - ownBytes - Math.min(PIPELINED_HEADROOM_FACTOR * ownBytes, 3 * maxBytes / 8)
                     : Math.max(maxBytes / 8, maxBytes - ownBytes - Math.min(ownBytes, maxBytes / 8));
+            maxOtherBytes += slowReader ? 0 : getExemptBytes();
             for (long total = totalDrawnBytes.get();
                     total - drawnBytes <= maxOtherBytes;
                     total = totalDrawnBytes.get()) {
                 if (totalDrawnBytes.compareAndSet(total, total + byteCount)) {
-                    drawnBytes = ownBytes;
-                    if (isWaiting()) {
-                        waitingDrawnBytes.addAndGet(byteCount);
-                    }
+                    recordDrawnBytes(byteCount);
                     return true;
                 }
             }

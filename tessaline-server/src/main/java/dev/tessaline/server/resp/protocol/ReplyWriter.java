@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,11 @@ public final class ReplyWriter {
     private static final int MAX_CHUNKS_PER_FLUSH = 8;
     private static final int MAX_COPIED_PAYLOAD_BYTES = 4 << 10;
     private static final long BACKLOG_ENTRY_OVERHEAD_BYTES = 32;
+
+    /** A client that reads less than this per interval is a slow reader. A faster one frees the largest value within a second. */
+    private static final long MIN_BYTES_PER_RATE_CHECK = 2 << 20;
+
+    private static final long RATE_CHECK_INTERVAL_MILLIS = 250;
 
     private final Channel channel;
     private final BufferBudget.Account account;
@@ -35,6 +41,7 @@ public final class ReplyWriter {
     private @Nullable Iterator<Reply> unwrittenElements;
     private boolean resp3;
     private boolean progressed;
+    private boolean rateCheckScheduled;
 
     /**
      * The channel buffers up to about twice {@code chunkBytes}, outside {@code account}. The writers of a loop share {@code encoder},
@@ -140,6 +147,23 @@ public final class ReplyWriter {
         for (int count = 0; count < MAX_CHUNKS_PER_FLUSH && hasBacklog() && channel.isWritable(); count++) {
             writeToChannel(takeBacklogChunk());
         }
+        if (hasBacklog() && !rateCheckScheduled) {
+            scheduleRateCheck();
+        }
+    }
+
+    private void scheduleRateCheck() {
+        rateCheckScheduled = true;
+        long startBytes = writtenBytes;
+        Runnable check = () -> {
+            rateCheckScheduled = false;
+            account.setSlowReader(
+                    hasBacklog() && !channel.isWritable() && writtenBytes - startBytes < MIN_BYTES_PER_RATE_CHECK);
+            if (hasBacklog()) {
+                scheduleRateCheck();
+            }
+        };
+        var _ = channel.eventLoop().schedule(check, RATE_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     public void discardBacklog() {

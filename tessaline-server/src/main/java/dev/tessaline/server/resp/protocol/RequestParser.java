@@ -4,6 +4,7 @@ import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.resp.protocol.BufferBudget.Priority;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Decodes the requests of one connection from input that is split at arbitrary points. Confined to that connection's
@@ -29,6 +30,11 @@ public final class RequestParser {
     private static final int MAX_WAITING_REQUEST_BYTES = 16 << 10;
     /** The later pairs of an MSET may exceed the earlier ones by this part. */
     private static final int PAIR_VARIATION_DIVISOR = 16;
+    /** The later keys of a list may exceed the earlier ones by this part. */
+    private static final int KEY_VARIATION_DIVISOR = 4;
+
+    private static final List<String> KEY_LIST_COMMANDS = List.of("mget", "exists", "del", "unlink");
+
     /** The estimate for the unread arguments of any other command claims at most this part of the budget. */
     private static final int MAX_ESTIMATE_DIVISOR = 8;
     /** The value of a SET can be followed by this many short arguments. */
@@ -50,6 +56,9 @@ public final class RequestParser {
 
     /** The values of the present MSET so far, including an awaited one, or -1 for another command. */
     private int msetValueCount = -1;
+
+    /** The keys of the present list so far, including an awaited one, or -1 for another command. */
+    private int listedKeyCount = -1;
 
     private long sizeBytes;
     private long reservedBytes;
@@ -93,12 +102,16 @@ public final class RequestParser {
         return !isAwaitingMemory();
     }
 
-    /** A request that has begun cannot wait for more memory, so an MSET of equal pairs reserves them all, however large they are. */
+    /** A request that has begun cannot wait for more memory, so one of equal pairs or keys reserves them all, however large they are. */
     private long estimateLaterBytes(long argumentBytes) {
+        long maxLaterBytes = Math.min(MAX_REQUEST_BYTES, account.getMaxBytes()) - sizeBytes;
         if (msetValueCount > 0) {
             long laterBytes = sizeBytes / msetValueCount * (remainingArgumentCount / 2);
-            long maxBytes = Math.min(MAX_REQUEST_BYTES, account.getMaxBytes());
-            return Math.min(laterBytes + laterBytes / PAIR_VARIATION_DIVISOR, maxBytes - sizeBytes);
+            return Math.min(laterBytes + laterBytes / PAIR_VARIATION_DIVISOR, maxLaterBytes);
+        }
+        if (listedKeyCount > 0) {
+            long laterBytes = sizeBytes / listedKeyCount * (remainingArgumentCount - 1);
+            return Math.min(laterBytes + laterBytes / KEY_VARIATION_DIVISOR, maxLaterBytes);
         }
         int laterCount = Math.max(0, remainingArgumentCount - 1 - MAX_OPTION_ARGUMENTS);
         return Math.min(argumentBytes * laterCount, account.getMaxBytes() / MAX_ESTIMATE_DIVISOR);
@@ -106,6 +119,11 @@ public final class RequestParser {
 
     /** Starts to discard the request that awaits memory, and returns its error. */
     public CommandException refuseForLackOfMemory() {
+        if (lineLength > 0) {
+            line = new byte[SHORT_LINE_BYTES];
+            lineLength = 0;
+            discardingLine = true;
+        }
         return refuseRequest("OVERLOADED the node's client buffers are full; this attempt was not applied");
     }
 
@@ -129,6 +147,10 @@ public final class RequestParser {
         }
         if (isAwaitingMemory()) {
             msetValueCount = arguments.getCount() > 0 && arguments.isKeyword(0, "mset") ? arguments.getCount() / 2 : -1;
+            listedKeyCount = arguments.getCount() > 0
+                            && KEY_LIST_COMMANDS.stream().anyMatch(name -> arguments.isKeyword(0, name))
+                    ? arguments.getCount()
+                    : -1;
         }
         return false;
     }
@@ -178,6 +200,12 @@ public final class RequestParser {
                 growLine();
             }
             line[lineLength++] = next;
+            if (lineLength == MAX_UNRESERVED_BYTES) {
+                // An inline command does not announce its length, so it awaits the memory for the longest one.
+                awaitedLength = MAX_LINE_BYTES;
+                sizeBytes = MAX_LINE_BYTES;
+                return false;
+            }
         }
         return false;
     }
@@ -190,13 +218,6 @@ public final class RequestParser {
         if (line.length >= MAX_LINE_BYTES) {
             throw new ProtocolException("too big inline request");
         }
-        if (!account.tryReserve(line.length, Priority.RUNNING)) {
-            line = new byte[SHORT_LINE_BYTES];
-            lineLength = 0;
-            discardingLine = true;
-            throw refuseForLackOfMemory();
-        }
-        reservedBytes += line.length;
         line = Arrays.copyOf(line, line.length * 2);
     }
 

@@ -84,6 +84,25 @@ class BufferBudgetTest {
         assertThat(similar.tryReserve(12 << 20, Priority.OLDEST)).isTrue();
     }
 
+    @Test
+    void slowReadersDelayNobodyUntilTheyHoldMoreThanTheBudget() {
+        Account reader = budget.openAccount();
+        assertThat(reader.tryReserve(MAX_BYTES, Priority.OLDEST)).isTrue();
+        reader.setSlowReader(true);
+        assertThat(reader.tryReserve(1 << 20, Priority.PIPELINED)).isFalse();
+
+        Account second = budget.openAccount();
+        assertThat(second.tryReserve(MAX_BYTES, Priority.OLDEST)).isTrue();
+        second.setSlowReader(true);
+        Account third = budget.openAccount();
+        assertThat(third.tryReserve(8 << 20, Priority.OLDEST)).isFalse();
+
+        reader.close();
+        assertThat(third.tryReserve(MAX_BYTES, Priority.OLDEST)).isTrue();
+        second.close();
+        assertThat(budget.openAccount().tryReserve(8 << 20, Priority.OLDEST)).isFalse();
+    }
+
     /** Returns what a new connection can reserve for pipelined commands. */
     private long fillPipeline() {
         Account account = budget.openAccount();

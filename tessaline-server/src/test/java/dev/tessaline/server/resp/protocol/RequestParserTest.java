@@ -14,7 +14,6 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RequestParserTest {
     private final SplittableRandom random = new SplittableRandom(1);
@@ -111,7 +110,6 @@ class RequestParserTest {
     }
 
     @Test
-    @ExpectedToFail("a list of keys reserves at most an eighth of the buffers, and cannot wait for the rest")
     void longListOfEqualKeysWaitsInsteadOfBeingRefused() throws ProtocolException {
         budget.openAccount().reserve(600 << 10);
         String key = "$100\r\n" + "k".repeat(100) + "\r\n";
@@ -126,6 +124,24 @@ class RequestParserTest {
         }
 
         assertThat(waiting).isTrue();
+    }
+
+    @Test
+    void longInlineCommandWaitsInsteadOfBeingRefused() throws ProtocolException {
+        BufferBudget crowdedBudget = new BufferBudget(1 << 20, 1000);
+        BufferBudget.Account other = crowdedBudget.openAccount();
+        other.reserve(2 << 20);
+        RequestParser parser = new RequestParser(crowdedBudget.openAccount());
+        ByteBuf input = Unpooled.copiedBuffer("ECHO " + "x".repeat(60_000) + "\r\n", StandardCharsets.US_ASCII);
+        Arguments arguments = new Arguments();
+
+        assertThat(parser.readRequest(input, arguments, true)).isFalse();
+        assertThat(parser.tryResume(true)).isFalse();
+
+        other.close();
+        assertThat(parser.tryResume(true)).isTrue();
+        assertThat(parser.readRequest(input, arguments, true)).isTrue();
+        assertThat(arguments.getLength(1)).isEqualTo(60_000);
     }
 
     @Test
