@@ -11,3 +11,6 @@
 **Limit.** If the former receiver is silent too, no member reports the handoff, and `status` does not show that its writes fail.
 
 **Test.** `AvailabilityTest`, condition `A3_CANCELLED_BESIDE_DEAD_A1`, failed before the fix.
+
+**A lead of the same tester.** A coordinator's cut link counted only against owners, so a stop was approved beside a cut link to a receiver, and that coordinator's writes then failed.
+A missed receiver now counts as out for that coordinator. `stopIsUnsafeIfACoordinatorMissesAReceiver` failed before.

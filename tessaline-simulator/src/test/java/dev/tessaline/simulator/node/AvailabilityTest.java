@@ -146,6 +146,22 @@ class AvailabilityTest {
         assertThat(check.reason()).contains("a1 does not reach b2");
     }
 
+    @Test
+    void stopIsUnsafeIfACoordinatorMissesAReceiver() {
+        applyCondition(Condition.A3_RECEIVING);
+        cluster.getNetwork()
+                .drop(packet -> packet.lane() != Lane.DATAGRAM
+                        && packet.involvesHost(cluster.getNode("c2").getHost())
+                        && packet.involvesHost(cluster.getNode("a3").getHost()));
+        assertThat(tryWrites()).isTrue();
+
+        StopCheck check = checkStop(cluster, List.of("b1"));
+        cluster.getNode("b1").crash();
+
+        assertThat(tryWrites()).isFalse();
+        assertThat(check.safe()).isFalse();
+    }
+
     /** The members of 12 groups do not fit in one probe, nor do the partners of a whole rack. */
     @Test
     void stopInALargeClusterIsUnsafeIfAnyCoordinatorWouldLoseItsQuorum() {

@@ -339,6 +339,33 @@ class ReplacementTest {
         assertThat(getState("a2")).isEqualTo(NodeState.NORMAL);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void replacementAwaitsItsOwnCancelAfterThatOfThePredecessor(boolean replacementRestarts) {
+        RangeSet expectedRanges = getTargetRanges("a2");
+        NetworkRule blockedStreams = cluster.getNetwork().drop(packet -> packet.lane() == Lane.BULK);
+        SimulatedNode spare = startReplacement("a4", "a2");
+        awaitState("a2", NodeState.LEAVING);
+        cluster.runFor(Duration.ofSeconds(3));
+        cancelMove("a2");
+        if (replacementRestarts) {
+            spare.restart();
+        }
+        cluster.runFor(Duration.ofSeconds(3));
+        blockedStreams.remove();
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(getState("a4")).isEqualTo(NodeState.JOINING);
+        assertThat(getTargetRanges("a2")).isEqualTo(expectedRanges);
+        assertThat(cluster.getNode("a2").isReady()).isTrue();
+        assertThat(spare.getNode().getHealth().findProblems())
+                .anyMatch(problem -> String.valueOf(problem.advice()).contains("tessaline cancel --host a4:"));
+
+        cancelMove("a4");
+        cluster.verifyFinalState();
+        assertThat(getState("a4")).isEqualTo(NodeState.LEFT);
+    }
+
     @Test
     void lateLeaveRequestDoesNotUndoTheCancel() {
         cluster.getNetwork().drop(packet -> packet.lane() == Lane.BULK);

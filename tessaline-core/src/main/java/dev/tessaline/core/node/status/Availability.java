@@ -171,7 +171,7 @@ public final class Availability {
                         && !stoppedIds.contains(fault.peer().id()));
     }
 
-    /** Returns the ranges of which some running member reaches two owners now, but would not with {@code outagesByRack}. */
+    /** Returns the ranges of which some running member has a quorum for reads or for writes now, but would not with {@code outagesByRack}. */
     private RangeSet findRangesLostByCoordinators(List<RangeSet> outagesByRack, List<NodeId> stoppedIds) {
         Map<NodeId, List<Member>> missedPeersById = new HashMap<>();
         streamLinkFaults(List.of())
@@ -181,7 +181,18 @@ public final class Availability {
                         .add(Objects.requireNonNull(fault.peer())));
         return unite(missedPeersById.values().stream()
                 .map(peers -> findOverlap(addOutages(outagesByRack, peers))
-                        .subtract(findOverlap(addOutages(rangesWithoutOwnerByRack, peers)))));
+                        .subtract(findOverlap(addOutages(rangesWithoutOwnerByRack, peers)))
+                        .union(findUnwritableRanges(outagesByRack, stoppedIds, peers)
+                                .subtract(findUnwritableRanges(rangesWithoutOwnerByRack, List.of(), peers)))));
+    }
+
+    private RangeSet findUnwritableRanges(
+            List<RangeSet> outagesByRack, List<NodeId> stoppedIds, List<Member> missedPeers) {
+        List<RangeSet> outages = addOutages(outagesByRack, missedPeers);
+        outages.addAll(listReceiverOutages(
+                Stream.concat(stoppedIds.stream(), missedPeers.stream().map(Member::id))
+                        .toList()));
+        return findOverlap(outages);
     }
 
     private List<RangeSet> addOutages(List<RangeSet> outagesByRack, Collection<Member> missingMembers) {
