@@ -7,7 +7,8 @@
 # shellcheck disable=SC2094 # The jar is opened only as a lock.
 create_class_cache() (
   flock 9
-  [[ $1 -nt $2 && $1 -nt $JAVA_HOME/bin/java ]] && return
+  [[ $1 -nt $JAVA_HOME/bin/java ]] && return
+  rm -f "${2%.jar}"*.aot
   training_directory=$(mktemp -d "$1.XXXXXX") || return
   timeout 60 "$JAVA_HOME/bin/java" "${jvm_options[@]}" "-XX:AOTCacheOutput=$training_directory/cache" \
     -cp "$2" dev.tessaline.server.process.TrainingRun "$training_directory" </dev/null >/dev/null ||
@@ -18,7 +19,10 @@ create_class_cache() (
 
 # Appends to the array jvm_options. $1: the server jar, beside which the cache is stored.
 add_class_cache_options() {
-  local cache_file=${1%.jar}.aot
+  local checksum cache_file
+  # The JVM would run the classes of a cache whose jar has changed, and an unpacked jar can be older than the cache.
+  checksum=$(cat "$1" "${1%/*}"/lib/tessaline-*.jar | cksum)
+  cache_file=${1%.jar}-${checksum// /-}.aot
   select_java_home java
   # Cached machine code would tie the file to one processor model.
   jvm_options+=(-XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching)

@@ -4,6 +4,9 @@
 
 readonly MIN_DEFAULT_MEMORY_MIB=2048
 readonly MAX_DEFAULT_MEMORY_MIB=8192
+# The JVM's code and metadata, and the minimum heap, come on top of the setting.
+readonly JVM_OVERHEAD_MIB=640
+readonly MIN_MEMORY_MIB=64
 readonly SMALL_NODE_MAX_MIB=512
 readonly C1_ONLY_MAX_MIB=128
 # Both limits must allow several copies of values of the maximum size. A small node uses this
@@ -51,12 +54,17 @@ convert_to_mib() {
 }
 
 # Prints a quarter of the machine's or the container's memory, which is the JVM's own default
-# for its heap, within the bounds above.
+# for its heap, within the bounds above. With less than that and the overhead, the kernel would kill
+# the node once its storage has filled, so it gets what fits.
 get_default_memory() {
-  [[ $("$JAVA_HOME/bin/java" -XX:+PrintCommandLineFlags --version) =~ MaxHeapSize=([0-9]+) ]]
+  [[ $(env -u JAVA_TOOL_OPTIONS -u JDK_JAVA_OPTIONS -u _JAVA_OPTIONS "$JAVA_HOME/bin/java" \
+    -XX:MinRAMPercentage=25 -XX:+PrintCommandLineFlags --version) =~ MaxHeapSize=([0-9]+) ]]
   local quarter_mib=$((BASH_REMATCH[1] >> 20))
-  quarter_mib=$((quarter_mib > MIN_DEFAULT_MEMORY_MIB ? quarter_mib : MIN_DEFAULT_MEMORY_MIB))
-  echo "$((quarter_mib < MAX_DEFAULT_MEMORY_MIB ? quarter_mib : MAX_DEFAULT_MEMORY_MIB))m"
+  local memory_mib=$((4 * quarter_mib - JVM_OVERHEAD_MIB))
+  memory_mib=$((memory_mib < MIN_DEFAULT_MEMORY_MIB ? memory_mib : MIN_DEFAULT_MEMORY_MIB))
+  memory_mib=$((memory_mib > quarter_mib ? memory_mib : quarter_mib))
+  memory_mib=$((memory_mib > MIN_MEMORY_MIB ? memory_mib : MIN_MEMORY_MIB))
+  echo "$((memory_mib < MAX_DEFAULT_MEMORY_MIB ? memory_mib : MAX_DEFAULT_MEMORY_MIB))m"
 }
 
 # Appends to the array jvm_options. $@: the arguments of `start`.

@@ -54,7 +54,7 @@ public final class NodeOptions {
             defaultValue = "${sys:tessaline.defaultMemory:-2g}",
             converter = ByteSizeConverter.class,
             description =
-                    "Memory for the heap, network buffers and storage caches; at least 64m. Default: a quarter of the machine's, from 2g to 8g.")
+                    "Memory for the heap, network buffers and storage caches; at least 64m. Default: a quarter of the machine's, from 2g to 8g, or what fits.")
     private long memoryBytes;
 
     @Option(

@@ -1,0 +1,83 @@
+package dev.tessaline.server.process;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the functions of bin/lib with a script in place of {@code java}. */
+class LauncherTest {
+    private static final Path LIBRARY_DIRECTORY = Path.of("../bin/lib").toAbsolutePath();
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @CsvSource({"200m, 64m", "512m, 128m", "1g, 384m", "2g, 1408m", "3g, 2048m", "16g, 4096m", "64g, 8192m"})
+    void defaultMemoryLeavesRoomForTheJvm(String machineMemory, String expectedSetting) throws Exception {
+        writeJavaScript(
+                "exec '%s/bin/java' -XX:MaxRAM=%s \"$@\"".formatted(System.getProperty("java.home"), machineMemory));
+
+        assertThat(runScript("get_default_memory")).isEqualTo(expectedSetting);
+    }
+
+    /** The JVM does not check that a cache fits its jars, and an archive's files keep the time of their build. */
+    @ParameterizedTest
+    @ValueSource(strings = {"server.jar", "lib/tessaline-core.jar"})
+    void classCacheIsRenewedAfterAJarIsReplacedByAnOlderFile(String replacedJar) throws Exception {
+        writeJavaScript("""
+                for argument; do
+                  case $argument in -XX:AOTCacheOutput=*) cat server.jar lib/*.jar >"${argument#*=}" ;; esac
+                done""");
+        Files.createDirectory(directory.resolve("lib"));
+        writeOldFile("server.jar", "first ");
+        writeOldFile("lib/tessaline-core.jar", "first ");
+        String printCache = """
+                jvm_options=()
+                add_class_cache_options "$PWD/server.jar"
+                for option in "${jvm_options[@]}"; do
+                  case $option in -XX:AOTCache=*) cat "${option#*=}" ;; esac
+                done""";
+        assertThat(runScript(printCache)).isEqualTo("first first");
+
+        writeOldFile(replacedJar, "later ");
+
+        assertThat(runScript(printCache)).contains("later");
+        assertThat(directory.toFile().list())
+                .filteredOn(name -> name.endsWith(".aot"))
+                .hasSize(1);
+    }
+
+    private void writeJavaScript(String commands) throws IOException {
+        Files.createDirectory(directory.resolve("bin"));
+        Files.setPosixFilePermissions(
+                writeOldFile("bin/java", "#!/bin/sh\n" + commands + "\n"),
+                PosixFilePermissions.fromString("rwx------"));
+        writeOldFile("release", "JAVA_VERSION=\"25\"\n");
+    }
+
+    private Path writeOldFile(String name, String contents) throws IOException {
+        return Files.setLastModifiedTime(Files.writeString(directory.resolve(name), contents), FileTime.fromMillis(0));
+    }
+
+    private String runScript(String commands) throws IOException, InterruptedException {
+        String script = "set -euo pipefail; for file in '%s'/*.sh; do source \"$file\"; done; %s"
+                .formatted(LIBRARY_DIRECTORY, commands);
+        var builder = new ProcessBuilder("bash", "-c", script)
+                .directory(directory.toFile())
+                .redirectErrorStream(true);
+        builder.environment().put("JAVA_HOME", directory.toString());
+        Process process = builder.start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
+        assertThat(process.waitFor()).as(output).isZero();
+        return output;
+    }
+}
