@@ -1,8 +1,10 @@
 package dev.tessaline.server.storage;
 
 import dev.tessaline.core.runtime.Completion;
+import dev.tessaline.core.store.PackedRecords;
 import dev.tessaline.core.store.RecordStore;
 import dev.tessaline.core.store.StorageException;
+import dev.tessaline.server.system.HeapPages;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -33,6 +35,17 @@ final class CommitQueue {
             Completion completion) {
         Request(Mutation mutation, long sizeBytes, Executor loop, Completion completion) {
             this(mutation, sizeBytes, 0, RecordStore.NO_DEADLINE, loop, completion);
+        }
+
+        /** Returns what the array of large records takes beyond {@code sizeBytes}: its spare capacity, and the rest of its last page. */
+        long getPaddingBytes() {
+            if (mutation instanceof Mutation.Merge(PackedRecords records)) {
+                int paddingBytes = HeapPages.getPaddingBytes(records.getCapacityBytes());
+                return paddingBytes == 0
+                        ? 0
+                        : (long) paddingBytes + records.getCapacityBytes() - records.getSizeBytes();
+            }
+            return 0;
         }
 
         /** Returns a request that only reports the missed deadline, in the order of this one. */
@@ -66,7 +79,7 @@ final class CommitQueue {
     }
 
     void add(Request request) {
-        queuedBytes.addAndGet(request.sizeBytes());
+        queuedBytes.addAndGet(request.sizeBytes() + request.getPaddingBytes());
         queuedCount.incrementAndGet();
         incoming.add(request);
     }
@@ -127,6 +140,7 @@ final class CommitQueue {
         Set<Executor> blockedLoops = new HashSet<>(suspendedLoops);
         long nowNanos = System.nanoTime();
         long groupBytes = 0;
+        long paddingBytes = 0;
         int bulkKeyCount = 0;
         throttled = false;
         // Visiting the whole backlog for each group would slow the commit thread most when it is behind.
@@ -138,6 +152,7 @@ final class CommitQueue {
                     && tryAdmitRequest(request, nowNanos)) {
                 group.add(RecordStore.hasPassed(request.deadlineNanos(), nowNanos) ? request.expire() : request);
                 groupBytes += request.sizeBytes();
+                paddingBytes += request.getPaddingBytes();
                 bulkKeyCount += request.bulkKeyCount();
             } else {
                 deferred.add(request);
@@ -145,7 +160,7 @@ final class CommitQueue {
             }
         }
         deferred.reversed().forEach(waiting::addFirst);
-        queuedBytes.addAndGet(-groupBytes);
+        queuedBytes.addAndGet(-groupBytes - paddingBytes);
         queuedCount.addAndGet(-group.size());
         return group;
     }

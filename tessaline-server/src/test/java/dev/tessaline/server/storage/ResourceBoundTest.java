@@ -31,6 +31,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The heap and the open files of storage depend on its settings, and not on its history. */
 class ResourceBoundTest {
@@ -159,6 +161,41 @@ class ResourceBoundTest {
             }
 
             assertThat(minAllocatedBytes).isLessThan(VersionedValue.MAX_VALUE_BYTES + (64L << 10));
+        }
+    }
+
+    /** The heaps are those of {@code --memory 1536m} and {@code 2g}, in which these values are the smallest with pages of their own. */
+    @ParameterizedTest
+    @CsvSource({"384m, 1048576", "512m, 2097152"})
+    void fullCommitQueueTakesNoMoreHeapThanItsLimit(String heapSize, String valueBytes) throws Exception {
+        ChildJvm.runMain(
+                QueueHeapCheck.class, heapSize, Map.of("JAVA_TOOL_OPTIONS", "-XX:+UseZGC"), directory, valueBytes);
+    }
+
+    static final class QueueHeapCheck {
+        private static final long MAX_QUEUED_BYTES = 60 << 20;
+
+        public static void main(String[] arguments) {
+            List<KeyedValue> records = TestStore.createRecords(0, 1, Integer.parseInt(arguments[1]));
+            var queue = new CommitQueue(MAX_QUEUED_BYTES, Integer.MAX_VALUE);
+            long startBytes = measureUsedHeapBytes();
+
+            while (!queue.isFull()) {
+                var merge = new Mutation.Merge(records);
+                queue.add(new CommitQueue.Request(merge, merge.getSizeBytes(), Runnable::run, _ -> {}));
+            }
+
+            assertThat(measureUsedHeapBytes() - startBytes)
+                    .isBetween(MAX_QUEUED_BYTES * 3 / 4, MAX_QUEUED_BYTES * 5 / 4);
+            while (!queue.isIdle()) {
+                assertThat(queue.takeGroup()).isNotEmpty();
+            }
+            assertThat(queue.getQueuedBytes()).isZero();
+        }
+
+        private static long measureUsedHeapBytes() {
+            System.gc();
+            return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
         }
     }
 

@@ -12,6 +12,7 @@ import dev.tessaline.server.resp.protocol.CommandException;
 import dev.tessaline.server.resp.protocol.Reply;
 import dev.tessaline.server.resp.protocol.ReplyEncoder;
 import dev.tessaline.server.resp.protocol.ReplyWriter;
+import dev.tessaline.server.system.HeapPages;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -92,7 +93,10 @@ public final class SingleKeyCommand extends KeyRequest implements UnansweredComm
         argumentCount = request.getArgumentCount();
         knownValueBytes = 0;
         complete = false;
-        commandBytes = OVERHEAD_BYTES + getRecord().getKeyLength() + getValueLength();
+        commandBytes = OVERHEAD_BYTES
+                + getRecord().getKeyLength()
+                + getValueLength()
+                + HeapPages.getPaddingBytes(getValueLength());
         connection.replaceLastRequest(this, commandBytes);
         connection.getAdmission().addCommand(this);
     }
