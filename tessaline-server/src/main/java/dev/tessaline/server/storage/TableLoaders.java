@@ -52,7 +52,10 @@ final class TableLoaders implements Closeable {
     }
 
     RecordLoader openLoader(RecordStore session, Executor loop) {
-        var load = new TableLoad(records, directory.resolve(Long.toString(loadCount.incrementAndGet())));
+        var load = new TableLoad(
+                records,
+                directory.resolve(Long.toString(loadCount.incrementAndGet())),
+                health.getSpace().getFreeBytes());
         openLoads.add(load);
         return new Loader(load, session, loop);
     }

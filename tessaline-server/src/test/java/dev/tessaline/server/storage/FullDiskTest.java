@@ -7,8 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.DiskCondition;
+import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.StorageException;
+import dev.tessaline.core.store.Version;
+import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.storage.cold.ColdStore;
 import dev.tessaline.server.storage.cold.RocksDatabase;
 import dev.tessaline.server.storage.directory.Directories;
@@ -20,8 +23,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -32,6 +37,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Needs root, to mount a file system. */
 @Tag("external")
@@ -234,6 +240,46 @@ class FullDiskTest {
     }
 
     /** Waits for the first check of the disk, which creates the reserve. */
+    @Test
+    void compressesReceivedRangesOnASmallDisk() throws Exception {
+        var value = new VersionedValue(new Version(1, 1), new byte[3000], VersionedValue.NO_EXPIRY);
+        List<KeyedValue> records = IntStream.range(0, DISK_BYTES / value.getValueLength())
+                .mapToObj(index -> new KeyedValue(Key.of("key:" + index), value))
+                .sorted(Comparator.comparing(KeyedValue::key))
+                .toList();
+        try (var store = new TestStore(directory, SETTINGS)) {
+            waitForReserve();
+
+            store.loadRecords(TokenRange.ALL, records);
+
+            assertThat(store.scanHeaders(TokenRange.ALL, 1000)).hasSameSizeAs(records);
+            assertThat(store.read(records.getLast().key())).isEqualTo(value);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Level 0, a compaction's copy and the reserve take more space than the data of a small disk",
+            withExceptions = AssertionError.class)
+    void overwritesSmallValuesThatTakeHalfOfTheDisk() throws Exception {
+        int keyCount = DISK_BYTES / 2 / 3000;
+        try (var store = new TestStore(directory, SETTINGS)) {
+            waitForReserve();
+            for (int start = 0; start < 4 * keyCount; start += 100) {
+                List<KeyedValue> records = IntStream.range(start, start + 100)
+                        .mapToObj(index -> new KeyedValue(
+                                Key.of("key:" + index % keyCount), TestStore.createValue(index + 1, 3000)))
+                        .toList();
+                try {
+                    store.writeAll(records);
+                } catch (CompletionException e) {
+                    assertThat(e).hasMessageNotContaining("is full");
+                    throw e;
+                }
+            }
+        }
+    }
+
     private void waitForReserve() throws InterruptedException {
         while (TestFiles.getSizeBytes(directory.resolve("RESERVE")) < 8 << 20) {
             Thread.sleep(50);

@@ -51,6 +51,28 @@ class SpaceReclaimerTest {
         }
     }
 
+    /** On a full disk, RocksDB can complete a flush that it has reported as failed. The caller then repeats the erasure. */
+    @Test
+    void compactsRangesWhoseErasureWasRepeated() throws Exception {
+        var erased = RangeSet.of(new TokenRange(0, Long.MAX_VALUE));
+        try (var store = new TestStore(directory)) {
+            store.loadRecords(
+                    TokenRange.ALL,
+                    TestStore.createRecords(0, 20, 2000).stream()
+                            .sorted(Comparator.comparing(KeyedValue::key))
+                            .toList());
+            TestStore.mutate(done -> store.session.deleteRanges(erased, done));
+        }
+        try (DataDirectory files = DataDirectory.open(directory);
+                RecordDatabase records = RecordDatabase.open(files, TestStore.SMALL)) {
+            var _ = records.cold().eraseRanges(erased, 0, records.hot().getLog().getHead());
+
+            records.applyErasures();
+
+            assertThat(records.hot().getErasedRanges().takeUnreclaimed()).isEqualTo(erased);
+        }
+    }
+
     @Test
     void compactsRangesThatWereErasedBeforeARestart() throws Exception {
         try (var store = new TestStore(directory)) {

@@ -80,7 +80,7 @@ class TokenFilterTest {
     void includesKeysThatAreIngestedDuringItsBuild() throws Exception {
         readKeys(otherKeys);
         builder.buildFilters(Duration.ZERO);
-        try (TableFiles files = cold.createTableFiles(directory.resolve("load"), false)) {
+        try (TableFiles files = cold.createTableFiles(directory.resolve("load"), false, Long.MAX_VALUE)) {
             for (Key key : otherKeys) {
                 files.addRecord(new KeyedValue(key, VALUE));
             }

@@ -31,6 +31,7 @@ import org.rocksdb.WriteOptions;
  * in the ring log. Only the checkpoint thread writes; any thread may read.
  */
 public final class ColdStore implements Closeable {
+    private static final int MIN_FREE_PER_UNCOMPRESSED_BYTE = 8;
     private static final byte[] CHECKPOINT_KEY = {};
     private final ColdOptions coldOptions;
     private final RecordCache cache;
@@ -117,9 +118,14 @@ public final class ColdStore implements Closeable {
         return durableLoadCount;
     }
 
-    /** Returns empty files for {@link #ingestFiles}, whose names start with {@code pathPrefix}. */
-    public TableFiles createTableFiles(Path pathPrefix, boolean directIo) {
-        return new TableFiles(pathPrefix, family -> coldOptions.createFileOptions(family, tuner.isLarge()), directIo);
+    /**
+     * Returns empty files for {@link #ingestFiles}, whose names start with {@code pathPrefix}. They are compressed unless the
+     * tables are small and the disk's {@code freeBytes} are many times what they can reach that way.
+     */
+    public TableFiles createTableFiles(Path pathPrefix, boolean directIo, long freeBytes) {
+        boolean smallDisk = freeBytes < MIN_FREE_PER_UNCOMPRESSED_BYTE * coldOptions.getUpperLevelsBytes();
+        return new TableFiles(
+                pathPrefix, family -> coldOptions.createFileOptions(family, smallDisk || tuner.isLarge()), directIo);
     }
 
     public RangeSet getUncompactedRanges() {
@@ -222,7 +228,7 @@ public final class ColdStore implements Closeable {
      * Durably erases {@code ranges}, which are those of all erasures before the log position {@code position}. The next write
      * stores that position, so it is durable no later than any record that a repeated erasure would destroy.
      *
-     * @return the ranges that held rows; the others get no tombstone, which would keep ingested files out of the last level
+     * @return the ranges that await a compaction. Those without rows get no tombstone, which would keep ingested files out of the last level
      */
     public RangeSet eraseRanges(RangeSet ranges, long position, long checkpoint) throws IOException {
         // After a failure this reopens the database, so that no tombstone that is about to be lost hides rows below.
@@ -241,7 +247,8 @@ public final class ColdStore implements Closeable {
             flush();
         }
         erasurePosition = position;
-        return RangeSet.of(occupiedRanges);
+        // An earlier attempt whose flush was reported as failed may have erased the rows all the same.
+        return getUncompactedRanges().intersect(ranges);
     }
 
     /** Durably adds {@code files}, none of whose keys this store may hold. */

@@ -52,10 +52,10 @@ public final class TableLoad implements Closeable {
     private @Nullable TokenRange fileRange;
 
     /** @param pathPrefix a unique start for the names of temporary files, on the file system of the cold store */
-    public TableLoad(RecordDatabase records, Path pathPrefix) {
+    public TableLoad(RecordDatabase records, Path pathPrefix, long freeBytes) {
         this.records = records;
         files = records.cold()
-                .createTableFiles(pathPrefix, records.hot().getLog().isDirectIo());
+                .createTableFiles(pathPrefix, records.hot().getLog().isDirectIo(), freeBytes);
         startPosition = records.getPosition();
     }
 
