@@ -36,7 +36,7 @@ final class Traffic {
     private final Supplier<List<NodeAddress>> addresses;
     private final List<Thread> threads = new ArrayList<>();
     private volatile boolean stopping;
-    private volatile boolean paused;
+    private volatile int delayFactor = 1;
 
     /** The client threads call {@code addresses} before each connection. */
     Traffic(Recording recording, Supplier<List<NodeAddress>> addresses) {
@@ -70,18 +70,17 @@ final class Traffic {
             startThread(address -> {
                 try (RecordingClient client = new RecordingClient(recording, address)) {
                     for (int count = 0; count < PIPELINES_PER_CONNECTION && !stopping; count++) {
-                        if (!paused) {
-                            client.runPipeline(source);
-                        }
-                        Thread.sleep(delay);
+                        client.runPipeline(source);
+                        Thread.sleep(delay.multipliedBy(delayFactor));
                     }
                 }
             });
         }
     }
 
-    void setPaused(boolean newPaused) {
-        paused = newPaused;
+    /** Multiplies the delay between the pipelines of each client. */
+    void setDelayFactor(int newDelayFactor) {
+        delayFactor = newDelayFactor;
     }
 
     void stopClients() throws InterruptedException {

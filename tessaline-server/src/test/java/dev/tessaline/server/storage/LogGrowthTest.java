@@ -18,12 +18,16 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Overwrites keys in turn whose values take twice the memory. */
 class LogGrowthTest {
@@ -54,19 +58,24 @@ class LogGrowthTest {
         }
     }
 
-    @Test
-    void theLogShrinksOnceTheKeysFitInMemory() throws IOException {
+    /** A lap shrinks only as far as the lag of the checkpoint thread allows, so that lag is bounded in frames and not by the host. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void theLogShrinksOnceTheKeysFitInMemory(int maxLagFrameCount) throws Exception {
         try (TestStore store = openStore()) {
             writeRound(store, KEY_COUNT);
         }
         assertThat(readUsableLogBytes()).isGreaterThan(ROUND_BYTES);
-        // The checkpoints run on this thread, because a lap shrinks only as far as their lag allows.
         try (DataDirectory files = DataDirectory.open(directory);
-                RecordDatabase records = RecordDatabase.open(files, TestStore.SMALL)) {
-            var writer = new LogWriter(records, files, Runnable::run, Runnable::run);
+                RecordDatabase records = RecordDatabase.open(files, TestStore.SMALL);
+                ExecutorService checkpointThread = Executors.newSingleThreadExecutor()) {
+            var writer = new LogWriter(records, files, checkpointThread, Runnable::run);
             for (int frame = 0; frame < 300; frame++) {
                 int firstIndex = 10 * frame % (KEY_COUNT / 10);
                 writer.append(() -> addEntries(writer, firstIndex, 10));
+                if (frame % maxLagFrameCount == 0) {
+                    checkpointThread.submit(() -> {}).get();
+                }
             }
         }
 

@@ -113,6 +113,17 @@ class RoutingTest extends CoordinatorFixture {
     }
 
     @Test
+    void queriesAvoidAReplicaWithASlowDisk() {
+        useFastDisks();
+        second.host.getDisk().setLatency(Duration.ofMillis(3));
+        for (Key key : createKeys(50)) {
+            cluster.awaitResult(first.set(key, "value"));
+        }
+
+        assertQueriesAvoidSecondForAWhile();
+    }
+
+    @Test
     void queriesGoToTheFasterOfTwoReplicasThatBothMeetTheHedgeDelay() {
         useFastDisks();
         network.delay(
@@ -122,6 +133,11 @@ class RoutingTest extends CoordinatorFixture {
             cluster.awaitResult(first.set(key, "value"));
             cluster.simulation.runFor(Duration.ofMillis(10));
         }
+
+        assertQueriesAvoidSecondForAWhile();
+    }
+
+    private void assertQueriesAvoidSecondForAWhile() {
         cluster.simulation.runFor(Duration.ofMillis(20));
         List<Packet> queries = recordPackets(packet -> packet.type() == QUERY_TYPE);
 
