@@ -1,16 +1,16 @@
 # K11: a timestamp far in the future hid every report
 
-**Found by** the developers, who had documented it with a manual reset. **Fixed, except for the 5 minutes before the timestamp.**
+**Found by** the developers, who had documented it with a manual reset. **Such reports now get an error, and any write resets the key. The 5 minutes before the timestamp remain.**
 
 **Symptom.** After two racks' clocks had been ahead, `SETNEWER` answered `OK` and was ignored until the stored time. `DEL` did not help, and each `SET` or `DEL` undid the manual reset.
 
 **Cause.** Versions only rise, so every later write inherited the timestamp and lost its true time. Without that time, letting a report win could undo a later `DEL`.
 
-**Fix.** Three rules, all from feature level 4:
+**Fix.** Three rules, the first two from feature level 4:
 
 - On a key with a report history, a `SET` or `DEL` whose timestamp is beyond the limit on event times is *dated*: its version has the form of a restored report, with cluster time for the event time and a reserved hash.
 - Any other write at such a timestamp first stores its time in a hidden record, the [date](bug-W20-restore-on-future-timestamp.md) of the key. Without a report history that record is purged like the key's own tombstone.
-- A record with neither was therefore written before cluster time last became stable. A report whose event time is after that instant and after the date is provably later, and goes above the record. Later reports share its timestamp, and event times decide.
+- A report that is later than the date goes above the record. Later reports share its timestamp, and event times decide. If the record has no date, the report gets `ERR`. Guessing a date [lost writes](bug-L40-undated-records.md).
 
 The reply that supersedes a report names the version, so other keys pay nothing. The first version of this fix covered only keys with a report history, and missed the case in which a purge makes the report query first.
 
@@ -20,7 +20,6 @@ A model tester of clients and requests found independently (L38) that one purge 
 
 | Case | Reason |
 |---|---|
-| A report observed before the coordinator's time became stable | It may precede the record, whose true time nothing has kept. The next report takes effect. |
 | The last 5 minutes before the timestamp, and a future report within the limit that `restore --match` replaced | A `DEL` of a valid report that is 4 minutes ahead leaves the same version, and duplicates of that report must stay ignored. A marker could tell the two apart only for keys that were written after the correction, and every out-of-order report of a sender whose clock is ahead would have to read it. Not built. |
 | A `SET` that fails between its two stores | Its date stays, so a first report from before that attempt is ignored. |
 
@@ -31,10 +30,8 @@ A model tester of clients and requests found independently (L38) that one purge 
 | A dated version for keys without reports | One purge under wrong clocks would make all later tombstones of its range permanent. |
 | The date in the 46 free bits of a plain write id | It leaves too few bits to keep concurrent writes apart, or wraps within days. |
 | Rewriting the record with the time at which it was first seen | It would be reordered against a concurrent `SET`. |
-| An error in place of `OK` | It stores no report either, and a sender that retries in order would stop for good. |
 
 **Cost.** A report of such a key takes four round trips. A `SET` or `DEL` without a report history takes three, and two records. After a purge under wrong clocks that applies to every write of the range, until the time of that purge.
 On three processes on a busy 32-vCPU host, in the last three of four runs of 1,000 serial requests each, the median `SET` took 2.5-3.4 ms instead of 1.5-1.9 ms, and the median report 2.1-2.7 ms instead of 1.2-1.6 ms.
-[L34](bug-L34-delayed-report-replaces-later-write.md) has the cases in which a valid timestamp looks far in the future.
 
 **Tests.** The cases of `FutureTimestampTest`, except one that guards a `DEL` and one that overlaps random requests, each failed before its part of the fix. `aReportTakesEffectShortlyBeforeTheFutureTimestamp` is expected to fail.

@@ -11,12 +11,8 @@
 A writer states its date from 3 s nearer than that, so no reader finds a recent write far and undated. `RESTOREREPORT` and the jobs already read their time after their query.
 
 The tester suspected a second way, which the simulator confirmed. For up to a second after a second rack's clocks have stepped ahead, one node writes at the new time while the coordinator and its peer still have the old one.
-So before a report first goes above an undated version, its coordinator also reads the racks' clocks again.
+A step back of the clocks has the same effect. Both ended with [L40](bug-L40-undated-records.md): a report now passes no version without a date.
 
-**What remains.** If the clocks of two racks step back by over 5 minutes, recent writes look far in the future. A report that is late by just that much then replaces them. Every node sees exactly what it sees
-when a cluster that was created under clocks that were ahead is corrected, where the report must take effect. The rule stays because that case loses every report of its keys, and this one only those with an event time within the wrong period.
-For the same reason, a limit above the default must be set on all nodes before reports use it.
+**Cost.** Reports of a key with a future timestamp are ignored for 9 s longer before it, and for 5 minutes even under a lower limit.
 
-**Cost.** The first report of such a key takes at least 10 ms more. Reports of a key with a future timestamp are ignored for 9 s longer before it, and for 5 minutes even under a lower limit.
-
-**Tests.** In `FutureTimestampTest`, `aDelayedReportReplacesNoLaterOneAtTheLimitOfEventTimes`, `aNodeThatHasYetToFollowAStepAheadUndoesNoDelete` and `aReportOfAPausedMachineUndoesNoLaterWrite` failed before the fix. `aReportStaysIgnoredWhileAllClocksAreBehind` is expected to fail.
+**Tests.** In `FutureTimestampTest`, `aDelayedReportReplacesNoLaterOneAtTheLimitOfEventTimes`, `aNodeThatHasYetToFollowAStepAheadUndoesNoDelete` and `aReportOfAPausedMachineUndoesNoLaterWrite` failed before the fix.

@@ -110,7 +110,7 @@ final class RegisterOperation extends Operation {
     private void storeAfterDate(RecordBuffer record, QueryResult query) {
         writeDates.storeDate(
                 batch.getKey().toKey(),
-                query.getHighestTimestampMicros(),
+                record.getTimestampMicros() - Versions.WRITE_STEP_MICROS,
                 now.getEarliestMillis(),
                 false,
                 batch.getFirst().getDeadlineNanos(),

@@ -141,7 +141,9 @@ final class SetNewerOperation extends Operation {
             return;
         }
         Consumer<WriteDates.Order> onRead = order -> {
-            if (report.getEventTimeMillis() > order.dateMillis()) {
+            if (order.undated()) {
+                timeAdmission.refuseUndatedKey(batch, version);
+            } else if (report.getEventTimeMillis() > order.dateMillis()) {
                 storeAtFutureTimestamp(report, version, order.sharesTimestamp());
             } else {
                 ignoreReports(stored);

@@ -38,8 +38,10 @@ final class TimeAdmission {
         this.clock = clock;
         this.loop = environment.loop();
         this.maxLeadMillis = settings.maxEventTimeLead().toMillis();
-        this.refusedReports =
-                environment.metrics().registerCounter("reports_refused", "Reports with an event time out of range.");
+        this.refusedReports = environment
+                .metrics()
+                .registerCounter(
+                        "reports_refused", "Reports with an event time out of range, or for a key whose timestamp is.");
     }
 
     /** The operations that one {@code replyGroup} continues were all called before it arrived, so they share a reading. */
@@ -75,14 +77,14 @@ final class TimeAdmission {
         return !isFarInFuture(Versions.getEventTimeMillis(version).orElse(Long.MAX_VALUE), now);
     }
 
-    /** See {@link ClusterClock#ensureCheckedSince}. */
-    boolean ensureCheckedSince(long timeNanos) {
-        return clock.ensureCheckedSince(timeNanos);
-    }
-
-    /** See {@link ClusterClock#getStableSinceMicros}. */
-    long getStableSinceMicros() {
-        return clock.getStableSinceMicros();
+    /** Fails the reports of {@code batch}, which {@code found} hides although it may be older. */
+    void refuseUndatedKey(KeyQueue.Batch batch, Version found) {
+        var refusal = new RequestException(
+                RequestException.Kind.ERR,
+                ("the key's record has the timestamp %d ms, far ahead of cluster time, so the report cannot be ordered against it."
+                                + " If the nodes' clocks are correct now, reset the key with DEL and RESTOREREPORT")
+                        .formatted(found.timestampMicros() / 1000));
+        batch.refuseRequests(_ -> countRefusal(refusal));
     }
 
     /** Ends the operation of {@code batch}, and runs its requests again when the time may be known. */

@@ -11,6 +11,7 @@ import dev.tessaline.core.store.WriteKind;
 import dev.tessaline.core.time.ClusterClock;
 import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.core.wire.Empty;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
@@ -18,8 +19,8 @@ import java.util.function.Consumer;
  * comes from wrong clocks in two racks or from an earlier release, and every later write inherits it. Confined to one data loop.
  *
  * <p>A write whose version has no room for its date first stores that on a quorum, as a tombstone under a {@linkplain
- * ReservationKeys#createDateKey hidden key}. So whoever has seen the write then reads its date or a later one. A record without a true
- * date in either place was written before cluster time became stable.
+ * ReservationKeys#createDateKey hidden key}. So whoever has seen the write then reads its date or a later one. Nothing tells when a
+ * record without a date in either place was written, so no report may pass it.
  *
  * <pre>
  * timestamp  that of the record which the write replaces, so the tombstone is purged once that is no longer in the future
@@ -42,10 +43,11 @@ final class WriteDates {
     /**
      * How a report compares with a record.
      *
-     * @param dateMillis the event time up to which the report is ignored
+     * @param dateMillis the event time up to which the report does not take effect
      * @param sharesTimestamp whether the record is a report with a valid event time, against which versions decide
+     * @param undated whether the record may be earlier or later than any report
      */
-    record Order(long dateMillis, boolean sharesTimestamp) {}
+    record Order(long dateMillis, boolean sharesTimestamp, boolean undated) {}
 
     /** Returns whether a write at {@code timestampMicros} must state its date, since some coordinator may find it far in the future. */
     boolean needsDate(long timestampMicros, TimeBounds now) {
@@ -58,28 +60,21 @@ final class WriteDates {
      * the future. So the time of this read decides, which follows that version and has been checked against another rack's.
      */
     void readOrder(Key key, Version found, long deadlineNanos, Callback<Order> callback) {
-        readOrder(key, found, rounds.getTimeNanos(), deadlineNanos, callback);
-    }
-
-    private void readOrder(Key key, Version found, long seenNanos, long deadlineNanos, Callback<Order> callback) {
         Consumer<StoredRecord> onRead = stored -> {
             TimeBounds now = stored.time();
-            if (!now.isKnown() || mayFollowUnseenStep(found, seenNanos, now)) {
+            if (!now.isKnown()) {
                 rounds.getLoop()
                         .schedule(
                                 ClusterClock.UNKNOWN_TIME_RETRY_DELAY,
-                                () -> readOrder(key, found, seenNanos, deadlineNanos, callback));
-                return;
+                                () -> readOrder(key, found, deadlineNanos, callback));
+            } else if (!timeAdmission.isFarInFuture(found.timestampMicros() / 1000, now)) {
+                callback.onSuccess(new Order(Long.MAX_VALUE, false, false));
+            } else if (timeAdmission.hasValidEventTime(found, now)) {
+                callback.onSuccess(new Order(selectTrueDate(decodeDate(stored), now), true, false));
+            } else {
+                OptionalLong dateMillis = findDate(stored, found, now);
+                callback.onSuccess(new Order(dateMillis.orElse(Long.MAX_VALUE), false, dateMillis.isEmpty()));
             }
-            long stableMillis = timeAdmission.getStableSinceMicros() / 1000;
-            boolean sharesTimestamp = timeAdmission.hasValidEventTime(found, now);
-            long foundMillis = sharesTimestamp ? NO_DATE : Versions.getOrderTimeMillis(found);
-            long dateMillis = Math.max(
-                    selectTrueDate(decodeDate(stored), stableMillis, now),
-                    selectTrueDate(foundMillis, stableMillis, now));
-            callback.onSuccess(new Order(
-                    timeAdmission.isFarInFuture(found.timestampMicros() / 1000, now) ? dateMillis : Long.MAX_VALUE,
-                    sharesTimestamp));
         };
         readDateRecord(key, deadlineNanos, Callback.of(onRead, callback::onFailure));
     }
@@ -97,11 +92,9 @@ final class WriteDates {
             TimeBounds now,
             long deadlineNanos,
             Completion outcome) {
-        long stableMillis = Math.min(timeAdmission.getStableSinceMicros() / 1000, now.getLatestMillis());
         Consumer<StoredRecord> onRead = stored -> {
-            long dateMillis = Math.max(
-                    selectTrueDate(decodeDate(stored), stableMillis, now),
-                    selectTrueDate(Versions.getOrderTimeMillis(replaced), stableMillis, now));
+            // An undated record was written before now.
+            long dateMillis = findDate(stored, replaced, now).orElse(now.getLatestMillis());
             storeDate(
                     key,
                     replaced.timestampMicros(),
@@ -131,11 +124,15 @@ final class WriteDates {
                 new JobCall<>(rounds, deadlineNanos, null, onStored));
     }
 
-    /** The writer of an undated version may have followed a forward step of two racks that this node and its peer have yet to notice. */
-    private boolean mayFollowUnseenStep(Version found, long seenNanos, TimeBounds now) {
-        return timeAdmission.isFarInFuture(Versions.getOrderTimeMillis(found), now)
-                && timeAdmission.getStableSinceMicros() != Long.MAX_VALUE
-                && !timeAdmission.ensureCheckedSince(seenNanos);
+    /** Returns the date of a key with the version {@code found}. A stored date says nothing about a write after the one that it precedes. */
+    private OptionalLong findDate(StoredRecord stored, Version found, TimeBounds now) {
+        long storedMillis = selectTrueDate(decodeDate(stored), now);
+        long statedMillis = selectTrueDate(Versions.getOrderTimeMillis(found), now);
+        boolean covered = storedMillis != NO_DATE
+                && found.timestampMicros() <= stored.getTimestampMicros() + Versions.WRITE_STEP_MICROS;
+        return covered || statedMillis != NO_DATE
+                ? OptionalLong.of(Math.max(storedMillis, statedMillis))
+                : OptionalLong.empty();
     }
 
     private void readDateRecord(Key key, long deadlineNanos, Callback<StoredRecord> callback) {
@@ -148,7 +145,7 @@ final class WriteDates {
         return record == null ? NO_DATE : (record.version().writeId() >> 1) & EventTimeWrite.MAX_EVENT_TIME_MILLIS;
     }
 
-    private long selectTrueDate(long dateMillis, long stableMillis, TimeBounds now) {
-        return timeAdmission.isFarInFuture(dateMillis, now) ? stableMillis : dateMillis;
+    private long selectTrueDate(long dateMillis, TimeBounds now) {
+        return timeAdmission.isFarInFuture(dateMillis, now) ? NO_DATE : dateMillis;
     }
 }

@@ -39,19 +39,6 @@ public interface ClusterClock {
         return getTime();
     }
 
-    /**
-     * Returns a time since which every coordinator has had the present cluster time, without a step, at feature level 4 or later. It is
-     * {@link Long#MAX_VALUE} if none is known.
-     */
-    default long getStableSinceMicros() {
-        return Long.MAX_VALUE;
-    }
-
-    /** Returns whether the racks' clocks have been read since {@code timeNanos} of the monotonic clock, and otherwise has them read. */
-    default boolean ensureCheckedSince(long timeNanos) {
-        return true;
-    }
-
     /** Returns the time against which peers check theirs. It never sets their time, so it need not be right. */
     default long getAdvertisedTimeMillis() {
         return getTime().getLatestMillis();

@@ -70,8 +70,6 @@ public final class ClusterTimeService implements ClusterClock {
     /** Like {@link #lastRoundMicros}, but the end of a round without an exact result, which takes longer than the tolerance. */
     private volatile long lastCheckMicros;
 
-    private volatile long stableSinceMicros = Long.MAX_VALUE;
-
     /** An estimate, and the offsets of the local wall clock and of the peers when its round started. */
     private record State(
             TimeEstimate estimate,
@@ -160,31 +158,6 @@ public final class ClusterTimeService implements ClusterClock {
     public long getAdvertisedTimeMillis() {
         TimeBounds now = getTime();
         return now.isKnown() ? now.getLatestMillis() : clock.getWallTimeMicros() / 1000;
-    }
-
-    @Override
-    public boolean ensureCheckedSince(long timeNanos) {
-        boolean checked = lastRoundMicros >= timeNanos / 1000;
-        if (!checked) {
-            requestRound();
-        }
-        return checked;
-    }
-
-    @Override
-    public long getStableSinceMicros() {
-        return stableSinceMicros;
-    }
-
-    /** Other nodes may learn of a step or of the feature level somewhat later. */
-    private void updateStableSince(TimeBounds previous, TimeBounds current) {
-        if (!current.isExact()
-                || current.extendTo(previous).getWidthMicros() > TOLERANCE_MICROS
-                || !localProcess.isActive(FeatureLevel.LEVEL_4)) {
-            stableSinceMicros = Long.MAX_VALUE;
-        } else if (stableSinceMicros == Long.MAX_VALUE) {
-            stableSinceMicros = getMonotonicMicros() + current.latestMicros() + MAX_WRITER_SKEW_MICROS;
-        }
     }
 
     private TimeBounds getWallClockError() {
@@ -299,10 +272,7 @@ public final class ClusterTimeService implements ClusterClock {
                     return;
                 }
                 logLargeStep(state.estimate.bounds(), estimate.bounds());
-                updateStableSince(state.estimate.bounds(), estimate.bounds());
                 state = new State(estimate, wallOffsetMicros, checkedPeerOffsets);
-            } else {
-                stableSinceMicros = Long.MAX_VALUE;
             }
             lastRoundMicros = localSample.requestMicros();
             lastCheckMicros = estimate.bounds().isExact() ? lastRoundMicros : getMonotonicMicros();

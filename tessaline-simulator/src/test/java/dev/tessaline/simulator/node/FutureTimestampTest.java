@@ -7,6 +7,7 @@ import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.JobWriter;
 import dev.tessaline.core.replication.KeyValueService;
+import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.Versions;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.replication.context.ReplicationSettings;
@@ -21,6 +22,7 @@ import dev.tessaline.simulator.client.SimulatedCall;
 import dev.tessaline.simulator.client.SimulatedJob;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.environment.NetworkRule;
+import dev.tessaline.simulator.environment.SimulatedHost;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,6 +30,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,9 +45,13 @@ class FutureTimestampTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"SET", "DEL", "SETNEWER"})
-    void reportsFromAfterTheCorrectionTakeEffectInOrder(String command) {
+    void reportsAreRefusedUntilAResetAndThenTakeEffectInOrder(String command) {
         writeWhileClocksAreAhead(command);
-        long nowMillis = getTrueTimeMillis();
+        Optional<String> written = readValue();
+        assertReportIsRefused("b1", getTrueTimeMillis());
+        assertThat(readValue()).isEqualTo(written);
+        runWrite("DEL");
+        long nowMillis = getTrueTimeMillis() + 10;
 
         sendReport(nowMillis - 2, "first");
         assertThat(readValue()).hasValue("first");
@@ -61,7 +68,44 @@ class FutureTimestampTest {
         long eventTimeMillis = getTrueTimeMillis();
         writeWhileClocksAreAhead("DEL");
 
-        sendReport(eventTimeMillis, "late");
+        assertReportIsRefused("b1", eventTimeMillis);
+
+        assertThat(readValue()).isEmpty();
+    }
+
+    @Test
+    void aNodeThatHasMissedTheWrongClocksUndoesNoDelete() {
+        cluster.runFor(Duration.ofSeconds(10));
+        long eventTimeMillis = getTrueTimeMillis();
+        sendReport(eventTimeMillis, "deleted");
+        List<SimulatedHost> hosts = Stream.of("a1", "b1")
+                .map(name -> cluster.getNode(name).getHost())
+                .toList();
+        cluster.getNode("c1").getHost().pause(Duration.ofSeconds(6));
+        hosts.forEach(host -> host.setClockSkew(YEAR));
+        cluster.runFor(Duration.ofSeconds(3));
+        runWrite("DEL");
+        hosts.forEach(host -> host.setClockSkew(Duration.ZERO));
+        cluster.runFor(Duration.ofSeconds(2));
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertReportIsRefused("c1", eventTimeMillis);
+
+        assertThat(readValue()).isEmpty();
+    }
+
+    @Test
+    void aDateSaysNothingAboutAWriteUnderTheNextWrongClocks() {
+        setClockSkews(YEAR);
+        runWrite("SET");
+        setClockSkews(Duration.ZERO);
+        runWrite("SET");
+        long eventTimeMillis = getTrueTimeMillis() + 10;
+        setClockSkews(YEAR);
+        runWrite("DEL");
+        setClockSkews(Duration.ZERO);
+
+        assertReportIsRefused("b1", eventTimeMillis);
 
         assertThat(readValue()).isEmpty();
     }
@@ -87,6 +131,7 @@ class FutureTimestampTest {
     @Test
     void aRepeatedReportUndoesNoLaterDeleteEvenIfItsEventTimeIsAhead() {
         writeWhileClocksAreAhead("DEL");
+        runWrite("DEL");
         long eventTimeMillis = getTrueTimeMillis() + 60_000;
         sendReport(eventTimeMillis, "ahead");
         assertThat(readValue()).hasValue("ahead");
@@ -99,14 +144,14 @@ class FutureTimestampTest {
     }
 
     @Test
-    void theFirstReportOfAKeyTakesEffect() {
+    void theFirstReportOfAKeyIsNotAcknowledgedWithoutEffect() {
         setClockSkews(YEAR);
         runWrite("SET");
         setClockSkews(Duration.ZERO);
 
-        sendReport(getTrueTimeMillis(), "first");
+        assertReportIsRefused("b1", getTrueTimeMillis());
 
-        assertThat(readValue()).hasValue("first");
+        assertThat(readValue()).hasValue("set");
     }
 
     @ParameterizedTest
@@ -169,7 +214,8 @@ class FutureTimestampTest {
     @ValueSource(strings = {"RESTOREREPORT", "IMPORT", "RESTORE"})
     void aDeletedReportStaysIgnoredAfterAnEarlierOneIsRestored(String command) {
         writeWhileClocksAreAhead("SETNEWER");
-        long eventTimeMillis = getTrueTimeMillis();
+        runWrite("SET");
+        long eventTimeMillis = getTrueTimeMillis() + 10;
         sendReport(eventTimeMillis, "deleted");
         runWrite("DEL");
         restoreReport(command, eventTimeMillis - 1000, "restored");
@@ -179,13 +225,14 @@ class FutureTimestampTest {
         assertThat(readValue()).hasValue("restored");
         assertThat(Versions.getEventTimeMillis(readRecord().orElseThrow().version()))
                 .hasValue(eventTimeMillis - 1000);
-        sendReport(getTrueTimeMillis() + 10, "later");
+        sendReport(getTrueTimeMillis() + 20, "later");
         assertThat(readValue()).hasValue("later");
     }
 
     @Test
     void aDeletedReportThatIsAheadStaysIgnoredThroughRepeatedRestores() {
         writeWhileClocksAreAhead("SETNEWER");
+        runWrite("SET");
         long eventTimeMillis = getTrueTimeMillis() + 60_000;
         sendReport(eventTimeMillis, "deleted");
         for (int index = 0; index < 2; index++) {
@@ -214,10 +261,14 @@ class FutureTimestampTest {
         long beforeMillis = getTrueTimeMillis();
         writeWhileClocksAreAhead("SET");
 
+        restoreReport("RESTOREREPORT", getTrueTimeMillis(), "undecided");
+        assertThat(readValue()).hasValue("set");
+
+        runWrite("SET");
         restoreReport("RESTOREREPORT", beforeMillis, "before");
         assertThat(readValue()).hasValue("set");
 
-        restoreReport("RESTOREREPORT", getTrueTimeMillis(), "after");
+        restoreReport("RESTOREREPORT", getTrueTimeMillis() + 10, "after");
         assertThat(readValue()).hasValue("after");
     }
 
@@ -248,6 +299,7 @@ class FutureTimestampTest {
     @ValueSource(strings = {"SET", "DEL", "SETNEWER"})
     void theLatestOfConcurrentReportsAndRestoresWins(String command) {
         writeWhileClocksAreAhead(command);
+        runWrite("SET");
         var random = new SplittableRandom(1);
         for (int round = 0; round < 30; round++) {
             long firstMillis = getTrueTimeMillis() + 10;
@@ -293,7 +345,7 @@ class FutureTimestampTest {
                 .drop(packet -> packet.type() == RequestBatch.QUERY_TYPE
                         && packet.destination().equals(cluster.getNode("a1").getHost()));
 
-        sendReport(eventTimeMillis, "deleted");
+        assertReportIsRefused("b1", eventTimeMillis);
 
         assertThat(readValue()).isEmpty();
     }
@@ -343,16 +395,41 @@ class FutureTimestampTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A step back of all clocks looks like the correction of clocks that were ahead",
-            withExceptions = AssertionError.class)
-    void aReportStaysIgnoredWhileAllClocksAreBehind() {
+    void anOldReportReplacesNoLaterOneWhileAllClocksAreBehind() {
         sendReport(getTrueTimeMillis(), "later");
         setClockSkews(YEAR.negated());
 
-        sendReport(getTrueTimeMillis() - YEAR.toMillis(), "old");
+        assertReportIsRefused("b1", getTrueTimeMillis() - YEAR.toMillis());
 
         assertThat(readValue()).hasValue("later");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A dated write goes above a concurrent report, whatever their times",
+            withExceptions = AssertionError.class)
+    void aRepeatedReportChangesNothingAfterAConcurrentDelete() {
+        writeWhileClocksAreAhead("SETNEWER");
+        runWrite("SET");
+        for (int delayMicros = 0; delayMicros < 10_000; delayMicros += 500) {
+            List<WriteResult> results = new ArrayList<>();
+            cluster.getSimulation()
+                    .getScheduler()
+                    .schedule(
+                            Duration.ofNanos(1000L * delayMicros),
+                            () -> this.<WriteResult>startRequest(
+                                    "a1",
+                                    (service, call) -> service.delete(KEY, call),
+                                    Callback.of(results::add, _ -> {})));
+            long eventTimeMillis = getTrueTimeMillis() + 2000;
+            sendReport(eventTimeMillis, "report");
+            cluster.runUntil("the DEL has ended", () -> !results.isEmpty());
+            Optional<String> value = readValue();
+
+            sendReport(eventTimeMillis, "report");
+
+            assertThat(readValue()).as("delayMicros=%d", delayMicros).isEqualTo(value);
+        }
     }
 
     @Test
@@ -367,6 +444,21 @@ class FutureTimestampTest {
         sendReport(getTrueTimeMillis(), "first");
 
         assertThat(readValue()).hasValue("first");
+    }
+
+    private void assertReportIsRefused(String name, long eventTimeMillis) {
+        var report = new EventTimeWrite(eventTimeMillis, "refused".getBytes(StandardCharsets.UTF_8));
+        List<Object> outcomes = new ArrayList<>();
+        this.<WriteResult>startRequest(
+                name,
+                (service, call) -> service.setNewer(KEY, report, call),
+                Callback.of(outcomes::add, outcomes::add));
+        cluster.runUntil("the report is answered", () -> !outcomes.isEmpty());
+
+        assertThat(outcomes.getFirst()).isInstanceOfSatisfying(RequestException.class, refusal -> {
+            assertThat(refusal.getKind()).isEqualTo(RequestException.Kind.ERR);
+            assertThat(refusal).hasMessageContaining("RESTOREREPORT");
+        });
     }
 
     private NetworkRule holdStores(String name) {
