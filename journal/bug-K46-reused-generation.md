@@ -10,4 +10,4 @@
 
 **Cost.** As for W6.
 
-**Tests.** `NameConflictTest.reusedGenerationIsRaisedAlthoughDigestsShowNoDifference` and the tests of W6. `cutOffStartFromAnOldDiskHasANewGeneration` shows the rest, and is expected to fail.
+**Tests.** `NameConflictTest.reusedGenerationIsRaisedAlthoughDigestsShowNoDifference` and the tests of W6. The withheld entry let the mutation `equal-digests-ignored` survive that test, so `reusedGenerationIsRaisedAlthoughTheFirstPeerHadMissedIt` covers its rule. `cutOffStartFromAnOldDiskHasANewGeneration` shows the rest, and is expected to fail.

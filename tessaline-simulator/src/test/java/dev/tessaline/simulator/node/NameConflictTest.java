@@ -143,6 +143,31 @@ class NameConflictTest {
         assertThat(node.getMember().generation()).isGreaterThan(usedGeneration);
     }
 
+    /** The first peer's copy ends the comparison of the start, so only a later exchange can reveal the reuse. */
+    @Test
+    void reusedGenerationIsRaisedAlthoughTheFirstPeerHadMissedIt() {
+        SimulatedNode node = cluster.getNode("a1");
+        DiskImage snapshot = node.getDisk().getImage().copy();
+        NetworkRule peerPartition = cluster.partition("b1");
+        node.restart();
+        cluster.runFor(Duration.ofSeconds(10));
+        long usedGeneration = node.getMember().generation();
+        cluster.getNetwork()
+                .drop(packet -> packet.type() == BUCKET_HASHES_TYPE
+                        || (packet.type() == DELTAS_TYPE && packet.source().equals(node.getHost())));
+        NetworkRule partition = cluster.partition("a1", "b1");
+        peerPartition.remove();
+        node.restartWithDisk(disk -> disk.rollBack(snapshot));
+        cluster.runUntil("a1 has started", node::isMember);
+        cluster.runFor(Duration.ofSeconds(10));
+        assertThat(node.getMember().generation()).isEqualTo(usedGeneration);
+
+        partition.remove();
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(node.getMember().generation()).isGreaterThan(usedGeneration);
+    }
+
     @Test
     @ExpectedToFail(value = "the same disk gives the same generation", withExceptions = AssertionError.class)
     void cutOffStartFromAnOldDiskHasANewGeneration() {
