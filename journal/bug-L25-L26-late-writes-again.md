@@ -19,4 +19,4 @@ still outlive its client's timeout, so just before its store it is also refused 
 After a partition, the close of a used connection waited for the node's delayed acknowledgement, which took longer than the probe. The probe now acknowledges at once.
 Its wait also follows the connection's round-trip time, up to 50 ms per interval; a fixed 4 ms missed the close of any distant client.
 
-**Test.** `LateCommandTest.acknowledgesALateWriteBeforeItRuns`. No test in the repository delays packets, so only runs on real processes show the longer wait.
+**Test.** `LateCommandTest.acknowledgesALateWriteBeforeItRuns`. No test in the repository delays packets. The tester's case kept all 32 keys in one run on processes with a round trip of 20 ms; the fixed wait was not run there.
