@@ -8,6 +8,9 @@ Found by a model tester of the fixes to backups. The fix of L12 introduced it.
 
 **Fix.** A node that shows neither another node nor a cluster id is unknown, not foreign. The command does not use it, and fails over.
 
-**Left.** While 0.5.0 nodes remain, a whole cut-off rack, or a cut-off 0.6.0 node that is the first host, still gives that refusal. Nothing then shows that the hosts share a cluster, so the command refuses.
+A whole cut-off rack, or a cut-off 0.6.0 node beside 0.5.0 nodes, also shares no id with the others. So a node that shares none, as the first never does, must serve a read before its list of nodes counts.
+Two different cluster ids are an error in any case.
 
-**Test.** `NodeClientTest.aPipelineSkipsACutOffNodeWithoutClusterId`.
+**Cost.** One `EXISTS` of a random key per command.
+
+**Tests.** In `NodeClientTest`, `aPipelineSkipsACutOffNodeWithoutClusterId` and `aPipelineSkipsACutOffFirstHostThatSharesNoIdWithTheOthers` failed before the fix.

@@ -87,6 +87,7 @@ abstract class JsonLinesCommand implements Callable<Integer> {
                 settings.cluster().checkNode(client);
                 served = true;
             } catch (ClientException failure) {
+                served |= failure.getKind() == ClientException.Kind.TEMPORARY;
                 if (failure.getKind() == ClientException.Kind.PERMANENT || (!served && index == addresses.size() - 1)) {
                     throw failure;
                 }

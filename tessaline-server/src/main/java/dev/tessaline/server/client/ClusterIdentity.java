@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +23,10 @@ public final class ClusterIdentity {
 
     private @Nullable NodeClient firstClient;
 
-    /** Throws a {@link ClientException} unless the node of {@code client} is a member of the same cluster as the earlier ones. */
+    /** The first node with a cluster id, and that id. It counts even if that node is cut off. */
+    private Map.@Nullable Entry<NodeClient, String> firstClusterId;
+
+    /** Throws a {@link ClientException} unless the node of {@code client} is a member of the same cluster as the earlier ones. It turns the redirects of the connection off. */
     public void checkNode(NodeClient client) {
         Set<String> ids = fetchText(client, "CLUSTER", "NODES")
                 .lines()
@@ -30,7 +35,10 @@ public final class ClusterIdentity {
         fetchText(client, "INFO", "cluster")
                 .lines()
                 .filter(line -> line.startsWith(CLUSTER_ID_FIELD))
-                .forEach(ids::add);
+                .forEach(clusterId -> {
+                    checkClusterId(client, clusterId);
+                    ids.add(clusterId);
+                });
         if (ids.size() == 1) {
             throw new ClientException(
                     ClientException.Kind.CONNECTION,
@@ -38,18 +46,39 @@ public final class ClusterIdentity {
                             .formatted(client.getAddress()),
                     null);
         }
+        var _ = client.executeCommand("CLIENT", "NO-REDIRECT", "ON");
+        if (!hasAnyId(ids)) {
+            // A cut-off node may list none of the others. It fails this read, and so is not compared.
+            var _ = client.executeCommand("EXISTS", "tessaline-probe:" + UUID.randomUUID());
+        }
         addIds(client, ids);
+    }
+
+    private synchronized void checkClusterId(NodeClient client, String clusterId) {
+        if (firstClusterId == null) {
+            firstClusterId = Map.entry(client, clusterId);
+        } else if (!firstClusterId.getValue().equals(clusterId)) {
+            throw createMismatchError(firstClusterId.getKey(), client);
+        }
+    }
+
+    private synchronized boolean hasAnyId(Set<String> ids) {
+        return !Collections.disjoint(knownIds, ids);
+    }
+
+    private static ClientException createMismatchError(NodeClient first, NodeClient second) {
+        return new ClientException(
+                ClientException.Kind.PERMANENT,
+                "%s and %s belong to different clusters; correct --host"
+                        .formatted(first.getAddress(), second.getAddress()),
+                null);
     }
 
     private synchronized void addIds(NodeClient client, Set<String> ids) {
         if (firstClient == null) {
             firstClient = client;
-        } else if (Collections.disjoint(knownIds, ids)) {
-            throw new ClientException(
-                    ClientException.Kind.PERMANENT,
-                    "%s and %s belong to different clusters; correct --host"
-                            .formatted(firstClient.getAddress(), client.getAddress()),
-                    null);
+        } else if (!hasAnyId(ids)) {
+            throw createMismatchError(firstClient, client);
         }
         knownIds.addAll(ids);
     }

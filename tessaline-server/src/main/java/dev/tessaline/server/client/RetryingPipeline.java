@@ -82,7 +82,6 @@ public final class RetryingPipeline implements AutoCloseable {
     private void prepareConnection() {
         if (!connectionPrepared) {
             cluster.checkNode(client);
-            var _ = client.executeCommand("CLIENT", "NO-REDIRECT", "ON");
             connectionPrepared = true;
         }
     }

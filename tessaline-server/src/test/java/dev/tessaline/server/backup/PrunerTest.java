@@ -14,6 +14,7 @@ import dev.tessaline.server.backup.repository.Repository;
 import dev.tessaline.server.backup.store.ConcurrentIo;
 import dev.tessaline.server.backup.store.ObjectStore;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -223,6 +224,37 @@ class PrunerTest {
 
         assertThatThrownBy(() -> new Repository(store).findLatestIds(null)).hasMessageContaining(lostId);
         assertThat(new Repository(store).findLatestIds("new")).containsExactly(newId);
+    }
+
+    @Test
+    void theOnlyManifestOfAClusterFailsAVerificationIfItIsDamagedBetweenThoseOfAnother() throws IOException {
+        createBackup(store, createRecords(0));
+        String onlyId = createBackup(store, "other", createRecords(1)).id();
+        String latestId = createBackup(store, createRecords(2)).id();
+        store.files.put("backups/" + onlyId + ".manifest", new byte[1]);
+
+        assertThatThrownBy(() -> new Repository(store).findLatestIds(null)).hasMessageContaining(onlyId);
+        assertThatThrownBy(() -> new Repository(store).findLatestIds("other")).hasMessageContaining(onlyId);
+        assertThat(new Repository(store).findLatestIds("cluster")).containsExactly(latestId);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".started", ".committing"})
+    void theUnfinishedBackupOfALostClusterKeepsNoFileOnceItsManifestsAreDeleted(String lastSuffix) throws IOException {
+        String lostId = createBackup(store, createRecords(0)).id();
+        var failingStore = new MemoryStore(store.files, () -> {
+            if (store.files.keySet().stream().anyMatch(name -> name.endsWith(lastSuffix))) {
+                throw new CancellationException();
+            }
+        });
+        assertThat(tryCreateBackup(failingStore)).isFalse();
+        Manifest started = new Repository(store).startBackup("new", Instant.EPOCH.plus(Duration.ofDays(2)), true);
+        TestBackups.completeBackup(store, started, createRecords(2));
+        store.files.remove("backups/" + lostId + ".manifest");
+
+        keepLatest(store);
+
+        assertThat(store.files.keySet()).allMatch(name -> name.contains(started.id()) || name.endsWith(".cancelled"));
     }
 
     @Test

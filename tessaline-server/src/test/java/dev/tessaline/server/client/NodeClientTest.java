@@ -98,9 +98,45 @@ class NodeClientTest {
         assertThat(storedKeys).containsExactly("key");
     }
 
+    /** The first is a node of release 0.6.0, and the second a rack of release 0.5.0. */
+    @ParameterizedTest
+    @CsvSource({"c1, tessaline_cluster_id:1", "c1;c2, ''"})
+    void aPipelineSkipsACutOffFirstHostThatSharesNoIdWithTheOthers(String listedNodeIds, String info) throws Exception {
+        try (var cutOff = createCutOffNode(listedNodeIds, info);
+                var healthy = createNode("a1;b1", "", true)) {
+            setKey(cutOff.getAddress(), healthy.getAddress());
+        }
+
+        assertThat(storedKeys).containsExactly("key");
+    }
+
+    @Test
+    void theClusterIdOfACutOffHostStillExcludesAnotherCluster() throws Exception {
+        try (var cutOff = createCutOffNode("c1", "tessaline_cluster_id:1");
+                var foreign = createNode("x1;y1", "tessaline_cluster_id:2", true)) {
+            assertThatThrownBy(() -> setKey(cutOff.getAddress(), foreign.getAddress()))
+                    .hasMessageContaining("belong to different clusters");
+        }
+
+        assertThat(storedKeys).isEmpty();
+    }
+
+    private static FakeNode createCutOffNode(String listedNodeIds, String info) throws IOException {
+        return new FakeNode(command -> switch (command.getFirst()) {
+            case "CLUSTER" -> formatNodeList(listedNodeIds);
+            case "INFO" -> info;
+            case "SET", "EXISTS" -> "-NOQUORUM";
+            default -> "OK";
+        });
+    }
+
+    private static String formatNodeList(String listedNodeIds) {
+        return (listedNodeIds + ";").replace(";", " 127.0.0.1:1@2 master\n");
+    }
+
     private FakeNode createNode(String listedNodeIds, String info, boolean hasQuorum) throws IOException {
         return new FakeNode(command -> switch (command.getFirst()) {
-            case "CLUSTER" -> (listedNodeIds + ";").replace(";", " 127.0.0.1:1@2 master\n");
+            case "CLUSTER" -> formatNodeList(listedNodeIds);
             case "INFO" -> info;
             case "SET" -> hasQuorum && storedKeys.add(command.get(1)) ? "OK" : "-NOQUORUM";
             default -> "OK";

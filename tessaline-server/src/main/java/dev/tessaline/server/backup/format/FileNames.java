@@ -1,9 +1,11 @@
 package dev.tessaline.server.backup.format;
 
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -79,6 +81,19 @@ public final class FileNames {
 
     public static boolean isBackupId(String text) {
         return ID.matcher(text).matches();
+    }
+
+    /** Returns whether the backup {@code backupId} started at least {@code minAge} before {@code laterId}, by the clocks of their commands. */
+    public static boolean isOlderBy(String backupId, String laterId, Duration minAge) {
+        try {
+            return !parseStartTime(backupId).plus(minAge).isAfter(parseStartTime(laterId));
+        } catch (DateTimeParseException _) {
+            return false;
+        }
+    }
+
+    private static Instant parseStartTime(String backupId) {
+        return TIME_FORMAT.parse(backupId.split("-", -1)[1], Instant::from);
     }
 
     public static long getSequenceNumber(String backupId) {

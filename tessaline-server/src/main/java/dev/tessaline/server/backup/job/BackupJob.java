@@ -240,7 +240,9 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
         for (String id : restoringIds) {
             if (!id.equals(backup.id())) {
                 throw new JobException(
-                        "the cluster has an unfinished restore of another backup; finish it with --id %s, or start from empty data directories"
+                        ("the cluster has an unfinished restore of another backup; finish it with --id %s, or start from empty data directories. "
+                                        + "To keep the reports that have arrived since, run `tessaline backup abandon-restore`, and then restore with --match '*' "
+                                        + "and the start time of the backup as --changed-before")
                                 .formatted(id));
             }
         }

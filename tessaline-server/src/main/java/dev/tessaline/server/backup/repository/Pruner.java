@@ -10,6 +10,7 @@ import dev.tessaline.server.backup.format.PartSummary;
 import dev.tessaline.server.backup.store.ConcurrentIo;
 import dev.tessaline.server.backup.store.ObjectStore;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -39,6 +40,9 @@ import java.util.stream.Stream;
  * every earlier directory.
  */
 public final class Pruner {
+    /** Another cluster's backup overtakes an unfinished one only by this much, since both clusters may be running. */
+    private static final Duration MIN_FOREIGN_LEAD = Duration.ofDays(1);
+
     private final ObjectStore store;
 
     /** Hashes, because there are millions of names. A collision only keeps a file. */
@@ -88,16 +92,18 @@ public final class Pruner {
         store.checkDeletable(FileNames.DATA_DIRECTORY);
         Catalog kept = Catalog.read(store, keptIds);
         for (String id : Stage.STARTED.findIds(stageFiles)) {
-            if (findIdsOfSameCluster(kept, Stage.STARTED, id).stream().anyMatch(keptId -> !precedes(keptId, id))) {
+            if (findIdsOfSameCluster(kept, Stage.STARTED, id).stream().anyMatch(keptId -> !precedes(keptId, id))
+                    || isOvertakenByAnyCluster(id, keptIds)) {
                 store.deleteFile(Stage.STARTED.getFileName(id));
             }
         }
         for (String id : Stage.COMMITTING.findIds(stageFiles)) {
             if (completeIds.contains(id)) {
                 store.deleteFile(Stage.COMMITTING.getFileName(id));
-            } else if (findIdsOfSameCluster(kept, Stage.COMMITTING, id).stream()
-                    .limit(1)
-                    .anyMatch(oldestId -> precedes(id, oldestId))) {
+                continue;
+            }
+            List<String> ownIds = findIdsOfSameCluster(kept, Stage.COMMITTING, id);
+            if (ownIds.isEmpty() ? isOvertakenByAnyCluster(id, keptIds) : precedes(id, ownIds.getFirst())) {
                 writeCancellation(id);
             }
         }
@@ -161,6 +167,12 @@ public final class Pruner {
 
     private List<String> findIdsOfSameCluster(Catalog catalog, Stage stage, String id) throws IOException {
         return Catalog.readClusterId(store, stage, id).map(catalog::getIds).orElse(List.of());
+    }
+
+    /** A lost cluster makes no later backup. */
+    private static boolean isOvertakenByAnyCluster(String id, List<String> keptIds) {
+        return keptIds.stream()
+                .anyMatch(keptId -> precedes(id, keptId) && FileNames.isOlderBy(id, keptId, MIN_FOREIGN_LEAD));
     }
 
     private static boolean precedes(String id, String otherId) {

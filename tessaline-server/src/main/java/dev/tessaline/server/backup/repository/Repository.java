@@ -76,9 +76,8 @@ public final class Repository {
                 .toList();
         for (String id : Stream.concat(catalog.damagedIds().stream(), catalog.archivedIds().stream())
                 .toList()) {
-            // No readable backup shows that the first one is not the only one of a lost cluster.
-            boolean mayBeOnlyOne =
-                    !hasOwnBackup && catalog.damagedIds().contains(id) && id.equals(completeIds.getFirst());
+            // Nothing shows that a damaged backup is not the only one of its cluster.
+            boolean mayBeOnlyOne = !hasOwnBackup && catalog.damagedIds().contains(id);
             if (mayBeOnlyOne
                     || latestIds.isEmpty()
                     || latestIds.stream().anyMatch(latestId -> FileNames.ID_ORDER.compare(latestId, id) < 0)) {
