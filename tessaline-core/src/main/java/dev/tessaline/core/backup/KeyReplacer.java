@@ -72,12 +72,16 @@ public final class KeyReplacer {
             return new Selection(minTimestampMicros, maxTimestampMicros, dryRun, timeMicros);
         }
 
+        boolean hasBounds() {
+            return minTimestampMicros != Long.MIN_VALUE || maxTimestampMicros != Long.MAX_VALUE;
+        }
+
         boolean isUndated(JobRead read) {
             StoredRecord stored = read.getStoredRecord();
             return stored.value() == null || (read.isForgettable() && stored.getTimestampMicros() < startMicros);
         }
 
-        boolean includes(JobRead read) {
+        boolean includes(JobRead read, long writeTimeMicros) {
             StoredRecord stored = read.getStoredRecord();
             VersionedValue value = stored.value();
             if (value == null || isUndated(read)) {
@@ -87,7 +91,7 @@ public final class KeyReplacer {
                             .orElse(-1)
                     * 1000;
             if (eventMicros < 0) {
-                return isWithinBounds(stored.getTimestampMicros());
+                return isWithinBounds(writeTimeMicros);
             }
             // A restored report has the timestamp of the record that it replaced. That only shows whether it follows
             // the job's start.
@@ -145,7 +149,7 @@ public final class KeyReplacer {
     private void readKey(KeyState state, Selection selection, Completion completion) {
         // The reservation steps refer to the value that was read.
         BiConsumer<JobRead, Runnable> onRead =
-                (read, releaseBytes) -> reserveVersion(state, read, selection, failure -> {
+                (read, releaseBytes) -> readWriteTime(state, read, selection, failure -> {
                     releaseBytes.run();
                     completion.onComplete(failure);
                 });
@@ -158,7 +162,22 @@ public final class KeyReplacer {
         }));
     }
 
-    private void reserveVersion(KeyState state, JobRead read, Selection selection, Completion completion) {
+    private void readWriteTime(KeyState state, JobRead read, Selection selection, Completion completion) {
+        Consumer<Long> nextStep =
+                writeTimeMicros -> reserveVersion(state, read, selection, writeTimeMicros, completion);
+        if (selection.hasBounds() && !read.hasSameState(state.expected.value())) {
+            writer.readWriteTimeMicros(
+                    state.expected.key(),
+                    read,
+                    calls.createDeadlineNanos(),
+                    Callback.of(nextStep, completion::onComplete));
+        } else {
+            nextStep.accept(read.getStoredRecord().getTimestampMicros());
+        }
+    }
+
+    private void reserveVersion(
+            KeyState state, JobRead read, Selection selection, long writeTimeMicros, Completion completion) {
         VersionedValue expected = state.expected.value();
         StoredRecord stored = read.getStoredRecord();
         boolean same = read.hasSameState(expected);
@@ -170,7 +189,7 @@ public final class KeyReplacer {
         // The store of this job or an ended one may have changed the timestamp, but only up to the reserved one.
         boolean reserved = previous != null
                 && stored.getTimestampMicros() <= previous.version().timestampMicros();
-        boolean excluded = !same && !reserved && !selection.includes(read);
+        boolean excluded = !same && !reserved && !selection.includes(read, writeTimeMicros);
         if (state.result == null) {
             state.result = same || excluded
                     ? Result.UNCHANGED_KEY

@@ -12,6 +12,7 @@ import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.store.WriteKind;
 import dev.tessaline.core.time.ClusterClock;
+import dev.tessaline.core.time.TimeBounds;
 import dev.tessaline.core.wire.Empty;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -180,12 +181,37 @@ public final class JobWriter {
                         deadlineNanos,
                         _ -> {
                             if (reservation.conclusive()) {
-                                closeReservation(key, reservation, deadlineNanos, outcome);
+                                storeWriteTime(
+                                        key,
+                                        version,
+                                        deadlineNanos,
+                                        () -> closeReservation(key, reservation, deadlineNanos, outcome));
                             } else {
                                 outcome.onComplete(null);
                             }
                         },
                         outcome::onComplete));
+    }
+
+    /** It follows the store, so that a job that ends earlier leaves the time of the key's record. Its failure does not undo the write. */
+    private void storeWriteTime(Key key, Version version, long deadlineNanos, Runnable nextStep) {
+        TimeBounds now = timeAdmission.getTimeAfter(ClusterClock.NO_PEER_TIME, null);
+        if (writeDates.needsWriteTime(version, now)) {
+            writeDates.storeWriteTime(key, version, now, deadlineNanos, _ -> nextStep.run());
+        } else {
+            nextStep.run();
+        }
+    }
+
+    /** Reads the time of the write that {@code read} has found, which is before its timestamp if it replaced a future report. */
+    public void readWriteTimeMicros(Key key, JobRead read, long deadlineNanos, Callback<Long> callback) {
+        StoredRecord stored = read.getStoredRecord();
+        if (stored.value() == null) {
+            callback.onSuccess(stored.getTimestampMicros());
+        } else {
+            writeDates.readWriteTimeMicros(
+                    key, stored.value().version().withoutPendingErasure(), deadlineNanos, callback);
+        }
     }
 
     void readReservations(Key key, long deadlineNanos, Callback<Reservations> callback) {

@@ -3,6 +3,7 @@ package dev.tessaline.core.replication;
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.replication.context.ReservationFence;
 import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.runtime.Completion;
 import dev.tessaline.core.runtime.Completions;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.VersionedValue;
@@ -103,7 +104,21 @@ final class RegisterOperation extends Operation {
                             now.getEarliestMillis(),
                             timeAdmission.isFarInFuture(replacedMillis, now) ? 0 : replacedMillis));
         }
-        getStoreRound().startAfterQuery(StoreRound.Kind.WRITE, write.getRecord(), query);
+        if (record.getTimestampMicros() > now.latestMicros() && writeDates.needsWriteTime(record.getVersion(), now)) {
+            writeDates.storeWriteTime(
+                    batch.getKey().toKey(),
+                    record.getVersion(),
+                    now,
+                    batch.getFirst().getDeadlineNanos(),
+                    createDeferredStore(record, query.createCopy()));
+        } else {
+            getStoreRound().startAfterQuery(StoreRound.Kind.WRITE, record, query);
+        }
+    }
+
+    private Completion createDeferredStore(RecordBuffer record, QueryResult query) {
+        return Completions.continueWith(
+                _ -> handleQueryTimeout(), () -> getStoreRound().startAfterQuery(StoreRound.Kind.WRITE, record, query));
     }
 
     /** A dated version would give the key a report history, and so make its tombstone permanent. */
@@ -114,9 +129,7 @@ final class RegisterOperation extends Operation {
                 now.getEarliestMillis(),
                 false,
                 batch.getFirst().getDeadlineNanos(),
-                Completions.continueWith(
-                        _ -> handleQueryTimeout(),
-                        () -> getStoreRound().startAfterQuery(StoreRound.Kind.WRITE, record, query)));
+                createDeferredStore(record, query));
     }
 
     private @Nullable KeyRequest findLastWrite() {

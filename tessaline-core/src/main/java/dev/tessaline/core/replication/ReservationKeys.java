@@ -13,7 +13,7 @@ import java.util.Arrays;
  * they protect.
  *
  * <pre>
- * "\0tessaline-reservation" | '{' | tag: 2 bytes | '}' | report history: 0 or 1, or 2 for a date | hash of the key: 16 bytes
+ * "\0tessaline-reservation" | '{' | tag: 2 bytes | '}' | report history: 0 or 1, 2 for a date, or 3 for a write time | hash of the key: 16 bytes
  * </pre>
  */
 public final class ReservationKeys {
@@ -21,6 +21,7 @@ public final class ReservationKeys {
     private static final int KEY_BYTES = PREFIX.length + Character.BYTES + 2 + 2 * Long.BYTES;
 
     private static final int DATE_KEY_TYPE = 2;
+    private static final int WRITE_TIME_KEY_TYPE = 3;
 
     private ReservationKeys() {}
 
@@ -58,6 +59,10 @@ public final class ReservationKeys {
 
     static Key createDateKey(Key key) {
         return createHiddenKey(key, DATE_KEY_TYPE);
+    }
+
+    public static Key createWriteTimeKey(Key key) {
+        return createHiddenKey(key, WRITE_TIME_KEY_TYPE);
     }
 
     private static Key createHiddenKey(Key key, int type) {

@@ -26,6 +26,9 @@ import java.util.function.Consumer;
  * timestamp  that of the record which the write replaces, so the tombstone is purged once that is no longer in the future
  * write id   the date, then a 1 if the key has a report history, whose date must be in backups
  * </pre>
+ *
+ * <p>A report may also be ahead within the limit on event times. A write without an event time above it stores its <i>write time</i> in
+ * the same form, under its own timestamp. Only the times of {@code restore --match} read that.
  */
 final class WriteDates {
     private static final long NO_DATE = -1;
@@ -114,12 +117,67 @@ final class WriteDates {
             boolean hasReportHistory,
             long deadlineNanos,
             Completion outcome) {
-        WriteKind kind = hasReportHistory ? WriteKind.MERGED_WITH_REPORT : WriteKind.PLAIN;
-        long writeId = kind.createWriteId(Math.clamp(dateMillis, 0, EventTimeWrite.MAX_EVENT_TIME_MILLIS) << 1);
+        storeTimeRecord(
+                ReservationKeys.createDateKey(key),
+                replacedMicros,
+                dateMillis,
+                hasReportHistory,
+                deadlineNanos,
+                outcome);
+    }
+
+    /** Returns whether {@code version} would misstate the time of a write that is made {@code now}. */
+    boolean needsWriteTime(Version version, TimeBounds now) {
+        return now.isKnown()
+                && version.timestampMicros() / 1000 > now.getLatestMillis() + ClusterClock.TOLERANCE.toMillis()
+                && mayHaveWriteTime(version)
+                && rounds.isActive(FeatureLevel.LEVEL_4);
+    }
+
+    /** The record is permanent, since a restore may follow at any time. The time is rounded up, so no later write counts as earlier. */
+    void storeWriteTime(Key key, Version version, TimeBounds now, long deadlineNanos, Completion outcome) {
+        storeTimeRecord(
+                ReservationKeys.createWriteTimeKey(key),
+                version.timestampMicros(),
+                Math.ceilDiv(now.latestMicros(), 1000),
+                true,
+                deadlineNanos,
+                outcome);
+    }
+
+    /** Reads the time at which the write of {@code version} was made, which is its timestamp unless it has stored another. */
+    void readWriteTimeMicros(Key key, Version version, long deadlineNanos, Callback<Long> callback) {
+        if (!mayHaveWriteTime(version)) {
+            callback.onSuccess(version.timestampMicros());
+            return;
+        }
+        Consumer<StoredRecord> onRead = stored -> callback.onSuccess(
+                stored.value() != null && stored.getTimestampMicros() == version.timestampMicros()
+                        ? decodeDate(stored) * 1000
+                        : version.timestampMicros());
+        coordinator.readRecord(
+                ReservationKeys.createWriteTimeKey(key),
+                new JobCall<>(rounds, deadlineNanos, null, Callback.of(onRead, callback::onFailure)));
+    }
+
+    private static boolean mayHaveWriteTime(Version version) {
+        return version.hasReportHistory()
+                && Versions.getEventTimeMillis(version).isEmpty();
+    }
+
+    private void storeTimeRecord(
+            Key hiddenKey,
+            long timestampMicros,
+            long timeMillis,
+            boolean permanent,
+            long deadlineNanos,
+            Completion outcome) {
+        WriteKind kind = permanent ? WriteKind.MERGED_WITH_REPORT : WriteKind.PLAIN;
+        long writeId = kind.createWriteId(Math.clamp(timeMillis, 0, EventTimeWrite.MAX_EVENT_TIME_MILLIS) << 1);
         Callback<Empty> onStored = Callback.of(_ -> outcome.onComplete(null), outcome::onComplete);
         coordinator.storeRecord(
-                ReservationKeys.createDateKey(key),
-                VersionedValue.createTombstone(new Version(replacedMicros, writeId)),
+                hiddenKey,
+                VersionedValue.createTombstone(new Version(timestampMicros, writeId)),
                 Long.MAX_VALUE,
                 new JobCall<>(rounds, deadlineNanos, null, onStored));
     }

@@ -12,6 +12,7 @@ import dev.tessaline.core.replication.JobWriter;
 import dev.tessaline.core.replication.KeyValueService;
 import dev.tessaline.core.replication.ScanPage;
 import dev.tessaline.core.replication.WriteResult;
+import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Completion;
@@ -23,6 +24,8 @@ import dev.tessaline.core.store.WriteKind;
 import dev.tessaline.simulator.client.SimulatedJob;
 import dev.tessaline.simulator.client.SimulatedJob.Kind;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
+import dev.tessaline.simulator.disk.SimulatedDisk;
+import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -469,6 +472,70 @@ class EndedJobTest {
         assertThat(result.exceptionNow()).hasMessageContaining("may have been deleted during the command");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"SET", "DEL", "import"})
+    void theTimesOfARestoreFindAWriteAboveAFutureReportByItsTrueTime(String command) {
+        sendReport(getTimeMillis() + 120_000, "ahead");
+        cluster.runFor(Duration.ofSeconds(10));
+        long minMicros = getMinDueMicros();
+        switch (command) {
+            case "SET" -> setValue("bad");
+            case "DEL" -> this.<WriteResult>runRequest((service, call) -> service.delete(KEY, call));
+            default -> runJob(Kind.IMPORT, createValue("bad"));
+        }
+        long maxMicros = (getTimeMillis() + 1) * 1000;
+        cluster.runFor(Duration.ofMinutes(10));
+        long startMicros = getTimeMillis() * 1000;
+
+        assertThat(replaceKey(new KeyReplacer.Selection(maxMicros, startMicros, false, startMicros))
+                        .replacedCount())
+                .as("with times after the write")
+                .isZero();
+        replaceKey(new KeyReplacer.Selection(minMicros, maxMicros, false, startMicros));
+        assertThat(readAfterDelayedStores()).isEqualTo("good");
+    }
+
+    @Test
+    void theTimesOfARestoreLeaveALaterSetAboveAFutureReport() {
+        sendReport(getTimeMillis() + 120_000, "ahead");
+        setValue("bad");
+        long maxMicros = (getTimeMillis() + 1) * 1000;
+        cluster.runFor(Duration.ofSeconds(10));
+        setValue("later");
+
+        replaceKey(new KeyReplacer.Selection(0, maxMicros, false, getTimeMillis() * 1000));
+
+        assertThat(readAfterDelayedStores()).isEqualTo("later");
+    }
+
+    @ParameterizedTest
+    @EnumSource(Kind.class)
+    void aJobThatOverlapsARecoveryStoresItsValue(Kind kind) {
+        setValue("current");
+        SimulatedJob job = startJob(kind, createValue("job"));
+        recoverFromRackOfJob();
+        finishJob(job);
+
+        assertThat(readAfterDelayedStores()).isEqualTo("job");
+    }
+
+    @ParameterizedTest
+    @EnumSource(Kind.class)
+    void losesToASetAfterARecoveryAndAStepBackOfClusterTime(Kind kind) {
+        setValue("current");
+        cluster.runFor(Duration.ofSeconds(30));
+        interruptJob(kind, createValue("wrong"));
+        recoverFromRackOfJob();
+        skewAllClocks(Duration.ofHours(-1));
+        // Only the recovered replicas answer.
+        NetworkRule partition = cluster.partition("b1");
+        setValue("good");
+        partition.remove();
+        cluster.runFor(Duration.ofSeconds(15));
+
+        assertThat(readAfterDelayedStores()).isEqualTo("good");
+    }
+
     @Test
     void aRepeatedImportEndsWithTheSameFutureReport() {
         VersionedValue report = createReport(getTimeMillis() + 120_000, "second line");
@@ -791,6 +858,18 @@ class EndedJobTest {
                 .toList();
         assertThat(values).containsOnly(values.getFirst());
         return values.getFirst() == null ? null : new String(values.getFirst().value(), UTF_8);
+    }
+
+    /** Wipes the disks of the two other racks. */
+    private void recoverFromRackOfJob() {
+        cluster.runFor(Duration.ofSeconds(1));
+        cluster.acceptDataLoss();
+        List<SimulatedNode> damagedNodes = List.of(cluster.getNode("a1"), cluster.getNode("c1"));
+        damagedNodes.forEach(node -> node.restartWithDisk(SimulatedDisk::wipe));
+        cluster.runFor(Duration.ofSeconds(30));
+        cluster.<RangeSet>runCommand(
+                "recover", callback -> cluster.getNode("b1").getAdmin().recoverUnavailableRanges(callback::onSuccess));
+        cluster.awaitSettled();
     }
 
     private void skewAllClocks(Duration skew) {

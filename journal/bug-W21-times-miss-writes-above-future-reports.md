@@ -1,0 +1,18 @@
+# W21: the times of `restore --match` missed a write above a future report
+
+Found by a model tester of the operator's tools and the disk. 0.5.0 has it too.
+
+**Symptom.** A key held a report whose event time was ahead, and a bad `SET` or `DEL` followed. Times that enclosed that write changed none of 200 keys. Times after it reverted it, although it was not within them.
+
+**Cause.** The write takes the report's timestamp plus 3 microseconds, and the selection took that for its time.
+
+**Fix.** A write without an event time whose timestamp is over 1 s ahead, of a key with a report history, stores its true time under a hidden key (`WriteDates.storeWriteTime`). That record has the timestamp of the write,
+so it describes no other. A restore with times reads it for each key that differs. A `SET` or `DEL` stores it first. A job stores it afterwards, or an interrupted restore would hide the time from its repetition.
+
+**Rejected.** The write id has no room for a time beside its unique bits, and a marker there would match some ids of earlier releases. A dated version, as far-future keys use, must state the replaced event time.
+
+**Limits.** The timestamp still counts for writes from before feature level 4, after a later write of the key has failed, and if a job's node dies between its two stores. It is never before the true time, so no write after `--changed-before` is reverted.
+
+**Cost.** Such a write takes one more round trip, and its key keeps one more permanent tombstone. The simulator's `TOMBSTONES_PURGED` allows that for keys with reports.
+
+**Tests.** The three cases of `EndedJobTest.theTimesOfARestoreFindAWriteAboveAFutureReportByItsTrueTime` failed before the fix. `theTimesOfARestoreLeaveALaterSetAboveAFutureReport` guards the other direction.
