@@ -1,5 +1,6 @@
 package dev.tessaline.core.health;
 
+import dev.tessaline.core.replication.ReservationKeys;
 import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
@@ -114,6 +115,7 @@ final class KeyCounter {
     private double countLiveKeys(List<RecordHeader> headers, long lastToken) {
         return (double) headers.stream()
                 .filter(header -> header.key().getToken() <= lastToken && !header.tombstone())
+                .filter(header -> !ReservationKeys.isReservationKey(header.key()))
                 .filter(header ->
                         header.expiresAtMillis() == VersionedValue.NO_EXPIRY || header.expiresAtMillis() > nowMillis)
                 .count();

@@ -199,11 +199,12 @@ public final class JobRead {
         return version.getKind() == WriteKind.AFTER_REPORT && (version.writeId() & JOB_WRITE_BIT) != 0;
     }
 
-    /** A tombstone is restored as a report that has expired. */
+    /** The tombstone of a report is restored as a report that has expired. That of a DEL has no event time. */
     private static OptionalLong getEventTimeMillis(VersionedValue record) {
-        return record.isTombstone()
+        OptionalLong eventTimeMillis = Versions.getEventTimeMillis(record.version());
+        return record.isTombstone() && eventTimeMillis.isPresent()
                 ? OptionalLong.of(
                         Math.min(record.version().timestampMicros() / 1000, EventTimeWrite.MAX_EVENT_TIME_MILLIS))
-                : Versions.getEventTimeMillis(record.version());
+                : eventTimeMillis;
     }
 }

@@ -68,6 +68,16 @@ class BackupFormatTest {
     }
 
     @Test
+    void theKeyCountOmitsReservations() throws IOException {
+        Key reservationKey = Key.of("\0tessaline-reservation{ab}" + "c".repeat(17));
+        var withReservation =
+                new TreeMap<>(Map.of(Key.of("key"), createValue(1, 10), reservationKey, createValue(2, 0)));
+
+        assertThat(createBackup(new MemoryStore(), withReservation).getKeyCount())
+                .isOne();
+    }
+
+    @Test
     void hotKeysAmongColdValuesMakeASmallIncrementalBackup() throws IOException {
         IntStream.range(0, 500).forEach(index -> records.put(Key.of("cold" + index), createValue(1, 16_000)));
         for (int night = 1; night <= 4; night++) {

@@ -537,6 +537,37 @@ class EndedJobTest {
     }
 
     @Test
+    void theTimesOfARestoreFindTheDeletionOfAnEarlierRestore() {
+        sendReport(1000, "first");
+        this.<WriteResult>runRequest((service, call) -> service.delete(KEY, call));
+        cluster.runFor(Duration.ofSeconds(1));
+        VersionedValue tombstone = cluster.getNode("a1").getStoredValue(KEY);
+        sendReport(getTimeMillis(), "current");
+        cluster.runFor(Duration.ofSeconds(30));
+        long minMicros = getMinDueMicros();
+        runJob(Kind.RESTORE, tombstone);
+        long maxMicros = getTimeMillis() * 1000;
+        cluster.runFor(Duration.ofSeconds(10));
+
+        replaceKey(new KeyReplacer.Selection(minMicros, maxMicros, false, getTimeMillis() * 1000));
+
+        cluster.runFor(Duration.ofSeconds(1));
+        assertThat(cluster.getNode("a1").getStoredValue(KEY).isTombstone()).isFalse();
+        assertThat(readAfterDelayedStores()).isEqualTo("good");
+    }
+
+    @Test
+    void theKeyCountOmitsReservations() {
+        setValue("current");
+        interruptJob(Kind.IMPORT, createValue("wrong"));
+        cluster.getNode("a1").getNode().getHealthMonitor().start(() -> 0);
+        cluster.runFor(Duration.ofMinutes(10));
+
+        assertThat(cluster.getNode("a1").getNode().getHealthMonitor().getKeyCount())
+                .isOne();
+    }
+
+    @Test
     void aRepeatedImportEndsWithTheSameFutureReport() {
         VersionedValue report = createReport(getTimeMillis() + 120_000, "second line");
         for (int index = 0; index < 2; index++) {

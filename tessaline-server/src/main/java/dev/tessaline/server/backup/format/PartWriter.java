@@ -1,5 +1,6 @@
 package dev.tessaline.server.backup.format;
 
+import dev.tessaline.core.replication.ReservationKeys;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.KeyedValue;
 import dev.tessaline.core.store.RecordHeader;
@@ -81,7 +82,7 @@ public final class PartWriter {
     }
 
     private void countRecord(RecordHeader header, int sizeBytes) {
-        keyCount += header.tombstone() ? 0 : 1;
+        keyCount += header.tombstone() || ReservationKeys.isReservationKey(header.key()) ? 0 : 1;
         recordBytes += sizeBytes;
     }
 }
