@@ -9,7 +9,7 @@ restored report's timestamp, went three above a tombstone, and went above any re
 **Fix.** A job's report takes the timestamp that `RESTOREREPORT` would take (`JobRead.findSharedVersion`). At an equal event time it raises its hash to win, and an equal record keeps its version.
 `RESTOREREPORT` shares the timestamp of a reservation instead of exceeding it. The reservation of a restored report now keeps the whole write id, so a later job can tell whether it beats that store at the same timestamp.
 
-**What remains.** A job whose report is earlier than the key's, or than an interrupted job's unfinished write, must take a higher timestamp. A `RESTOREREPORT` that overlaps that write has not seen its reservation, and loses.
+**What remains.** A job whose report is earlier than the key's, or than an interrupted job's unfinished write, must take a higher timestamp. A `RESTOREREPORT` that has not seen its reservation loses, unless an import [sees it before its store](bug-L39-concurrent-imports.md).
 For an import, that needs an interrupted job with a later record. For a restore, it is a valid order, but `--changed-before` should leave the key. Sharing the timestamp would let the ended job win instead.
 A second store after `RESTOREREPORT` has read the reservations again would make its value visible twice, which [lost writes before](bug-L18-job-value-stored-twice.md).
 

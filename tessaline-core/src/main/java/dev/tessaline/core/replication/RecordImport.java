@@ -11,11 +11,16 @@ import dev.tessaline.core.store.WriteKind;
 import dev.tessaline.core.time.TimeBounds;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one IMPORTRECORD through a {@link JobWriter}. The node keeps no state: it answers with the reservation, and stores the
  * record when the command repeats that.
+ *
+ * <p>An import goes above an open reservation, whose job may have ended. If that job is a running import of a later record, one of the two
+ * sees the other: the first reads the key after its reservation, and the second reads the reservations and the key after its store.
  *
  * <pre>
  * timestamp: 8 | write id: 8 | source replicated round: 8 | conclusive: 1 | hash of those, the key and the record: 8
@@ -57,14 +62,67 @@ final class RecordImport {
             return;
         }
         usedReservation = reservation;
+        if (!Versions.isRestored(reservation.version())) {
+            storeRecord(reservation);
+            return;
+        }
+        Consumer<JobRead> onRead = read -> {
+            VersionedValue found = read.getStoredRecord().value();
+            if (found != null && !read.isAbsent(found) && precludesImport(found.version())) {
+                handleRead(read);
+            } else {
+                storeRecord(reservation);
+            }
+        };
+        writer.readKey(key, call, Callback.of(onRead, this::reportFailure));
+    }
+
+    private void storeRecord(Reservation reservation) {
         var value = new VersionedValue(reservation.version(), record.value(), record.expiresAtMillis());
         writer.storeRecord(key, value, reservation, call.getDeadlineNanos(), failure -> {
             if (failure == null && reservation.conclusive()) {
-                call.onSuccess(new ImportedRecord.Finished(true));
+                checkOtherJobs();
             } else {
                 readKey();
             }
         });
+    }
+
+    private void checkOtherJobs() {
+        Consumer<JobRead> onRead = read -> {
+            if (isOvertakenBy(read.getReservations().findReservedReport()) || isReplacedByEarlierJob(read)) {
+                handleRead(read);
+            } else {
+                call.onSuccess(new ImportedRecord.Finished(true));
+            }
+        };
+        writer.readKey(key, call, Callback.of(onRead, this::reportFailure));
+    }
+
+    /** Returns whether {@code other} is a report that is earlier than the imported record, but ordered above it. */
+    private boolean isOvertakenBy(@Nullable Version other) {
+        Version own = Objects.requireNonNull(usedReservation).version();
+        return other != null
+                && Versions.getEventTimeMillis(other).isPresent()
+                && other.compareTo(own) > 0
+                && Versions.getOrderTimeMillis(other) < Versions.getOrderTimeMillis(own);
+    }
+
+    /**
+     * Returns whether another job has replaced the imported record by an earlier report. A client can do that only by a DEL and a
+     * RESTOREREPORT, which are two steps higher, or if the record's timestamp is far in the future.
+     */
+    private boolean isReplacedByEarlierJob(JobRead read) {
+        VersionedValue found = read.getStoredRecord().value();
+        Version own = Objects.requireNonNull(usedReservation).version();
+        return found != null
+                && !read.isAbsent(found)
+                && isOvertakenBy(found.version())
+                && (found.version().equals(read.getReservations().findReservedReport())
+                        || (found.version().timestampMicros() < own.timestampMicros() + 2 * Versions.WRITE_STEP_MICROS
+                                && !timeAdmission.isFarInFuture(
+                                        own.timestampMicros() / 1000,
+                                        read.getStoredRecord().time())));
     }
 
     private void readKey() {
@@ -93,13 +151,17 @@ final class RecordImport {
             reserveVersion(read, report);
         } else if (Expiry.mayBeExpired(found.expiresAtMillis(), now)) {
             reportFailure(RequestException.createClusterTimeError());
-        } else if (read.hasSameState(report)
-                ? read.needsWrite(report)
-                : !isLater(found.version(), eventTimeMillis) || isEarlierLine(found.version(), eventTimeMillis)) {
+        } else if (read.hasSameState(report) ? read.needsWrite(report) : !precludesImport(found.version())) {
             reserveVersion(read, report);
         } else {
             finishImport(read, read.hasSameState(report));
         }
+    }
+
+    /** Returns whether a value of the version {@code found} stays. The record must have an event time. */
+    private boolean precludesImport(Version found) {
+        long eventTimeMillis = record.eventTimeMillis().orElseThrow();
+        return isLater(found, eventTimeMillis) && !isEarlierLine(found, eventTimeMillis);
     }
 
     /** A restored report is compared by its event time, and the import wins a tie. */
@@ -124,7 +186,7 @@ final class RecordImport {
     }
 
     private void reserveVersion(JobRead read, VersionedValue expected) {
-        if (usedReservation != null && read.hasPassed(usedReservation)) {
+        if (usedReservation != null && read.hasPassed(usedReservation) && !isReplacedByEarlierJob(read)) {
             // A client has written the key since, and may have read the imported value first.
             finishImport(read, true);
             return;

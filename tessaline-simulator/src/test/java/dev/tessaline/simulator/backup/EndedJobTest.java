@@ -33,7 +33,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -328,36 +330,14 @@ class EndedJobTest {
     })
     void eventTimesDecideBetweenAnImportAndAConcurrentRestoreReport(
             boolean restored, long importMillis, String importValue, long clientMillis, String expected) {
-        assertWinnerOfRace(restored, () -> {}, createReport(importMillis, importValue), clientMillis, expected);
-    }
-
-    @Test
-    @ExpectedToFail("the import must exceed the reservation of the ended job, whose timestamp RESTOREREPORT shares")
-    void anImportAfterAnInterruptedJobLeavesALaterReportThatIsRestoredConcurrently() {
-        Runnable endJob = () -> {
-            interruptJob(Kind.IMPORT, createReport(9000, "ended"));
-            delayedPermits.clear();
-        };
-
-        assertWinnerOfRace(true, endJob, createReport(2000, "imported"), 3000, "client");
-    }
-
-    /** Starts an import of a deleted or {@code restored} key at each millisecond around a RESTOREREPORT of "client". */
-    private void assertWinnerOfRace(
-            boolean restored, Runnable preparation, VersionedValue imported, long clientMillis, String expected) {
         for (int delayMicros = -20_000; delayMicros < 20_000; delayMicros += 1000) {
             sendReport(1000, "first");
             this.<WriteResult>runRequest((service, call) -> service.delete(KEY, call));
             if (restored) {
                 restoreReport(1000, "first");
             }
-            preparation.run();
-            SimulatedJob job = createDelayedJob(Kind.IMPORT, imported);
-            cluster.getSimulation()
-                    .getScheduler()
-                    .schedule(
-                            Duration.ofNanos(1000L * (20_000 + delayMicros)),
-                            () -> job.startTask(cluster.getNode("b1")));
+            SimulatedJob job = createDelayedJob(Kind.IMPORT, createReport(importMillis, importValue));
+            scheduleTask(20_000 + delayMicros, () -> job.startTask(cluster.getNode("b1")));
             cluster.runFor(Duration.ofMillis(20));
             restoreReport(clientMillis, "client");
             cluster.runUntil("the job has read the key", () -> job.hasEnded() || !delayedPermits.isEmpty());
@@ -369,6 +349,33 @@ class EndedJobTest {
                     .asString(UTF_8)
                     .isEqualTo(expected);
         }
+    }
+
+    @Test
+    @ExpectedToFail("the import must exceed the reservation of the ended job, whose timestamp RESTOREREPORT shares")
+    void anImportAfterAnInterruptedJobLeavesALaterReportThatIsRestoredConcurrently() {
+        this.<WriteResult>runRequest((service, call) -> service.delete(KEY, call));
+        restoreReport(1000, "first");
+        interruptJob(Kind.IMPORT, createReport(9000, "ended"));
+        delayedPermits.clear();
+        // From its store on, the node of RESTOREREPORT is cut off until the import has ended.
+        var storeSent = new AtomicBoolean();
+        NetworkRule rule = cluster.getNetwork().hold(packet -> {
+            storeSent.compareAndSet(false, new String(packet.payload(), UTF_8).contains("client"));
+            return storeSent.get() && packet.involvesHost(cluster.getNode("a1").getHost());
+        });
+        scheduleTask(
+                100_000,
+                () -> new SimulatedJob(
+                                Kind.IMPORT,
+                                new KeyedValue(KEY, createReport(2000, "imported")),
+                                cluster.getClient(),
+                                (_, permit) -> permit.run(),
+                                _ -> rule.release())
+                        .startTask(cluster.getNode("b1")));
+        restoreReport(3000, "client");
+
+        assertThat(readAfterDelayedStores()).isEqualTo("client");
     }
 
     @ParameterizedTest
@@ -565,6 +572,57 @@ class EndedJobTest {
 
         assertThat(cluster.getNode("a1").getNode().getHealthMonitor().getKeyCount())
                 .isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"absent", "report", "deleted", "value"})
+    void twoConcurrentImportsEndWithTheLaterRecord(String scenario) {
+        RandomGenerator random = cluster.getSimulation().createRandom();
+        for (int index = 0; index < 40; index++) {
+            Key key = Key.of("vehicle:" + index);
+            if (!scenario.equals("absent")) {
+                var report = new EventTimeWrite(1000, "first".getBytes(UTF_8));
+                this.<WriteResult>runRequest((service, call) -> service.setNewer(key, report, call));
+            }
+            if (scenario.equals("deleted")) {
+                this.<WriteResult>runRequest((service, call) -> service.delete(key, call));
+            }
+            VersionedValue later = scenario.equals("value") ? createValue("later") : createReport(3000, "later");
+            // Some permits are so late that the reservation of the other job has been purged.
+            int maxDelayMicros = index % 10 == 9 ? 100_000_000 : 20_000;
+            List<SimulatedJob> jobs = Stream.of(later, createReport(2000, "earlier"))
+                    .map(value -> new SimulatedJob(
+                            Kind.IMPORT,
+                            new KeyedValue(key, value),
+                            cluster.getClient(),
+                            (_, permit) -> scheduleTask(random.nextInt(maxDelayMicros), permit),
+                            _ -> {}))
+                    .toList();
+            jobs.getFirst().startTask(cluster.getNode("a1"));
+            scheduleTask(random.nextInt(20_000), () -> jobs.getLast().startTask(cluster.getNode("b1")));
+            cluster.runFor(Duration.ofNanos(5000L * maxDelayMicros));
+            cluster.runUntil("both jobs have ended", () -> jobs.stream().allMatch(SimulatedJob::hasEnded));
+
+            assertThat(this.<VersionedValue>runRequest((service, call) -> service.get(key, call))
+                            .value())
+                    .as("key %s", key)
+                    .asString(UTF_8)
+                    .isEqualTo("later");
+        }
+    }
+
+    @Test
+    void aLateImportLeavesAnEarlierReportThatAClientHasRestoredAfterADelete() {
+        SimulatedJob job = startJob(Kind.IMPORT, createReport(getTimeMillis() + 60_000, "job"));
+        this.<WriteResult>runRequest((service, call) -> service.delete(KEY, call));
+        restoreReport(1000, "client");
+        // The purge of another key's tombstone makes the store fail, so the import reads the key again.
+        cluster.runFor(Duration.ofSeconds(70));
+        this.<WriteResult>runRequest((service, call) -> service.delete(Key.of("{vehicle:1}:other"), call));
+        cluster.runFor(Duration.ofMinutes(3));
+        finishJob(job);
+
+        assertThat(readAfterDelayedStores()).isEqualTo("client");
     }
 
     @Test
@@ -901,6 +959,10 @@ class EndedJobTest {
         cluster.<RangeSet>runCommand(
                 "recover", callback -> cluster.getNode("b1").getAdmin().recoverUnavailableRanges(callback::onSuccess));
         cluster.awaitSettled();
+    }
+
+    private void scheduleTask(int delayMicros, Runnable task) {
+        cluster.getSimulation().getScheduler().schedule(Duration.ofNanos(1000L * delayMicros), task);
     }
 
     private void skewAllClocks(Duration skew) {

@@ -1,0 +1,17 @@
+# L39: two concurrent imports ended with the earlier report
+
+Found by a model tester of the job and storage fixes: 13-38% of the keys that both files had. 0.5.0 has it too.
+
+**Cause.** An import goes above an open reservation, because that job may have ended, and its delayed store must lose. If the job was a running import of a later record, that stored below, lost, and reported success.
+
+**Fix.** Both sides write first and read second. An import whose version is not its event time reads the key again after its reservation, and skips a later value. Every import reads the reservations and the key after its store.
+If another job has an earlier report above its record, it reserves and stores again. Only the later record does so, so this ends. A report counts as a job's if its reservation exists, or if it is closer than a `DEL` and a `RESTOREREPORT` would be.
+
+**Rejected.** Staying below a later report's reservation would let an ended job replace a later import. Waiting for the reservation to close needs a timeout.
+
+**Limits.** If the later record is stored between the other import's read and its store, a read can return the earlier report until the second store. If the import of the later record is interrupted then, it has to be repeated.
+A restore does not read after its store, so a concurrent import of an earlier report can still replace its value.
+
+**Cost.** Two more round trips per key, and four for a restored report.
+
+**Tests.** The four cases of `EndedJobTest.twoConcurrentImportsEndWithTheLaterRecord` failed before the fix. `aLateImportLeavesAnEarlierReportThatAClientHasRestoredAfterADelete` guards against a second store over a client's write.
