@@ -6,7 +6,7 @@ Found by a model tester of the operator's tools and the disk. 0.5.0 has it too.
 
 **Cause.** A restored report has the timestamp of the record that it replaced, and the selection took that for the time of the write.
 
-**Fix.** A record with an event time is selected by that, as the manual says. Its timestamp can only exclude it, if it follows both `--changed-before` and the command's start.
+**Fix.** A record with an event time is selected by that, as the manual says.
 
 **Cost.** Times that enclose the replaced record but not the event time no longer undo a wrong import or restore of reports. Nothing stores when such a write was made.
 

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -76,27 +77,20 @@ public final class KeyReplacer {
             return minTimestampMicros != Long.MIN_VALUE || maxTimestampMicros != Long.MAX_VALUE;
         }
 
-        boolean isUndated(JobRead read) {
-            StoredRecord stored = read.getStoredRecord();
-            return stored.value() == null || (read.isForgettable() && stored.getTimestampMicros() < startMicros);
+        boolean isUndated(JobRead read, long writeTimeMicros) {
+            return read.getStoredRecord().value() == null || (read.isForgettable() && writeTimeMicros < startMicros);
         }
 
         boolean includes(JobRead read, long writeTimeMicros) {
-            StoredRecord stored = read.getStoredRecord();
-            VersionedValue value = stored.value();
-            if (value == null || isUndated(read)) {
+            VersionedValue value = read.getStoredRecord().value();
+            if (value == null || isUndated(read, writeTimeMicros)) {
                 return true;
             }
-            long eventMicros = Versions.getEventTimeMillis(value.version().withoutPendingErasure())
-                            .orElse(-1)
-                    * 1000;
-            if (eventMicros < 0) {
-                return isWithinBounds(writeTimeMicros);
-            }
-            // A restored report has the timestamp of the record that it replaced. That only shows whether it follows
-            // the job's start.
-            return isWithinBounds(eventMicros)
-                    && stored.getTimestampMicros() <= Math.max(maxTimestampMicros, startMicros - 1);
+            // A restored report has the timestamp of the record that it replaced, which says nothing about its own
+            // time.
+            OptionalLong eventTimeMillis =
+                    Versions.getEventTimeMillis(value.version().withoutPendingErasure());
+            return isWithinBounds(eventTimeMillis.isPresent() ? eventTimeMillis.getAsLong() * 1000 : writeTimeMicros);
         }
 
         /**
@@ -197,7 +191,7 @@ public final class KeyReplacer {
                             1,
                             1,
                             stored.value() == null ? 0 : stored.getTimestampMicros(),
-                            selection.isUndated(read) ? 1 : 0);
+                            selection.isUndated(read, writeTimeMicros) ? 1 : 0);
         }
         boolean passed = previous != null && read.hasPassed(previous);
         state.done = excluded || selection.dryRun() || !read.needsWrite(expected) || passed;

@@ -203,7 +203,7 @@ public final class JobWriter {
         }
     }
 
-    /** Reads the time of the write that {@code read} has found, which is before its timestamp if it replaced a future report. */
+    /** Reads the time of the write that {@code read} has found, which is before its timestamp if it replaced a future record. */
     public void readWriteTimeMicros(Key key, JobRead read, long deadlineNanos, Callback<Long> callback) {
         StoredRecord stored = read.getStoredRecord();
         if (stored.value() == null) {

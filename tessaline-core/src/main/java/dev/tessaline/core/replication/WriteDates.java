@@ -147,6 +147,17 @@ final class WriteDates {
 
     /** Reads the time at which the write of {@code version} was made, which is its timestamp unless it has stored another. */
     void readWriteTimeMicros(Key key, Version version, long deadlineNanos, Callback<Long> callback) {
+        if (!version.hasReportHistory()) {
+            // The date of such a key is the time of its last write, which is at most one step above the date's record.
+            Consumer<StoredRecord> onDate = stored -> callback.onSuccess(
+                    stored.value() != null
+                                    && stored.getTimestampMicros()
+                                            >= version.timestampMicros() - Versions.WRITE_STEP_MICROS
+                            ? Math.min((decodeDate(stored) + 1) * 1000, version.timestampMicros())
+                            : version.timestampMicros());
+            readDateRecord(key, deadlineNanos, Callback.of(onDate, callback::onFailure));
+            return;
+        }
         if (!mayHaveWriteTime(version)) {
             callback.onSuccess(version.timestampMicros());
             return;

@@ -483,10 +483,29 @@ class EndedJobTest {
     @ValueSource(strings = {"SET", "DEL", "import"})
     void theTimesOfARestoreFindAWriteAboveAFutureReportByItsTrueTime(String command) {
         sendReport(getTimeMillis() + 120_000, "ahead");
+
+        assertTimesSelectWrite(command);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, SET", "false, SETNEWER", "false, import", "true, SET", "true, DEL", "true, SETNEWER"})
+    void theTimesOfARestoreFindAWriteAboveAFarFutureTimestampByItsTrueTime(boolean hasReport, String command) {
+        if (hasReport) {
+            sendReport(1000, "old");
+        }
+        skewAllClocks(Duration.ofHours(2));
+        setValue("ahead");
+        skewAllClocks(Duration.ZERO);
+
+        assertTimesSelectWrite(command);
+    }
+
+    private void assertTimesSelectWrite(String command) {
         cluster.runFor(Duration.ofSeconds(10));
         long minMicros = getMinDueMicros();
         switch (command) {
             case "SET" -> setValue("bad");
+            case "SETNEWER" -> sendReport(getTimeMillis(), "bad");
             case "DEL" -> this.<WriteResult>runRequest((service, call) -> service.delete(KEY, call));
             default -> runJob(Kind.IMPORT, createValue("bad"));
         }
@@ -494,7 +513,7 @@ class EndedJobTest {
         cluster.runFor(Duration.ofMinutes(10));
         long startMicros = getTimeMillis() * 1000;
 
-        assertThat(replaceKey(new KeyReplacer.Selection(maxMicros, startMicros, false, startMicros))
+        assertThat(replaceKey(new KeyReplacer.Selection(maxMicros, Long.MAX_VALUE, false, startMicros))
                         .replacedCount())
                 .as("with times after the write")
                 .isZero();
