@@ -10,7 +10,8 @@ If another job has an earlier report above its record, it reserves and stores ag
 **Rejected.** Staying below a later report's reservation would let an ended job replace a later import. Waiting for the reservation to close needs a timeout.
 
 **Limits.** If the later record is stored between the other import's read and its store, a read can return the earlier report until the second store. If the import of the later record is interrupted then, it has to be repeated.
-A restore does not read after its store, so a concurrent import of an earlier report can still replace its value.
+A restore does not read after its store, so a concurrent import of an earlier report can still replace its value: `aRestoreBeatsAConcurrentImportOfAnEarlierReport` is expected to fail.
+The same read would fix that, at the cost of another pass over every changed key; it was not built.
 
 **Cost.** Two more round trips per key, and four for a restored report.
 

@@ -12,6 +12,7 @@ import dev.tessaline.core.runtime.Completions;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.runtime.EventLoop;
 import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.Version;
 import dev.tessaline.core.store.VersionedValue;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -133,6 +134,10 @@ public final class KeyReplacer {
         /** The reservation that followed the last read. */
         JobWriter.@Nullable Reservation reservation;
 
+        /** The version that the last read found, if a RESTOREREPORT that the times exclude can go between it and the reservation. */
+        @Nullable
+        Version recheckedVersion;
+
         boolean done;
 
         KeyState(KeyedValue expected) {
@@ -140,16 +145,19 @@ public final class KeyReplacer {
         }
     }
 
-    private void readKey(KeyState state, Selection selection, Completion completion) {
-        // The reservation steps refer to the value that was read.
-        BiConsumer<JobRead, Runnable> onRead =
-                (read, releaseBytes) -> readWriteTime(state, read, selection, failure -> {
-                    releaseBytes.run();
-                    completion.onComplete(failure);
-                });
+    private void prepareKey(KeyState state, Selection selection, Completion completion) {
+        readKey(state, (read, onUsed) -> readWriteTime(state, read, selection, onUsed), completion);
+    }
+
+    /** The bytes of the value that was read stay reserved until {@code step} completes. */
+    private void readKey(KeyState state, BiConsumer<JobRead, Completion> step, Completion completion) {
+        BiConsumer<JobRead, Runnable> onRead = (read, releaseBytes) -> step.accept(read, failure -> {
+            releaseBytes.run();
+            completion.onComplete(failure);
+        });
         writer.readKey(state.expected.key(), calls.createCall(onRead, failure -> {
             if (ReplacerCalls.isOverloaded(failure)) {
-                loop.schedule(RETRY_DELAY, () -> readKey(state, selection, completion));
+                loop.schedule(RETRY_DELAY, () -> readKey(state, step, completion));
             } else {
                 completion.onComplete(failure);
             }
@@ -205,6 +213,11 @@ public final class KeyReplacer {
         }
         Consumer<JobWriter.Reservation> onReserved = reservation -> {
             state.reservation = reservation;
+            // An inconclusive reservation must replace the store of an ended job too.
+            state.recheckedVersion =
+                    selection.maxTimestampMicros() != Long.MAX_VALUE && !same && reservation.conclusive()
+                            ? read.findVersionBelowRestoredReports()
+                            : null;
             completion.onComplete(null);
         };
         // An equal value is written only to defeat another job's store, and keeps its time.
@@ -219,6 +232,30 @@ public final class KeyReplacer {
                         : Math.min(dueMicros, Math.min(read.getPastMicros(), selection.maxTimestampMicros())),
                 calls.createDeadlineNanos(),
                 Callback.of(onReserved, completion::onComplete));
+    }
+
+    /** Leaves a report that a client has restored since the first read, unless the times enclose its event time. */
+    private void checkAndStoreKey(KeyState state, Selection selection, Completion completion) {
+        if (state.recheckedVersion == null) {
+            storeKey(state, completion);
+            return;
+        }
+        BiConsumer<JobRead, Completion> onRead = (read, onUsed) -> {
+            VersionedValue found = read.getStoredRecord().value();
+            if (found != null
+                    && !found.isTombstone()
+                    && Versions.getEventTimeMillis(found.version()).isPresent()
+                    && !found.version().equals(state.recheckedVersion)
+                    && !read.hasSameState(state.expected.value())
+                    && !selection.includes(read, read.getStoredRecord().getTimestampMicros())) {
+                state.result = Result.UNCHANGED_KEY;
+                state.done = true;
+                onUsed.onComplete(null);
+            } else {
+                storeKey(state, onUsed);
+            }
+        };
+        readKey(state, onRead, completion);
     }
 
     private void storeKey(KeyState state, Completion completion) {
@@ -252,7 +289,7 @@ public final class KeyReplacer {
 
         void startAttempt() {
             stepFailed = false;
-            runStep(remainingKeys, (key, completion) -> readKey(key, selection, completion), this::storeKeys);
+            runStep(remainingKeys, (key, completion) -> prepareKey(key, selection, completion), this::storeKeys);
         }
 
         private void storeKeys(List<KeyState> keys) {
@@ -262,7 +299,10 @@ public final class KeyReplacer {
             }
             Completion onPermitted = Completions.continueWith(
                     failure -> callback.onFailure(Objects.requireNonNull(failure)),
-                    () -> runStep(keys, KeyReplacer.this::storeKey, _ -> finishAttempt()));
+                    () -> runStep(
+                            keys,
+                            (key, completion) -> checkAndStoreKey(key, selection, completion),
+                            _ -> finishAttempt()));
             permits.requestPermit(failure -> loop.execute(() -> onPermitted.onComplete(failure)));
         }
 

@@ -71,6 +71,14 @@ public final class JobRead {
         return later && reservations.areCoveredBy(current);
     }
 
+    /** Returns the version of the key's record if RESTOREREPORT replaces it by an event time before its timestamp, or else null. */
+    public @Nullable Version findVersionBelowRestoredReports() {
+        VersionedValue current = stored.value();
+        return current != null && (isAbsent(current) || Versions.isRestored(current.version()))
+                ? current.version()
+                : null;
+    }
+
     /** Returns whether the key has no value, and a purge will remove its record or has done so. */
     public boolean isForgettable() {
         VersionedValue current = stored.value();

@@ -51,7 +51,12 @@ public final class SimulatedJob {
 
     /** Gives a restore the {@code --changed-before} of {@code timestampMicros}. */
     public void setChangedBefore(long timestampMicros) {
-        selection = new KeyReplacer.Selection(Long.MIN_VALUE, timestampMicros, false, 0);
+        setTimes(Long.MIN_VALUE, timestampMicros);
+    }
+
+    /** Gives a restore both {@code --changed-after} and {@code --changed-before}. */
+    public void setTimes(long afterMicros, long beforeMicros) {
+        selection = new KeyReplacer.Selection(afterMicros, beforeMicros, false, 0);
     }
 
     public boolean hasEnded() {

@@ -644,6 +644,34 @@ class EndedJobTest {
         assertThat(readAfterDelayedStores()).isEqualTo("client");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aReportThatIsRestoredBetweenTheReservationAndTheStoreOfALimitedRestoreStays(boolean hasEventTime) {
+        sendReport(1000, "first");
+        long minMicros = (getTimeMillis() - 1000) * 1000;
+        this.<WriteResult>runRequest((service, call) -> service.delete(KEY, call));
+        cluster.runFor(Duration.ofSeconds(30));
+        SimulatedJob job =
+                createDelayedJob(Kind.RESTORE, hasEventTime ? createReport(3000, "backup") : createValue("backup"));
+        job.setTimes(minMicros, (getTimeMillis() - 20_000) * 1000);
+        runUntilPermit(() -> job.startTask(cluster.getNode("b1")));
+        restoreReport(2000, "client");
+        finishJob(job);
+
+        assertThat(readAfterDelayedStores()).isEqualTo("client");
+    }
+
+    @Test
+    @ExpectedToFail(
+            "an import goes above the reservation of a running restore, which does not read the key after its store")
+    void aRestoreBeatsAConcurrentImportOfAnEarlierReport() {
+        SimulatedJob restore = startJob(Kind.RESTORE, createReport(3000, "restored"));
+        runJob(Kind.IMPORT, createReport(2000, "imported"));
+        finishJob(restore);
+
+        assertThat(readAfterDelayedStores()).isEqualTo("restored");
+    }
+
     @Test
     void aRepeatedImportEndsWithTheSameFutureReport() {
         VersionedValue report = createReport(getTimeMillis() + 120_000, "second line");
