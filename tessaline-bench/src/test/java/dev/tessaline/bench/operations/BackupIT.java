@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.exceptions.JedisDataException;
+import redis.clients.jedis.params.SetParams;
 
 /** The procedures of docs/backup.md, with a shared directory. */
 @Tag("slow")
@@ -231,6 +232,22 @@ class BackupIT {
             });
         }
         assertThat(paused.awaitSuccess(TIMEOUT)).contains("Restored backup");
+    }
+
+    @Test
+    void aKeyThatHadExpiredBeforeTheBackupAndWasCreatedAgainStays() throws Exception {
+        startCluster(3);
+        try (Jedis jedis = connect(cluster.getNode(0))) {
+            jedis.set("session", "expired", SetParams.setParams().px(1));
+            // The start time of a backup has whole seconds.
+            Thread.sleep(1100);
+            runBackup("create").assertSuccess();
+            jedis.set("session", "new");
+
+            runBackup("restore", "--match=*").assertSuccess();
+
+            assertThat(jedis.get("session")).isEqualTo("new");
+        }
     }
 
     @Test

@@ -17,6 +17,9 @@ import java.util.Arrays;
  * </pre>
  */
 public final class ReservationKeys {
+    public static final String RESERVED_KEY_MESSAGE =
+            "a key of 43 bytes must not start with \\0tessaline-reservation{, which is reserved";
+
     private static final byte[] PREFIX = "\0tessaline-reservation{".getBytes(StandardCharsets.US_ASCII);
     private static final int KEY_BYTES = PREFIX.length + Character.BYTES + 2 + 2 * Long.BYTES;
 

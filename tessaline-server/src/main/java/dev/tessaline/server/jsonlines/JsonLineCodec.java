@@ -6,6 +6,7 @@ import com.google.gson.Strictness;
 import com.google.gson.stream.JsonReader;
 import com.google.gson.stream.JsonToken;
 import com.google.gson.stream.JsonWriter;
+import dev.tessaline.core.replication.ReservationKeys;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.VersionedValue;
 import java.io.IOException;
@@ -78,6 +79,9 @@ final class JsonLineCodec {
                 decodeBytes(fields, VALUE, VersionedValue.MAX_VALUE_BYTES),
                 decodeTime(fields, EXPIRES_AT),
                 decodeTime(fields, EVENT_TIME));
+        if (ReservationKeys.isReservationKey(record.key(), 0, record.key().length)) {
+            throw new IllegalArgumentException(ReservationKeys.RESERVED_KEY_MESSAGE);
+        }
         checkTimeUnits(record);
         return record;
     }

@@ -69,6 +69,7 @@ class JsonLinesTest {
             {"key":"k","key_base64":"aw==","value":"v"}    | exactly one of the fields 'key' and 'key_base64'
             {"key":"k","value":{"speed":1}}                | field 'value' must be a JSON string
             {"key":"k","value":"v","value":"w"}            | field 'value' appears twice
+            {"key":"\\u0000tessaline-reservation{ab}ccccccccccccccccc","value":"v"} | which is reserved
             {"key":"k","value":"v","ttl":5}                | unknown field 'ttl'
             {"key":"k","value_base64":"!"}                 | field 'value_base64' is not Base64
             {"key":"k","value":"\\ud800"}                  | expected one valid JSON object

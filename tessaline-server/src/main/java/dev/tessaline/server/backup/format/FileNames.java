@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -85,15 +86,19 @@ public final class FileNames {
 
     /** Returns whether the backup {@code backupId} started at least {@code minAge} before {@code laterId}, by the clocks of their commands. */
     public static boolean isOlderBy(String backupId, String laterId, Duration minAge) {
-        try {
-            return !parseStartTime(backupId).plus(minAge).isAfter(parseStartTime(laterId));
-        } catch (DateTimeParseException _) {
-            return false;
-        }
+        return findStartTime(backupId)
+                .flatMap(start -> findStartTime(laterId)
+                        .map(laterStart -> !start.plus(minAge).isAfter(laterStart)))
+                .orElse(false);
     }
 
-    private static Instant parseStartTime(String backupId) {
-        return TIME_FORMAT.parse(backupId.split("-", -1)[1], Instant::from);
+    /** Returns the whole second at which the backup {@code backupId} started, unless the id has no valid time. */
+    public static Optional<Instant> findStartTime(String backupId) {
+        try {
+            return Optional.of(TIME_FORMAT.parse(backupId.split("-", -1)[1], Instant::from));
+        } catch (DateTimeParseException _) {
+            return Optional.empty();
+        }
     }
 
     public static long getSequenceNumber(String backupId) {

@@ -69,8 +69,14 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
 
     private Manifest writeAndCommit(BackupCluster cluster, SingleCopyPhase phase, Manifest started)
             throws IOException, InterruptedException {
+        long endedRestoreNumber = fetchEndedRestoreNumber(cluster);
         for (int attemptNumber = 1; ; attemptNumber++) {
             new PhaseRunner(cluster, phase, progress).runUntilDone("backing up");
+            // Nodes refuse to read a range during a restore, but not before and after it.
+            if (fetchEndedRestoreNumber(cluster) > endedRestoreNumber) {
+                throw new JobException(
+                        "a restore has run during this backup, which may lack the restored keys; repeat the command");
+            }
             try {
                 return new Repository(store)
                         .commitBackup(
@@ -86,6 +92,17 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
                 phase.repeatParts(failure.getParts());
             }
         }
+    }
+
+    private static long fetchEndedRestoreNumber(BackupCluster cluster) {
+        return getEndedRestoreNumber(cluster.fetchAvailableSummaries(new BackupRequest(BackupRequest.Kind.INSPECT)));
+    }
+
+    private static long getEndedRestoreNumber(Collection<ReplicaSummary> summaries) {
+        return summaries.stream()
+                .mapToLong(ReplicaSummary::endedRestoreNumber)
+                .max()
+                .orElse(0);
     }
 
     /** Reads every file of {@code backup} in this process, and throws if any is damaged. */
@@ -115,10 +132,7 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
         Collection<ReplicaSummary> summaries = fetchAllSummaries(cluster, control::inspectMember);
         long initialPurgedRound = checkRestorable(summaries, backup);
         control.selectRestoreRun();
-        long endedNumber = summaries.stream()
-                .mapToLong(ReplicaSummary::endedRestoreNumber)
-                .max()
-                .orElse(0);
+        long endedNumber = getEndedRestoreNumber(summaries);
         var beginRequest =
                 new BackupRequest(BackupRequest.Kind.BEGIN_RESTORE, backup.id(), initialPurgedRound, endedNumber + 1);
         sendToAllMembers(cluster, control, beginRequest);

@@ -6,13 +6,16 @@ import dev.tessaline.core.backup.KeyReplacer;
 import dev.tessaline.core.backup.RangeRestore;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
+import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.server.backup.format.DataFileReader;
+import dev.tessaline.server.backup.format.FileNames;
 import dev.tessaline.server.backup.format.Part;
 import dev.tessaline.server.backup.format.PartSummary;
 import dev.tessaline.server.backup.store.ConcurrentIo;
 import dev.tessaline.server.backup.store.ObjectStore;
 import dev.tessaline.server.resp.GlobPattern;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -42,8 +45,12 @@ record RestoreTask(Task task, TaskControl control, ObjectStore store) {
     KeyReplacer.Result replaceKeys() throws IOException {
         var pattern = new GlobPattern(task.pattern().getBytes(UTF_8));
         List<KeyReplacer.Result> results = new ArrayList<>();
+        long startMillis = FileNames.findStartTime(task.backupId())
+                .map(Instant::toEpochMilli)
+                .orElse(0L);
         forEachChunk(key -> pattern.matches(key.getBytes()), records -> {
             for (List<KeyedValue> batch : records.stream()
+                    .filter(record -> !wasAwaitingPurge(record.value(), startMillis))
                     .gather(Gatherers.<KeyedValue>windowFixed(MAX_BATCH_KEY_COUNT))
                     .toList()) {
                 results.add(control.awaitResult(callback -> control.getService()
@@ -51,6 +58,13 @@ record RestoreTask(Task task, TaskControl control, ObjectStore store) {
             }
         });
         return results.stream().reduce(KeyReplacer.Result.EMPTY, KeyReplacer.Result::add);
+    }
+
+    /** A value without a report history that had expired by {@code startMillis} means the same as no record, which a purge would have left. */
+    private static boolean wasAwaitingPurge(VersionedValue value, long startMillis) {
+        return !value.version().hasReportHistory()
+                && value.expiresAtMillis() != VersionedValue.NO_EXPIRY
+                && value.expiresAtMillis() <= startMillis;
     }
 
     private void forEachChunk(Predicate<Key> filter, ConcurrentIo.Action<List<KeyedValue>> action) throws IOException {

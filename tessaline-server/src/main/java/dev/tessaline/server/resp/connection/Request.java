@@ -132,8 +132,7 @@ public final class Request implements UnansweredCommand {
     public void checkKeyWritable(int index) {
         if (ReservationKeys.isReservationKey(
                 arguments.getArray(index), arguments.getOffset(index), arguments.getLength(index))) {
-            throw new CommandException(
-                    "ERR a key of 43 bytes must not start with \\0tessaline-reservation{, which is reserved");
+            throw new CommandException("ERR " + ReservationKeys.RESERVED_KEY_MESSAGE);
         }
     }
 

@@ -1,0 +1,88 @@
+package dev.tessaline.server.backup.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tessaline.core.backup.KeyReplacer;
+import dev.tessaline.core.ring.TokenRange;
+import dev.tessaline.server.admin.Json;
+import dev.tessaline.server.backup.format.PartWriter;
+import dev.tessaline.server.backup.repository.Repository;
+import dev.tessaline.server.backup.store.DirectoryStore;
+import dev.tessaline.server.backup.store.StoreLocation;
+import dev.tessaline.server.backup.task.BackupRequest;
+import dev.tessaline.server.backup.task.MemberList;
+import dev.tessaline.server.backup.task.ReplicaSummary;
+import dev.tessaline.server.backup.task.Task;
+import dev.tessaline.server.backup.task.TaskStatus;
+import dev.tessaline.server.client.ClientSettings;
+import dev.tessaline.server.client.FakeNode;
+import dev.tessaline.server.client.NodeClient;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class BackupJobTest {
+    @TempDir
+    private Path directory;
+
+    private volatile String address;
+    private volatile long endedRestoreNumber;
+
+    @Test
+    void aBackupFailsIfARestoreEndsAfterItsFirstRange() throws IOException {
+        var store = new DirectoryStore(directory);
+        var job = new BackupJob(() -> new StoreLocation(directory.toString(), null), store, new JobProgress(_ -> {}));
+        try (var node = new FakeNode(command -> Json.encodeDocument(
+                        answerRequest(Json.decodeDocument(command.getLast(), BackupRequest.class))));
+                var seed = new NodeClient(node.getAddress(), ClientSettings.DEFAULT)) {
+            address = node.getAddress().toString();
+            var cluster = new BackupCluster(seed, member -> new NodeClient(member, ClientSettings.DEFAULT));
+
+            assertThatThrownBy(() -> job.createBackup(cluster, false)).hasMessageContaining("a restore has run");
+        }
+        assertThat(new Repository(store).listBackups().completeIds()).isEmpty();
+    }
+
+    private Object answerRequest(BackupRequest request) {
+        return switch (request.kind()) {
+            case LIST_MEMBERS -> new MemberList("1", List.of(new MemberList.Row("n0", 0, address, true)));
+            case RUN_TASK -> writeEmptyPart(request.task());
+            default ->
+                new ReplicaSummary(
+                        "1",
+                        true,
+                        1,
+                        1,
+                        true,
+                        List.of(TokenRange.ALL),
+                        Set.of(),
+                        null,
+                        0,
+                        0,
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        0L,
+                        endedRestoreNumber);
+        };
+    }
+
+    private TaskStatus writeEmptyPart(Task task) {
+        try {
+            PartWriter.Result part = new PartWriter(
+                            new DirectoryStore(directory), task.backupId(), "n0", task.tokens(), List.of(), 1024)
+                    .finish(task.tokens().last());
+            endedRestoreNumber = 1;
+            return new TaskStatus(0, 0, new TaskStatus.Result(part, List.of(), KeyReplacer.Result.EMPTY), null);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+}
