@@ -496,6 +496,7 @@ class EndedJobTest {
         skewAllClocks(Duration.ofHours(2));
         setValue("ahead");
         skewAllClocks(Duration.ZERO);
+        setValue("dated");
 
         assertTimesSelectWrite(command);
     }
