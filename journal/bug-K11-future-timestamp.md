@@ -31,7 +31,7 @@ A model tester of clients and requests found independently (L38) that one purge 
 | The date in the 46 free bits of a plain write id | It leaves too few bits to keep concurrent writes apart, or wraps within days. |
 | Rewriting the record with the time at which it was first seen | It would be reordered against a concurrent `SET`. |
 
-**Cost.** A report of such a key takes four round trips. A `SET` or `DEL` without a report history takes three, and two records. After a purge under wrong clocks that applies to every write of the range, until the time of that purge.
-On three processes on a busy 32-vCPU host, in the last three of four runs of 1,000 serial requests each, the median `SET` took 2.5-3.4 ms instead of 1.5-1.9 ms, and the median report 2.1-2.7 ms instead of 1.2-1.6 ms.
+**Cost.** A report of such a key takes five round trips. A `SET` or `DEL` without a report history takes three, and two records. After a purge under wrong clocks that applies to every write of the range, until the time of that purge.
+On three processes on a busy 32-vCPU host, in the last three of four runs of 1,000 serial requests each, the median `SET` took 2.5-3.4 ms instead of 1.5-1.9 ms, and the median report 2.1-2.7 ms instead of 1.2-1.6 ms, before [W24](bug-L40-undated-records.md) added the fifth.
 
 **Tests.** The cases of `FutureTimestampTest`, except one that guards a `DEL` and one that overlaps random requests, each failed before its part of the fix. `aReportTakesEffectShortlyBeforeTheFutureTimestamp` is expected to fail.

@@ -20,9 +20,10 @@ For any other such record, `SETNEWER` fails with `ERR` and names the reset. 0.5.
 **Cost.** A key that was written under the wrong clocks no longer recovers by itself; it needs a `SET` or `DEL`. A repeated old report of it also gets `ERR`. With correct clocks, only a report from when the limit was above its present value and its default causes the error. If the future record was never acknowledged and its only replica is lost,
 a report that got this error can take effect.
 
-**What remains** is W24, from the same tester. On a key that has been reset, a `SET` or `DEL` goes above a concurrent report even if the event time is later. A repetition of that report then takes effect, which ends in the state that any other key has at once.
-Sharing the report's timestamp would let the times decide, but a write must stay above the late store of an ended job.
+**W24,** from the same tester: on a key that had been reset, a `DEL` went above a concurrent report with a later event time, and a repetition of that report then revived 288 of 289 keys.
+A report at a future timestamp now raises the key's date to its event time before it is acknowledged, so the `DEL` counts as having followed it. That costs such a report a fifth round trip, and the key a permanent date record.
+Letting the `DEL` share the report's timestamp was rejected, since a concurrent `restore --match` would then replace it.
 
 **Tests.** In `FutureTimestampTest`, `aNodeThatHasMissedTheWrongClocksUndoesNoDelete` and `anOldReportReplacesNoLaterOneWhileAllClocksAreBehind` lost their write before the fix.
 `aDateSaysNothingAboutAWriteUnderTheNextWrongClocks` guards the new rule. L42 was checked only on real processes.
-`aRepeatedReportChangesNothingAfterAConcurrentDelete` is expected to fail. The cases that expected a recovery without a reset now expect the error, and then reset the key.
+`aRepeatedReportChangesNothingAfterAConcurrentDelete` failed before the fix of W24. The cases that expected a recovery without a reset now expect the error, and then reset the key.

@@ -2,11 +2,13 @@ package dev.tessaline.core.replication;
 
 import dev.tessaline.core.replication.protocol.ReplicaRequest;
 import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.runtime.Completions;
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.time.ClusterClock;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -127,7 +129,7 @@ final class SetNewerOperation extends Operation {
                 > 0) {
             handleSuperseded(stored, stored.getVersion());
         } else {
-            completeBatch(stored);
+            finishBatch(stored);
         }
     }
 
@@ -140,10 +142,12 @@ final class SetNewerOperation extends Operation {
             ignoreReports(stored);
             return;
         }
+        // A hash decides between reports of one event time, although the first has raised the date.
+        boolean tied = Versions.getEventTimeMillis(version).equals(OptionalLong.of(report.getEventTimeMillis()));
         Consumer<WriteDates.Order> onRead = order -> {
             if (order.undated()) {
                 timeAdmission.refuseUndatedKey(batch, version);
-            } else if (report.getEventTimeMillis() > order.dateMillis()) {
+            } else if (report.getEventTimeMillis() > order.dateMillis() - (tied ? 1 : 0)) {
                 storeAtFutureTimestamp(report, version, order.sharesTimestamp());
             } else {
                 ignoreReports(stored);
@@ -175,7 +179,25 @@ final class SetNewerOperation extends Operation {
 
     private void ignoreReports(RecordBuffer stored) {
         ignoredCount = batch.countRequests();
-        completeBatch(stored);
+        finishBatch(stored);
+    }
+
+    /** A concurrent SET or DEL replaces a report at a future timestamp without knowing it, so the date must reject its repetitions. */
+    private void finishBatch(RecordBuffer stored) {
+        KeyRequest report = Objects.requireNonNull(newest);
+        RecordBuffer record = report.getRecord();
+        if (!record.isRestoredValue() || !writeDates.needsDate(record.getTimestampMicros(), now)) {
+            completeBatch(stored);
+            return;
+        }
+        // The date of a concurrent SET has the timestamp of the write below the reports, and must win if it is later.
+        writeDates.storeDate(
+                batch.getKey().toKey(),
+                record.getTimestampMicros() - 1,
+                report.getEventTimeMillis(),
+                true,
+                batch.getFirst().getDeadlineNanos(),
+                Completions.continueWith(_ -> batch.failAfterStore(), () -> completeBatch(stored)));
     }
 
     private void completeBatch(RecordBuffer stored) {

@@ -405,9 +405,21 @@ class FutureTimestampTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A dated write goes above a concurrent report, whatever their times",
-            withExceptions = AssertionError.class)
+    void theOrderOfTwoReportsWithOneEventTimeDoesNotMatter() {
+        writeWhileClocksAreAhead("SETNEWER");
+        runWrite("SET");
+        long eventTimeMillis = getTrueTimeMillis() + 100;
+        sendReport(eventTimeMillis, "one");
+        sendReport(eventTimeMillis, "two");
+        Optional<String> winner = readValue();
+
+        sendReport(eventTimeMillis + 1, "two");
+        sendReport(eventTimeMillis + 1, "one");
+
+        assertThat(readValue()).isEqualTo(winner);
+    }
+
+    @Test
     void aRepeatedReportChangesNothingAfterAConcurrentDelete() {
         writeWhileClocksAreAhead("SETNEWER");
         runWrite("SET");
