@@ -130,7 +130,11 @@ final class MultiKeyRead extends MultiKeyCommand {
         }
         checkReplySize(valueBytes);
         int missingBytes = Math.max(0, valueBytes - operation.readBytes);
-        if (hasFailed() || !tryReserve(missingBytes, valueBytes, Priority.RUNNING)) {
+        if (hasFailed()) {
+            return false;
+        }
+        if (!tryReserve(missingBytes, valueBytes, Priority.RUNNING)) {
+            getAdmission().getShare().recordMemoryShortage();
             return false;
         }
         int costBytes = getAdmission().getShare().tryGrow(operation.costBytes, valueBytes);

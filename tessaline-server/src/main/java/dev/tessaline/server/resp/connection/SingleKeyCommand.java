@@ -327,7 +327,11 @@ public final class SingleKeyCommand extends KeyRequest implements UnansweredComm
     }
 
     private boolean tryGrow(int valueBytes) {
-        if (outcomeDiscarded || !tryReserveValue(valueBytes, Priority.RUNNING)) {
+        if (outcomeDiscarded) {
+            return false;
+        }
+        if (!tryReserveValue(valueBytes, Priority.RUNNING)) {
+            connection.getAdmission().getShare().recordMemoryShortage();
             return false;
         }
         int newCostBytes = connection.getAdmission().getShare().tryGrow(costBytes, valueBytes);

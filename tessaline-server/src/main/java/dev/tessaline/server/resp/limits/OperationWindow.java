@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the operations that one data loop has at the replicas, and divides them fairly among its connections. An operation costs its
@@ -116,7 +115,7 @@ public final class OperationWindow {
         private int awaitedBytes;
         private int awaitedTransferBytes;
         private int grantedBytes;
-        /** Whether {@link #tryGrow} has found no room for a large value, since the share was last idle. */
+        /** Whether a running read was last refused room for a large value, since the share was last idle. */
         private boolean growthRefused;
 
         private Share(Runnable onRoom) {
@@ -157,15 +156,32 @@ public final class OperationWindow {
             if (newCostBytes > costBytes && usedBytes - costBytes >= 3 * controller.getWindowBytes()) {
                 return 0;
             }
-            if (mustWaitForLargeOperations(transferBytes) && !tryOverdrawLargeBytes(costBytes)) {
+            // After a refusal, most reads start again with a new deadline. One that cannot asks again, and then
+            // bypasses the limit: it would time out behind the waiters, or starve them if it were counted.
+            boolean exceedsLimit = mustWaitForLargeOperations(transferBytes);
+            growthRefused = exceedsLimit && !growthRefused;
+            if (growthRefused) {
                 return 0;
             }
             if (newCostBytes > costBytes || transferBytes >= MIN_LARGE_TRANSFER_BYTES) {
                 removeLargeOperation(costBytes);
-                addLargeOperation(newCostBytes, transferBytes);
+                addLargeOperation(newCostBytes, exceedsLimit ? 0 : transferBytes);
             }
             addHeldBytes(newCostBytes - costBytes);
             return newCostBytes;
+        }
+
+        /**
+         * Notes that a running read has found no memory for its value. If it asks again, the large waiters go on to the window: they
+         * hold that memory, and the operation that they wait for may be queued behind this read.
+         */
+        public void recordMemoryShortage() {
+            if (growthRefused && !largeWaiters.isEmpty()) {
+                waiters.addAll(largeWaiters);
+                largeWaiters.clear();
+                admitWaiters();
+            }
+            growthRefused = true;
         }
 
         /** Measures a successful operation. Call it before {@link #release}. */
@@ -230,18 +246,6 @@ public final class OperationWindow {
             addHeldBytes(costBytes);
         }
 
-        /**
-         * After a refusal, most reads start again with a new deadline. One that cannot asks again, and may then exceed the limit, which
-         * the waiters keep filled.
-         */
-        private boolean tryOverdrawLargeBytes(int costBytes) {
-            LargeOperation previous = findLargeOperation(costBytes);
-            long otherBytes = largeBytes - (previous == null ? 0 : previous.transferBytes());
-            boolean granted = otherBytes == 0 || (growthRefused && otherBytes <= getMaxLargeBytes() * 3 / 2);
-            growthRefused = !granted;
-            return granted;
-        }
-
         /** Does nothing for a small operation. */
         private void addLargeOperation(int costBytes, int transferBytes) {
             if (transferBytes >= MIN_LARGE_TRANSFER_BYTES) {
@@ -252,20 +256,12 @@ public final class OperationWindow {
 
         /** Operations of equal cost are not told apart, so the bytes of one may be released early, but never late. */
         private void removeLargeOperation(int costBytes) {
-            LargeOperation operation = findLargeOperation(costBytes);
-            if (operation != null) {
-                largeOperations.remove(operation);
-                largeBytes -= operation.transferBytes();
-            }
-        }
-
-        private @Nullable LargeOperation findLargeOperation(int costBytes) {
             for (int index = 0; index < largeOperations.size(); index++) {
                 if (largeOperations.get(index).costBytes() == costBytes) {
-                    return largeOperations.get(index);
+                    largeBytes -= largeOperations.remove(index).transferBytes();
+                    return;
                 }
             }
-            return null;
         }
 
         private void addHeldBytes(int byteCount) {

@@ -206,7 +206,42 @@ class OperationWindowTest {
                 })
                 .toList();
 
-        assertThat(grown).containsExactly(List.of(true), List.of(false, true), List.of(false, false));
+        assertThat(grown).containsExactly(List.of(true), List.of(false, true), List.of(false, true));
+    }
+
+    @Test
+    void readThatGrowsBeyondTheLimitDoesNotStarveTheWaiters() {
+        OperationWindow window = new OperationWindow(1 << 20, BottleneckModel.TIMEOUT, 0);
+        List<String> admitted = new ArrayList<>();
+        OperationWindow.Share running = window.openShare(() -> {});
+        OperationWindow.Share growing = window.openShare(() -> {});
+        int runningBytes = running.tryAcquire(MAX_VALUE_BYTES);
+        int growingBytes = growing.tryAcquire(SMALL_BYTES);
+        assertThat(window.openShare(() -> admitted.add("waiting")).tryAcquire(MAX_VALUE_BYTES))
+                .isZero();
+        assertThat(growing.tryGrow(growingBytes, MAX_VALUE_BYTES)).isZero();
+        assertThat(growing.tryGrow(growingBytes, MAX_VALUE_BYTES)).isPositive();
+
+        running.release(runningBytes);
+
+        assertThat(admitted).containsExactly("waiting");
+    }
+
+    @Test
+    void largeWaitersStartWhileARunningReadWaitsForTheirMemory() {
+        OperationWindow window = new OperationWindow(1 << 20, BottleneckModel.TIMEOUT, 0);
+        List<String> admitted = new ArrayList<>();
+        OperationWindow.Share growing = window.openShare(() -> {});
+        assertThat(growing.tryAcquire(SMALL_BYTES)).isPositive();
+        assertThat(window.openShare(() -> {}).tryAcquire(MAX_VALUE_BYTES)).isPositive();
+        assertThat(window.openShare(() -> admitted.add("waiting")).tryAcquire(MAX_VALUE_BYTES))
+                .isZero();
+
+        growing.recordMemoryShortage();
+        assertThat(admitted).isEmpty();
+        growing.recordMemoryShortage();
+
+        assertThat(admitted).containsExactly("waiting");
     }
 
     private List<Client> addClients(int count, int valueBytes, int depth) {
