@@ -103,7 +103,7 @@ record Databases(
         DirectoryMarker marker = DirectoryMarker.read(directory.getMarkerFile());
         directory.prepareSubdirectories(directory.getMetadataDirectory());
         try (var resources = new ResourceScope()) {
-            MetadataDatabase metadata = resources.add(MetadataDatabase.open(directory.getMetadataDirectory()));
+            MetadataDatabase metadata = resources.add(MetadataDatabase.open(directory));
             RecordDatabase records = resources.add(RecordDatabase.openResized(directory, settings));
             checkComplete(directory, marker, metadata, records);
             directory.checkNotReplaced();
@@ -142,14 +142,13 @@ record Databases(
     /** Opens the metadata as of the last write before any damage, or else empty. */
     private static MetadataDatabase salvageMetadata(DataDirectory directory) throws IOException {
         try {
-            return BadBlockCheck.callAndClassify(
-                    () -> MetadataDatabase.openUpToDamage(directory.getMetadataDirectory()));
+            return BadBlockCheck.callAndClassify(() -> MetadataDatabase.openUpToDamage(directory));
         } catch (CorruptionException e) {
             directory.checkNotReplaced();
             LOGGER.error("Discarding the metadata: {}", e.getMessage());
             directory.quarantine(directory.getMetadataDirectory());
             directory.prepareSubdirectories(directory.getMetadataDirectory());
-            return MetadataDatabase.open(directory.getMetadataDirectory());
+            return MetadataDatabase.open(directory);
         }
     }
 

@@ -7,6 +7,7 @@ import dev.tessaline.core.wire.WireWriter;
 import dev.tessaline.server.storage.cold.RocksDatabase;
 import dev.tessaline.server.storage.cold.RocksLogFile;
 import dev.tessaline.server.storage.directory.CorruptionException;
+import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.directory.DurableFiles;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import java.io.Closeable;
@@ -68,11 +69,13 @@ final class MetadataDatabase implements Closeable {
         }
     }
 
-    private MetadataDatabase(Path directory) throws IOException {
+    private MetadataDatabase(DataDirectory dataDirectory) throws IOException {
+        Path directory = dataDirectory.getMetadataDirectory();
         var familyOptions = new ColumnFamilyOptions().setWriteBufferSize(MEMTABLE_BYTES);
         familyOptions.setTableFormatConfig(new BlockBasedTableConfig().setNoBlockCache(true));
         database = new RocksDatabase(
                 directory,
+                dataDirectory::checkNotReplaced,
                 RocksDatabase.createOptions(),
                 List.of(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, familyOptions)),
                 _ -> {});
@@ -96,17 +99,17 @@ final class MetadataDatabase implements Closeable {
     }
 
     /** Opens or creates the database. It drops a torn last write, and throws {@link CorruptionException} for other damage. */
-    static MetadataDatabase open(Path directory) throws IOException {
-        for (Path log : listWriteAheadLogs(directory)) {
+    static MetadataDatabase open(DataDirectory directory) throws IOException {
+        for (Path log : listWriteAheadLogs(directory.getMetadataDirectory())) {
             new RocksLogFile(log).checkNoRecordFollowsTail();
         }
         return openUpToDamage(directory);
     }
 
     /** Opens the database without its first invalid write and all later ones. */
-    static MetadataDatabase openUpToDamage(Path directory) throws IOException {
-        for (Path log : listWriteAheadLogs(directory)) {
-            new RocksLogFile(log).truncateInvalidTail();
+    static MetadataDatabase openUpToDamage(DataDirectory directory) throws IOException {
+        for (Path log : listWriteAheadLogs(directory.getMetadataDirectory())) {
+            new RocksLogFile(log).truncateInvalidTail(directory::checkNotReplaced);
         }
         return new MetadataDatabase(directory);
     }

@@ -58,7 +58,7 @@ public final class OfflineReader {
                     directory.getRecordsDirectory(), "the node has described the damage in its file DAMAGE");
         }
         checkExists(directory.getMetadataDirectory().resolve("CURRENT"));
-        try (MetadataDatabase metadata = MetadataDatabase.open(directory.getMetadataDirectory())) {
+        try (MetadataDatabase metadata = MetadataDatabase.open(directory)) {
             Databases.checkComplete(directory, DirectoryMarker.read(directory.getMarkerFile()), metadata, records);
         }
     }

@@ -220,9 +220,32 @@ class DiskFaultTest {
         assertThat(mountPoint.resolve("MARKER")).hasBinaryContent(expectedMarker);
     }
 
+    @Test
+    void opensNoDatabaseOfADirectoryThatTakesThePath() throws Exception {
+        Path volume = directory.resolve("volume");
+        Path mountPoint = directory.resolve("mount-point");
+        new TestStore(volume).close();
+        Map<Path, String> expectedMetadata = readFiles(volume.resolve("metadata"));
+        Map<Path, String> expectedTables = readFiles(volume.resolve("records/tables"));
+
+        try (DataDirectory blank = DataDirectory.open(mountPoint)) {
+            Files.move(mountPoint, directory.resolve("hidden"));
+            Files.move(volume, mountPoint);
+
+            assertThrows(
+                    DirectoryReplacedException.class,
+                    () -> MetadataDatabase.open(blank).close());
+            assertThrows(DirectoryReplacedException.class, () -> new ColdStore(blank, TestStore.SMALL).close());
+        }
+
+        assertThat(readFiles(mountPoint.resolve("metadata"))).isEqualTo(expectedMetadata);
+        assertThat(readFiles(mountPoint.resolve("records/tables"))).isEqualTo(expectedTables);
+    }
+
     private static RocksDatabase openTables(Path path, Runnable beforeOpening) throws IOException {
         return new RocksDatabase(
                 path,
+                () -> {},
                 RocksDatabase.createOptions(),
                 List.of(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY)),
                 _ -> beforeOpening.run());
@@ -323,7 +346,7 @@ class DiskFaultTest {
         try (DataDirectory files = DataDirectory.open(directory)) {
             RocksDatabase.loadNativeLibrary(directory);
             try (RecordDatabase records = RecordDatabase.open(files, TestStore.SMALL);
-                    MetadataDatabase metadata = MetadataDatabase.open(files.getMetadataDirectory())) {
+                    MetadataDatabase metadata = MetadataDatabase.open(files)) {
                 metadata.write(List.of(), records);
                 try (var _ = new FileSizeLimit(0)) {
                     assertThrows(IOException.class, () -> metadata.write(List.of(), records));

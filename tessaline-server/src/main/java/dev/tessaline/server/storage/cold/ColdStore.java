@@ -5,6 +5,8 @@ import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.Page;
 import dev.tessaline.core.store.Version;
+import dev.tessaline.server.storage.directory.DataDirectory;
+import dev.tessaline.server.storage.directory.DiskSpace;
 import dev.tessaline.server.storage.directory.ResourceScope;
 import dev.tessaline.server.storage.format.ColdFamily;
 import dev.tessaline.server.storage.format.LogChange;
@@ -52,13 +54,23 @@ public final class ColdStore implements Closeable {
     /** The range erasures before this log position are durable here, and must not be applied again. */
     private long erasurePosition;
 
+    public ColdStore(DataDirectory directory, StorageSettings settings) throws IOException {
+        this(directory.getTablesDirectory(), directory::checkNotReplaced, settings);
+    }
+
+    /** Opens tables that belong to no data directory. */
     public ColdStore(Path directory, StorageSettings settings) throws IOException {
+        this(directory, () -> {}, settings);
+    }
+
+    private ColdStore(Path directory, DiskSpace.Action pathCheck, StorageSettings settings) throws IOException {
         try (var resources = new ResourceScope()) {
             coldOptions = resources.add(new ColdOptions(settings));
             cache = resources.add(new RecordCache(settings));
             tokenFilter = new TokenFilter(settings.getTokenFilterBytes());
             database = new RocksDatabase(
                     directory,
+                    pathCheck,
                     coldOptions
                             .createDatabaseOptions()
                             .setRateLimiter(getPacer().getLimiter()),

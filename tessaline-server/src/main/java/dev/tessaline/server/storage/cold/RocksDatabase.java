@@ -4,6 +4,7 @@ import dev.tessaline.server.storage.directory.CorruptionException;
 import dev.tessaline.server.storage.directory.DataDirectory;
 import dev.tessaline.server.storage.directory.DirectoryHandle;
 import dev.tessaline.server.storage.directory.DiskFullException;
+import dev.tessaline.server.storage.directory.DiskSpace;
 import dev.tessaline.server.storage.directory.DurableFiles;
 import dev.tessaline.server.storage.directory.ReadFailureException;
 import dev.tessaline.server.storage.format.ColdFamily;
@@ -98,9 +99,17 @@ public final class RocksDatabase implements Closeable {
     private volatile boolean abandoned;
     private @Nullable Object directoryKey;
 
-    /** Opens or creates the instance, and takes ownership of {@code options} and of the descriptors' options. */
+    /**
+     * Opens or creates the instance, and takes ownership of {@code options} and of the descriptors' options.
+     *
+     * @param pathCheck throws if {@code directory} no longer leads to the one that the caller has locked
+     */
     public RocksDatabase(
-            Path directory, DBOptions options, List<ColumnFamilyDescriptor> descriptors, OptionsUpdate optionsUpdate)
+            Path directory,
+            DiskSpace.Action pathCheck,
+            DBOptions options,
+            List<ColumnFamilyDescriptor> descriptors,
+            OptionsUpdate optionsUpdate)
             throws IOException {
         this.directory = directory;
         this.options = options;
@@ -115,7 +124,8 @@ public final class RocksDatabase implements Closeable {
         }
         try {
             directoryKey = DataDirectory.readFileKey(handle.getPinnedPath());
-            new RocksManifest(directory).truncateTornTail();
+            pathCheck.run();
+            new RocksManifest(directory).truncateTornTail(pathCheck);
             reopen();
         } catch (IOException e) {
             close();

@@ -1,8 +1,7 @@
 package dev.tessaline.server.storage.cold;
 
 import dev.tessaline.server.storage.directory.CorruptionException;
-import dev.tessaline.server.storage.directory.DataDirectory;
-import dev.tessaline.server.storage.directory.DirectoryReplacedException;
+import dev.tessaline.server.storage.directory.DiskSpace;
 import dev.tessaline.server.storage.directory.ReadFailureException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -38,7 +37,6 @@ public final class RocksLogFile {
     private static final int CHECKSUM_MASK_DELTA = 0xa282ead8;
 
     private final Path path;
-    private final Object fileKey;
     private final ByteBuffer contents;
     private final int invalidFragmentOffset;
 
@@ -47,7 +45,6 @@ public final class RocksLogFile {
 
     public RocksLogFile(Path path) throws IOException {
         this.path = path;
-        fileKey = DataDirectory.readFileKey(path);
         contents = ByteBuffer.wrap(readContents(path)).order(ByteOrder.LITTLE_ENDIAN);
         int offset = 0;
         int recordEnd = 0;
@@ -81,14 +78,12 @@ public final class RocksLogFile {
         }
     }
 
-    /** Durably removes the first invalid or incomplete record and everything after it. */
-    public void truncateInvalidTail() throws IOException {
+    /** Durably removes the first invalid or incomplete record and everything after it, unless {@code pathCheck} throws. */
+    public void truncateInvalidTail(DiskSpace.Action pathCheck) throws IOException {
         if (validBytes < contents.limit()) {
             LOGGER.info("Dropping an invalid tail of {} bytes from {}", contents.limit() - validBytes, path);
             try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
-                if (!fileKey.equals(DataDirectory.readFileKey(path))) {
-                    throw new DirectoryReplacedException(path);
-                }
+                pathCheck.run();
                 channel.truncate(validBytes).force(true);
             }
         }

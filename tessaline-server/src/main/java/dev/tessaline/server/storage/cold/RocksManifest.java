@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.tessaline.server.storage.directory.DiskSpace;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,7 +24,7 @@ record RocksManifest(Path directory) {
     private static final Pattern SYNCED_PATTERN = Pattern.compile("v1 (MANIFEST-\\d+) (\\d{16})\n");
 
     /** Prepares the closed instance for an opening. RocksDB itself reports a missing MANIFEST. */
-    void truncateTornTail() throws IOException {
+    void truncateTornTail(DiskSpace.Action pathCheck) throws IOException {
         String name = readText("CURRENT").strip();
         if (!NAME_PATTERN.matcher(name).matches() || !Files.exists(directory.resolve(name))) {
             return;
@@ -35,7 +36,7 @@ record RocksManifest(Path directory) {
         } else {
             file.checkNoRecordFollowsTail();
         }
-        file.truncateInvalidTail();
+        file.truncateInvalidTail(pathCheck);
     }
 
     /** Overwrites one sector in place, which needs neither free space nor the file system's journal. */

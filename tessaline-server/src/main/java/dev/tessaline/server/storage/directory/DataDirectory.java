@@ -57,6 +57,7 @@ public final class DataDirectory implements Closeable {
         if (LOCKED_PATHS.contains(root)) {
             throw createLockedError(root);
         }
+        Object rootKey = readFileKey(root);
         var directory = new DataDirectory(
                 root, FileChannel.open(root.resolve(LOCK_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
         try {
@@ -65,6 +66,9 @@ public final class DataDirectory implements Closeable {
             }
             LOCKED_PATHS.add(root);
             directory.recordFileKey(root.resolve(LOCK_NAME));
+            if (!rootKey.equals(readFileKey(root))) {
+                throw new DirectoryReplacedException(root);
+            }
             directory.checkFormat();
             return directory;
         } catch (IOException e) {

@@ -44,7 +44,7 @@ final class LogDrain {
     }
 
     static void emptyLog(DataDirectory directory, StorageSettings settings) throws IOException {
-        try (var cold = new ColdStore(directory.getTablesDirectory(), settings)) {
+        try (var cold = new ColdStore(directory, settings)) {
             cold.getPacer().setUnlimited(true);
             var drain = new LogDrain(cold);
             try (RingLog log = RecordDatabase.openLog(directory, drain.head, settings)) {

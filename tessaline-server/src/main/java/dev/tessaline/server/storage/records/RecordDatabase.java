@@ -75,7 +75,7 @@ public record RecordDatabase(HotStore hot, ColdStore cold, StorageSettings setti
             throws IOException {
         directory.prepareSubdirectories(directory.getRecordsDirectory(), directory.getTablesDirectory());
         try (var resources = new ResourceScope()) {
-            ColdStore cold = resources.add(new ColdStore(directory.getTablesDirectory(), settings));
+            ColdStore cold = resources.add(new ColdStore(directory, settings));
             HotStore hot = tryOpenLog(directory, cold.loadCheckpoint(), settings, poolBytes);
             if (hot == null) {
                 return null;
