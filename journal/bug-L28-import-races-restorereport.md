@@ -7,7 +7,7 @@ The tests of the fix found the reverse as well: an earlier `RESTOREREPORT` repla
 restored report's timestamp, went three above a tombstone, and went above any reservation that it saw.
 
 **Fix.** A job's report takes the timestamp that `RESTOREREPORT` would take (`JobRead.findSharedVersion`). At an equal event time it raises its hash to win, and an equal record keeps its version.
-`RESTOREREPORT` shares the timestamp of a reservation instead of exceeding it. The reservation of a restored report now keeps the whole write id, so a later job can tell whether it beats that store at the same timestamp.
+`RESTOREREPORT` shares the timestamp of a reserved report [that it beats](bug-L46-restorereport-takes-unused-reservation.md) instead of exceeding it. The reservation of a restored report now keeps the whole write id, so a later job can tell whether it beats that store at the same timestamp.
 
 **What remains.** A job whose report is earlier than the key's, or than an interrupted job's unfinished write, must take a higher timestamp. A `RESTOREREPORT` that has not seen its reservation loses, unless an import [sees it before its store](bug-L39-concurrent-imports.md).
 For an import, that needs an interrupted job with a later record. For a restore, it is a valid order, but `--changed-before` should leave the key. Sharing the timestamp would let the ended job win instead.

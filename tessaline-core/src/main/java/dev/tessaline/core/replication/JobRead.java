@@ -161,7 +161,7 @@ public final class JobRead {
                     Versions.breakTie(winner, current.version()),
                     current.version(),
                     current.expiresAtMillis(),
-                    reservations.getReportFloorMicros(false),
+                    reservations.getReportFloorMicros(report, false),
                     stored.time());
         }
         // Neither may a closed reservation hide the new one.

@@ -35,16 +35,21 @@ record Reservations(StoredRecord plain, StoredRecord withHistory) {
     }
 
     /**
-     * Returns the timestamp that a client's restored report must exceed. It shares that of a job's restored report, so that event times
-     * decide, and stays below a job's ordinary report, which has a later event time.
+     * Returns the timestamp that {@code report} must exceed as a restored report, or {@link #NONE}. It shares that of a job's restored report
+     * that is not later, so that event times decide. It ignores a write that it loses to, since a higher timestamp would hide other reports.
      *
-     * @param exceedsValues whether it is later than a job's value without an event time, which wins at an equal timestamp
+     * @param exceedsValues whether it is later than a job's other writes, as it is if their timestamps are far in the future
      */
-    long getReportFloorMicros(boolean exceedsValues) {
-        long historyMicros = getMicros(withHistory, true);
-        long valueOffsetMicros = exceedsValues ? 0 : 1;
-        long historyOffsetMicros = findReservedReport() != null ? 1 : historyMicros % 1000 == 0 ? 2 : valueOffsetMicros;
-        return Math.max(getMicros(plain, true) - valueOffsetMicros, historyMicros - historyOffsetMicros);
+    long getReportFloorMicros(Version report, boolean exceedsValues) {
+        Version reserved = findReservedReport();
+        if (reserved == null) {
+            return exceedsValues ? getLatestMicros() : NONE;
+        }
+        return Math.max(
+                exceedsValues ? getMicros(plain, true) : NONE,
+                Versions.getOrderTimeMillis(report) >= Versions.getOrderTimeMillis(reserved)
+                        ? reserved.timestampMicros() - 1
+                        : NONE);
     }
 
     /** Returns the version of the restored report that was reserved last, or null if that was another kind of write. */

@@ -96,7 +96,7 @@ final class RestoreOperation extends Operation {
             setChosenVersion(Versions.createVersionAbove(
                     report.getVersion(),
                     result.getLatest().getVersion(),
-                    latestReservations.getReportFloorMicros(true)));
+                    latestReservations.getReportFloorMicros(report.getVersion(), true)));
             storeLaterRecord(result);
         };
         jobWriter.readReservations(
@@ -139,7 +139,7 @@ final class RestoreOperation extends Operation {
             return version;
         }
         long floorMicros = Objects.requireNonNull(reservations)
-                .getReportFloorMicros(timeAdmission.isFarInFuture(foundMicros / 1000, now));
+                .getReportFloorMicros(version, timeAdmission.isFarInFuture(foundMicros / 1000, now));
         return createVersionBeside(version, found.getVersion(), found.getExpiresAtMillis(), floorMicros, now);
     }
 

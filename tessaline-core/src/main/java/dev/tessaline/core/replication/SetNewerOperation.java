@@ -164,7 +164,7 @@ final class SetNewerOperation extends Operation {
     private void storeAtFutureTimestamp(KeyRequest report, Version found, boolean sharesTimestamp) {
         RecordBuffer record = report.getRecord();
         Consumer<Reservations> storeAgain = reservations -> {
-            long reservedMicros = reservations.getReportFloorMicros(true);
+            long reservedMicros = reservations.getReportFloorMicros(record.getVersion(), true);
             Version version = sharesTimestamp
                     ? Versions.createVersionBeside(record.getVersion(), found, reservedMicros)
                     : Versions.createVersionAbove(record.getVersion(), found, reservedMicros);

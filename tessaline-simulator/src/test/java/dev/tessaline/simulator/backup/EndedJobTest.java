@@ -673,6 +673,21 @@ class EndedJobTest {
         assertThat(readAfterDelayedStores()).isEqualTo("restored");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRestoreReportAfterAKilledImportHidesNoLaterReport(boolean hasEventTime) {
+        this.<WriteResult>runRequest((service, call) -> service.delete(KEY, call));
+        restoreReport(1000, "first");
+        long eventTimeMillis = getTimeMillis() + 1000;
+        cluster.runFor(Duration.ofSeconds(30));
+        interruptJob(Kind.IMPORT, hasEventTime ? createReport(getTimeMillis(), "ended") : createValue("ended"));
+        delayedPermits.clear();
+        restoreReport(2000, "replayed");
+        sendReport(eventTimeMillis, "latest");
+
+        assertThat(readAfterDelayedStores()).isEqualTo("latest");
+    }
+
     @Test
     void aRepeatedImportEndsWithTheSameFutureReport() {
         VersionedValue report = createReport(getTimeMillis() + 120_000, "second line");
