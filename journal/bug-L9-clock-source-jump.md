@@ -11,6 +11,7 @@
 
 That left jumps of under 6 s for those two commands. A replica now refuses a relative expiry that follows from a time over 1 s ahead of its own, as it did for one that is behind, and the coordinator then queries.
 `TIME` waits unless the last round began at most 1 s ago. Neither changes a format; a replica of an earlier release does not make the new check.
+Nor does any replica below feature level 3: a model tester noticed that the deadlines of 0.4.0 are a second later, so the check would refuse its stores.
 
 **Rejected.** The age of the round alone misses small jumps. A limit near the round interval would make every stall of the control loop delay writes.
 

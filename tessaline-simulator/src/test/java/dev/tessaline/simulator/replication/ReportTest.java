@@ -2,6 +2,7 @@ package dev.tessaline.simulator.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
 import dev.tessaline.core.replication.RequestException;
@@ -159,6 +160,19 @@ class ReportTest {
         cluster.awaitResult(restore);
 
         assertThat(cluster.awaitResult(first.get(KEY))).isEqualTo(winner);
+    }
+
+    /** Release 0.4.0 sends the deadline of a coordinator whose time is one second ahead. */
+    @Test
+    void aLaterDeadlineIsAcceptedAtFeatureLevelTwo() {
+        cluster.nodes.forEach(node -> node.host.getProcess().getLocalProcess().setFeatureLevel(FeatureLevel.LEVEL_2));
+        first.host.setClockSkew(Duration.ofMillis(1100));
+        NetworkRule queries = cluster.simulation.getNetwork().drop(packet -> packet.type() == RequestBatch.QUERY_TYPE);
+
+        long expiresAtMillis = sendExpiringReport(first);
+
+        assertThat(queries.getMatchCount()).isZero();
+        assertThat(first.getStoredRecord(KEY).expiresAtMillis()).isEqualTo(expiresAtMillis);
     }
 
     /** The hashes of the two values share the bits that a restored version keeps. */

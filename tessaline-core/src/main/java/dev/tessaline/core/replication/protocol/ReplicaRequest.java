@@ -142,10 +142,13 @@ public final class ReplicaRequest implements Message {
     /**
      * Returns whether the expiry of a store with a deadline follows from another time than {@code nowMillis}. The deadline is one
      * tolerance after the coordinator's time.
+     *
+     * @param checksLead false while a coordinator may run 0.4.0, whose deadlines are later
      */
-    public boolean hasWrongExpiry(long nowMillis) {
+    public boolean hasWrongExpiry(long nowMillis, boolean checksLead) {
         return !isConfirmation()
-                && (deadlineMillis < nowMillis || deadlineMillis > nowMillis + 2 * ClusterClock.TOLERANCE.toMillis());
+                && (deadlineMillis < nowMillis
+                        || (checksLead && deadlineMillis > nowMillis + 2 * ClusterClock.TOLERANCE.toMillis()));
     }
 
     public long getSourceReplicatedRound() {

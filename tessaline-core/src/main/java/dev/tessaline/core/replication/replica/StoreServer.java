@@ -1,5 +1,6 @@
 package dev.tessaline.core.replication.replica;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.ownership.descriptor.ReplicaState;
 import dev.tessaline.core.ownership.descriptor.Role;
 import dev.tessaline.core.replication.context.RecentReports;
@@ -176,7 +177,8 @@ final class StoreServer {
                 return ReplyStatus.STORAGE_FAILED;
             }
             if (request.getDeadlineMillis() != ReplicaRequest.NO_DEADLINE
-                    && request.hasWrongExpiry(getAdvertisedTimeMillis())) {
+                    && request.hasWrongExpiry(
+                            getAdvertisedTimeMillis(), context.localProcess().isActive(FeatureLevel.LEVEL_3))) {
                 return ReplyStatus.DEADLINE_PASSED;
             }
             long purgedRound = context.purgeFence().getPurgedRound(request.getToken());
