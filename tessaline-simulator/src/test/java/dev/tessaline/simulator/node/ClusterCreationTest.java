@@ -3,6 +3,7 @@ package dev.tessaline.simulator.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.node.context.NodeMessages;
 import dev.tessaline.core.node.status.InitProgress;
 import dev.tessaline.core.node.status.InitProgress.Phase;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterCreationTest {
     private static final int RESERVE_TYPE = 12;
@@ -140,6 +142,22 @@ class ClusterCreationTest {
 
         cluster.runUntil("every founder is ready", () -> founders.stream().allMatch(SimulatedNode::isReady));
         assertThat(cluster.set("b1", "vehicle").isSuccessful()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a cluster begins at the feature level of its initiator",
+            withExceptions = AssertionError.class)
+    void founderOfAnEarlierReleaseBecomesAMember() {
+        SimulatedNode oldFounder = cluster.getNodes().addNode("c1");
+        oldFounder.getHost().setSupportedLevel(FeatureLevel.LEVEL_3);
+        oldFounder.start();
+        startBlankNodes("a1", "b1");
+
+        initialize("a1", 3);
+        cluster.runFor(Duration.ofSeconds(15));
+
+        assertThat(oldFounder.isReady()).isTrue();
     }
 
     @Test
