@@ -12,7 +12,7 @@
 3. On up to four CPUs the collector ran at nice 10. Other processes starved it, and an allocation stall stops every thread that allocates.
 
 **Fix.** Operations of 1 MiB or more also pass a limit on their real bytes per data loop: 8 MiB, or the window if that is larger. They wait for it in arrival order, before their deadline starts. A read that finds a larger value
-than expected starts again, and only one that cannot may exceed the limit. The row goes into a weakly held array of the thread. The collector keeps its priority.
+than expected starts again, and only one that cannot may [exceed the limit](bug-H54-large-limit-refuses-reads.md). The row goes into a weakly held array of the thread. The collector keeps its priority.
 
 Three nodes with `--memory 2g` and 1,800 reads per run, on a host of 32 CPUs at a load average of 55 to 150. The runs did not alternate.
 
@@ -33,4 +33,4 @@ The last failures were a connection's first two reads after a restart, from an e
 **Cost.** One data loop moves one value of 8 MiB at a time instead of two, so a single pipeline of them is slower, as are writes. A collection can take CPU time from a pinned loop. Neither cost was measured.
 
 **Tests.** Three new cases of `OperationWindowTest`, and `ResourceBoundTest.readOfALargeColdValueAllocatesItOnce`, failed before the fix. The latter replaces an expected failure that required reads to reuse the value's own array,
-which is unsafe because replies share it. `LargeColdValuesIT` no longer switches to the serial collector on few CPUs.
+which is unsafe because replies share it. It bounds the total of eight reads by eight values and the row buffers. `LargeColdValuesIT` no longer switches to the serial collector on few CPUs.

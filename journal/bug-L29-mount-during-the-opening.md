@@ -22,4 +22,7 @@ The subdirectories are now compared from their creation on, so a mount at `recor
 **Cost.** Two more descriptors.
 
 **Tests.** `DiskFaultTest.tablesWriteNothingToADirectoryThatTakesTheirPath` and `writesNoMarkerToADirectoryThatTakesThePath` failed before this fix, and `quarantinesNothingInADirectoryThatTakesThePathDuringTheOpening` before the first.
-`FullDiskTest.staysUnwritableUntilACheckpointSucceeds` made the tables read-only by a mount over their directory, which RocksDB no longer sees. It now mounts over two of their files, with the same assertions.
+`FullDiskTest.staysUnwritableUntilACheckpointSucceeds` made the tables read-only by a mount over their directory, which RocksDB no longer sees. It now mounts over two of their files, with the same assertions. Every checkpoint and every reopening for writes still fails; a flush itself now fails only in the case without inodes.
+A directory with open files cannot be remounted read-only, so no closer fault exists.
+
+**A link at `records/`** was a related lead: a quarantine moved the link, and the node rebuilt on the root's volume. It is now treated like a mount point. `DiskFaultTest.rebuildsOnTheVolumeThatALinkNames` failed before that.

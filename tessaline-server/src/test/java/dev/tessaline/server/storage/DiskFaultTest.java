@@ -242,6 +242,27 @@ class DiskFaultTest {
         assertThat(readFiles(mountPoint.resolve("records/tables"))).isEqualTo(expectedTables);
     }
 
+    @Test
+    void rebuildsOnTheVolumeThatALinkNames() throws Exception {
+        Path data = Files.createDirectory(directory.resolve("data"));
+        Path volume = Files.createDirectory(directory.resolve("volume"));
+        Files.createSymbolicLink(data.resolve("records"), volume);
+        try (var store = new TestStore(data)) {
+            store.writeAll(RECORDS);
+        }
+        Files.delete(volume.resolve("ring.log"));
+
+        try (var store = new TestStore(data)) {
+            assertThat(store.getCondition()).isEqualTo(DiskCondition.CORRUPT);
+            store.writeAll(RECORDS);
+            assertThat(store.scanAll()).containsExactlyInAnyOrderElementsOf(RECORDS);
+        }
+
+        assertThat(data.resolve("records")).isSymbolicLink();
+        assertThat(volume.resolve("ring.log")).isNotEmptyFile();
+        assertThat(volume.resolve("damaged/tables")).isDirectory();
+    }
+
     private static RocksDatabase openTables(Path path, Runnable beforeOpening) throws IOException {
         return new RocksDatabase(
                 path,

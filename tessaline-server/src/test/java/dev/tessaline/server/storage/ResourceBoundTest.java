@@ -20,6 +20,7 @@ import dev.tessaline.server.storage.memory.StorageSettings;
 import dev.tessaline.server.storage.records.RecordDatabase;
 import dev.tessaline.server.transport.DescriptorLimits;
 import java.io.IOException;
+import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -153,15 +154,27 @@ class ResourceBoundTest {
 
             // The first read, and any after a collection, also allocate the thread's row buffer.
             long minAllocatedBytes = Long.MAX_VALUE;
+            long totalAllocatedBytes = 0;
+            long startCollectionCount = countCollections();
             for (int count = 0; count < 8; count++) {
                 long startBytes = threads.getCurrentThreadAllocatedBytes();
                 cold.getReader().read(record, VersionedValue.MAX_VALUE_BYTES);
-                minAllocatedBytes = Math.min(minAllocatedBytes, threads.getCurrentThreadAllocatedBytes() - startBytes);
+                long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
+                minAllocatedBytes = Math.min(minAllocatedBytes, allocatedBytes);
+                totalAllocatedBytes += allocatedBytes;
                 assertThat(large.value().equals(record.toRecord())).isTrue();
             }
 
             assertThat(minAllocatedBytes).isLessThan(VersionedValue.MAX_VALUE_BYTES + (64L << 10));
+            long rowBufferCount = 1 + countCollections() - startCollectionCount;
+            assertThat(totalAllocatedBytes / VersionedValue.MAX_VALUE_BYTES).isLessThanOrEqualTo(8 + rowBufferCount);
         }
+    }
+
+    private static long countCollections() {
+        return ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .mapToLong(GarbageCollectorMXBean::getCollectionCount)
+                .sum();
     }
 
     /** The heaps are those of {@code --memory 1536m} and {@code 2g}, in which these values are the smallest with pages of their own. */

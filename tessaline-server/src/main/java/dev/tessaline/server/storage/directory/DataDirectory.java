@@ -184,10 +184,14 @@ public final class DataDirectory implements Closeable {
 
     /**
      * Moves {@code path} to the {@code damaged} directory, in place of an earlier entry of the same name. A mount point cannot move,
-     * so its contents go to a {@code damaged} directory within it.
+     * and a link must keep naming its volume, so their contents go to a {@code damaged} directory within them.
      */
     public void quarantine(Path path) throws IOException {
         if (Files.notExists(path)) {
+            return;
+        }
+        if (Files.isSymbolicLink(path) && Files.isDirectory(path)) {
+            quarantineContents(path);
             return;
         }
         try {
@@ -196,11 +200,15 @@ public final class DataDirectory implements Closeable {
             if (!Files.isDirectory(path)) {
                 throw e;
             }
-            try (Stream<Path> entries = Files.list(path)) {
-                for (Path entry : entries.toList()) {
-                    if (!entry.endsWith(DAMAGED_NAME) && !entry.endsWith("lost+found")) {
-                        moveToDamagedDirectory(entry, path);
-                    }
+            quarantineContents(path);
+        }
+    }
+
+    private void quarantineContents(Path parent) throws IOException {
+        try (Stream<Path> entries = Files.list(parent)) {
+            for (Path entry : entries.toList()) {
+                if (!entry.endsWith(DAMAGED_NAME) && !entry.endsWith("lost+found")) {
+                    moveToDamagedDirectory(entry, parent);
                 }
             }
         }
