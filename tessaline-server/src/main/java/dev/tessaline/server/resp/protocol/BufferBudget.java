@@ -124,10 +124,18 @@ public final class BufferBudget {
         }
     }
 
-    /** Returns the waiter that may exceed the budget, if nothing that runs could free enough for it. */
+    /**
+     * Returns the waiter that may exceed the budget, if nothing that runs could free enough for it. It does not wait for slow readers
+     * unless the total would exceed twice {@code maxBytes}.
+     */
     private @Nullable Account findDeadlockedWaiter() {
         Account waiter = firstWaiterWithArguments;
-        return waiter != null && totalDrawnBytes.get() - waitingDrawnBytes.get() <= maxBytes / 8 ? waiter : null;
+        if (waiter == null) {
+            return null;
+        }
+        long totalBytes = totalDrawnBytes.get();
+        long exemptBytes = totalBytes + waiter.missingBytes <= 2 * maxBytes ? getExemptBytes() : 0;
+        return totalBytes - waitingDrawnBytes.get() - exemptBytes <= maxBytes / 8 ? waiter : null;
     }
 
     /** The share of one connection. Confined to that connection's loop. */

@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BufferBudgetTest {
     private static final long MAX_BYTES = 64 << 20;
@@ -45,8 +47,10 @@ class BufferBudgetTest {
         assertThat(account.getUsedBytes()).isBetween(600L, MAX_BYTES / 10_000 + 600);
     }
 
-    @Test
-    void waitersWhoseArgumentsFillTheBudgetRunOneAtATime() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, MAX_BYTES / 4})
+    void waitersWhoseArgumentsFillTheBudgetRunOneAtATime(long slowReaderBytes) {
+        openSlowReader(slowReaderBytes);
         long replyBytes = MAX_BYTES * 3 / 4;
         List<Account> waiters = new ArrayList<>();
         for (int count = 0; count < 12; count++) {
@@ -64,6 +68,22 @@ class BufferBudgetTest {
             assertThat(admitted).containsExactly(waiters.getFirst());
             waiters.removeFirst().close();
         }
+    }
+
+    @Test
+    void waiterDoesNotExceedTwiceTheBudgetBesideASlowReader() {
+        Account reader = openSlowReader(MAX_BYTES);
+        List<Account> waiters = List.of(budget.openAccount(), budget.openAccount());
+        waiters.forEach(waiter -> waiter.reserve(MAX_BYTES / 4));
+        waiters.forEach(waiter -> assertThat(waiter.tryReserve(MAX_BYTES * 3 / 4, Priority.OLDEST))
+                .isFalse());
+
+        assertThat(waiters.getFirst().tryReserve(MAX_BYTES * 3 / 4, Priority.OLDEST))
+                .isFalse();
+
+        reader.release(MAX_BYTES / 2);
+        assertThat(waiters.getFirst().tryReserve(MAX_BYTES * 3 / 4, Priority.OLDEST))
+                .isTrue();
     }
 
     @Test
@@ -101,6 +121,13 @@ class BufferBudgetTest {
         assertThat(third.tryReserve(MAX_BYTES, Priority.OLDEST)).isTrue();
         second.close();
         assertThat(budget.openAccount().tryReserve(8 << 20, Priority.OLDEST)).isFalse();
+    }
+
+    private Account openSlowReader(long byteCount) {
+        Account reader = budget.openAccount();
+        reader.reserve(byteCount);
+        reader.setSlowReader(true);
+        return reader;
     }
 
     /** Returns what a new connection can reserve for pipelined commands. */
