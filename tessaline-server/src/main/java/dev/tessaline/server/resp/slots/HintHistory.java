@@ -4,7 +4,6 @@ import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.NodeId;
 import java.util.BitSet;
-import java.util.List;
 
 /** The newest slot map, and the slots that recent maps assigned to this node. Immutable. Bit 0 of a map mask is the newest map. */
 public final class HintHistory {
@@ -28,11 +27,8 @@ public final class HintHistory {
                 mapMaskBySlot[slot] = 1;
             }
         }
-        // The last node of a replica group has exactly the keys that fail, which a plain client may repeat.
-        List<NodeId> coHolders = slotMap.getCoHolders(localId);
-        boolean lastOfGroup =
-                coHolders.size() > 1 && coHolders.stream().allMatch(node -> slotMap.getSlotCount(node) == 0);
-        evidenceBitsByMap[0] = lastOfGroup
+        // The last node of a replica group has all the keys that fail, which a plain client may repeat.
+        evidenceBitsByMap[0] = slotMap.isLastOfAnyGroup(localId)
                 ? 0
                 : Math.log((double) KeyTokens.SLOT_COUNT / Math.max(1, localSlots.cardinality())) / Math.log(2);
     }

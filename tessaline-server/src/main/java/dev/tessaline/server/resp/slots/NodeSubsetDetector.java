@@ -4,6 +4,7 @@ import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.NodeId;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -18,6 +19,9 @@ final class NodeSubsetDetector {
     private static final int MIN_SLOT_DISTANCE = 1024;
 
     private final Set<NodeId> nodes = new HashSet<>();
+    /** The holders of each observed slot that this node holds too. */
+    private final Set<List<NodeId>> localGroups = new HashSet<>();
+
     private final BitSet visitedBlocks = new BitSet();
     private int slotCount;
     private int previousSlot;
@@ -31,6 +35,7 @@ final class NodeSubsetDetector {
             return;
         }
         nodes.clear();
+        localGroups.clear();
         visitedBlocks.clear();
         slotCount = 0;
     }
@@ -43,6 +48,13 @@ final class NodeSubsetDetector {
         NodeId node = slotMap.getNode(slot).id();
         if (nodes.add(node)) {
             slotCount += slotMap.getSlotCount(node);
+        }
+        List<NodeId> holders = slotMap.getHolders(slot);
+        if (holders.contains(localId)) {
+            localGroups.add(holders);
+        }
+        if (hasRefutation()) {
+            localGroups.clear();
         }
         if (Math.abs(slot - previousSlot) >= MIN_SLOT_DISTANCE) {
             visitedBlocks.set(slot / RedirectPolicy.SLOTS_PER_BLOCK);
@@ -57,8 +69,7 @@ final class NodeSubsetDetector {
     /** The keys that a plain client repeats after an outage are those of whole replica groups. */
     private boolean splitsLocalGroup(SlotMap slotMap, NodeId localId) {
         return nodes.contains(localId)
-                && slotMap.getCoHolders(localId).stream()
-                        .anyMatch(node -> slotMap.getSlotCount(node) > 0 && !nodes.contains(node));
+                && localGroups.stream().anyMatch(holders -> !nodes.containsAll(slotMap.listMainCoordinators(holders)));
     }
 
     private boolean hasRefutation() {

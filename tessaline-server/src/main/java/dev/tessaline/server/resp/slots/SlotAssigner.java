@@ -63,18 +63,14 @@ final class SlotAssigner {
                 Arrays.stream(assigner.nodeBySlot)
                         .map(node -> node.candidate.member())
                         .toList(),
-                assigner.listCoHolders());
+                assigner.listHoldersBySlot());
     }
 
-    private Map<NodeId, List<NodeId>> listCoHolders() {
-        Map<NodeId, List<NodeId>> coHoldersByNode = new HashMap<>();
-        nodes.forEach((id, node) -> coHoldersByNode.put(
-                id,
-                node.sharedSlotCounts.keySet().stream()
-                        .filter(other -> !other.equals(node))
-                        .map(other -> other.candidate.member().id())
-                        .toList()));
-        return coHoldersByNode;
+    private List<List<NodeId>> listHoldersBySlot() {
+        Map<SlotPool, List<NodeId>> holdersByPool = new HashMap<>();
+        poolsByHolders.forEach((holders, pool) -> holdersByPool.put(
+                pool, holders.stream().map(node -> node.candidate.member().id()).toList()));
+        return Arrays.stream(poolBySlot).map(holdersByPool::get).toList();
     }
 
     private void findHolders(TokenMap tokenMap) {

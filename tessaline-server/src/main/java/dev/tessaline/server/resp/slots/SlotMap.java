@@ -10,16 +10,26 @@ import java.util.Map;
 
 /** Names one coordinator for each hash slot. Immutable. */
 final class SlotMap {
+    /** A sample of a group's keys is likely to miss a holder that coordinates a smaller fraction of its slots. */
+    private static final double MIN_MAIN_COORDINATOR_FRACTION = 0.2;
+
     private final List<Member> nodeBySlot;
     private final Map<NodeId, Integer> slotCounts = new HashMap<>();
 
-    private final Map<NodeId, List<NodeId>> coHoldersByNode;
+    private final List<List<NodeId>> holdersBySlot;
 
-    /** {@code coHoldersByNode} has, for each node, the others that hold any of the same slots. */
-    SlotMap(List<Member> nodeBySlot, Map<NodeId, List<NodeId>> coHoldersByNode) {
-        this.coHoldersByNode = coHoldersByNode;
+    /** For the holders of each replica group, how many of its slots each node coordinates. */
+    private final Map<List<NodeId>, Map<NodeId, Integer>> slotCountsByGroup = new HashMap<>();
+
+    SlotMap(List<Member> nodeBySlot, List<List<NodeId>> holdersBySlot) {
+        this.holdersBySlot = holdersBySlot;
         this.nodeBySlot = nodeBySlot;
         nodeBySlot.forEach(node -> slotCounts.merge(node.id(), 1, Integer::sum));
+        for (int slot = 0; slot < KeyTokens.SLOT_COUNT; slot++) {
+            slotCountsByGroup
+                    .computeIfAbsent(holdersBySlot.get(slot), _ -> new HashMap<>())
+                    .merge(nodeBySlot.get(slot).id(), 1, Integer::sum);
+        }
     }
 
     /** Consecutive slots, both bounds included, that have the same node. */
@@ -33,9 +43,26 @@ final class SlotMap {
         return slotCounts.getOrDefault(node, 0);
     }
 
-    /** Returns the other replicas of the slots that {@code node} holds, whether or not they have slots themselves. */
-    List<NodeId> getCoHolders(NodeId node) {
-        return coHoldersByNode.getOrDefault(node, List.of());
+    List<NodeId> getHolders(int slot) {
+        return holdersBySlot.get(slot);
+    }
+
+    /** Returns whether {@code node} is in a complete replica group whose other holders have no slots. */
+    boolean isLastOfAnyGroup(NodeId node) {
+        return slotCountsByGroup.keySet().stream()
+                .anyMatch(holders -> holders.size() == Member.RACK_COUNT
+                        && holders.contains(node)
+                        && holders.stream().allMatch(holder -> holder.equals(node) || getSlotCount(holder) == 0));
+    }
+
+    /** Returns those of a group's {@code holders} that coordinate at least {@code MIN_MAIN_COORDINATOR_FRACTION} of its slots. */
+    List<NodeId> listMainCoordinators(List<NodeId> holders) {
+        Map<NodeId, Integer> counts = slotCountsByGroup.getOrDefault(holders, Map.of());
+        int groupSlotCount =
+                counts.values().stream().mapToInt(Integer::intValue).sum();
+        return holders.stream()
+                .filter(holder -> counts.getOrDefault(holder, 0) >= MIN_MAIN_COORDINATOR_FRACTION * groupSlotCount)
+                .toList();
     }
 
     /** Returns the number of nodes that have a slot. */

@@ -128,6 +128,44 @@ class RedirectPolicyTest {
                 .isEmpty();
     }
 
+    /** In these clusters a node can be in several replica groups. Each pair of nodes has been down, and is up again. */
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5, 7})
+    void neverRedirectsRepeatedKeysWithUnequalRacks(int nodeCount) {
+        TestClusterView cluster = new TestClusterView(nodeCount);
+        List<Member> members = cluster.getMembers();
+        SlotMap healthyMap = SlotMapTest.computeSlotMap(cluster);
+        for (int pairIndex = 0; pairIndex < nodeCount; pairIndex++) {
+            List<Member> downMembers = List.of(members.get(pairIndex), members.get((pairIndex + 1) % nodeCount));
+            List<NodeId> downIds = downMembers.stream().map(Member::id).toList();
+            SlotMap outageMap = computeMapWithout(cluster, downMembers);
+            int[] failedSlots = random.ints(2000, 0, KeyTokens.SLOT_COUNT)
+                    .filter(slot -> healthyMap.getHolders(slot).containsAll(downIds))
+                    .toArray();
+            for (Member local : members) {
+                HintHistory history = new HintHistory(healthyMap, local.id())
+                        .withMap(outageMap)
+                        .withMap(healthyMap);
+
+                assertThat(findRedirectedSlots(new RedirectPolicy(), history, IntStream.of(failedSlots)))
+                        .as("redirects at node %d after an outage of pair %d", members.indexOf(local), pairIndex)
+                        .isEmpty();
+            }
+        }
+    }
+
+    @Test
+    void redirectsAClientThatHasLostANodeWithUnequalRacks() {
+        TestClusterView cluster = new TestClusterView(4);
+        Member lostMember = cluster.getMembers().getFirst();
+        HintHistory history =
+                new HintHistory(NEW_MAP, cluster.getMembers().get(2).id());
+        IntStream slots = random.ints(1000, 0, KeyTokens.SLOT_COUNT)
+                .filter(slot -> !NEW_MAP.getNode(slot).id().equals(lostMember.id()));
+
+        assertThat(findRedirectedSlots(policy, history, slots)).isNotEmpty();
+    }
+
     @Test
     void neverRedirectsRandomKeys() {
         assertThat(findRedirectedSlots(policy, AFTER_JOIN, random.ints(2_000_000, 0, KeyTokens.SLOT_COUNT)))
