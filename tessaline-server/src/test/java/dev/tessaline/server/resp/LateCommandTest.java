@@ -92,6 +92,60 @@ class LateCommandTest {
         assertThat(server.connect().runInline("GET key")).isEqualTo("new");
     }
 
+    /** The commands take longer to arrive than the backlog of a silence otherwise does, and the close directly follows them. */
+    @ParameterizedTest
+    @CsvSource({"SET,4000,500", "MSET,4000,500", "SET,4000,800", "SET,0,2000"})
+    void runsNoAbandonedWriteThatArrivesSlowly(String commandName, int silenceMillis, int transferMillis)
+            throws Exception {
+        server.stopClock();
+        String write = commandName.equals("SET")
+                ? encodeCommand("SET", "key", "old")
+                : encodeCommand("MSET", "key", "old", "other", "old");
+        for (int step = 0; step < 2; step++) {
+            advanceClockWithoutPause(Duration.ofMillis(silenceMillis / 2));
+        }
+        client.send(write.substring(0, 10));
+        waitForDataLoop();
+        advanceClockWithoutPause(Duration.ofMillis(transferMillis));
+
+        sendAndShutDownOutput(write.substring(10) + "DEL key\r\n");
+
+        assertThat(client.readReply()).startsWith("-OVERLOADED ");
+        assertThat(client.readReply()).startsWith("-OVERLOADED ");
+        assertThat(observer.runInline("GET key")).isEqualTo("new");
+    }
+
+    /** A proxy forwards the rest of the write although its client has closed the connection before the first reply. */
+    @Test
+    void replyToAnEarlierCommandDoesNotResetTheAgeOfAPartialWrite() throws Exception {
+        server.stopClock();
+        advanceClockWithoutPause(Duration.ofMillis(2400));
+        client.send("PING\r\nSET key");
+        assertThat(client.readReply()).isEqualTo("+PONG");
+        advanceClockWithoutPause(Duration.ofMillis(500));
+
+        sendAndShutDownOutput(" old\r\n");
+
+        assertThat(client.readReply()).startsWith("-OVERLOADED ");
+    }
+
+    @Test
+    void servesAHalfClosingClientWhoseBlocksEndInsideACommand() throws Exception {
+        server.stopClock();
+        client.send("SET key");
+        for (int index = 0; index < 4; index++) {
+            waitForDataLoop();
+            advanceClockWithoutPause(Duration.ofMillis(800));
+            client.send(" value\r\nSET key");
+            assertThat(client.readReply()).isEqualTo("+OK");
+        }
+        advanceClockWithoutPause(Duration.ofMillis(800));
+
+        sendAndShutDownOutput(" value\r\nSET key last\r\n");
+
+        assertThat(client.readReply() + client.readReply()).isEqualTo("+OK+OK");
+    }
+
     /** The write has started in time, and the reply to its query is handled before the end of the stream is read. */
     @ParameterizedTest
     @ValueSource(strings = {"SET querying old", "MSET querying old querying2 old"})
@@ -355,6 +409,14 @@ class LateCommandTest {
         assertThat(server.connect().runInline("GET key")).isEqualTo("new");
 
         assertThat(server.service.deadlinesByKey).doesNotContainKey("blocked2");
+    }
+
+    /** The end of the stream is in the socket before the node reads {@code input}. */
+    private void sendAndShutDownOutput(String input) throws IOException {
+        CompletableFuture<Void> pause = server.pauseDataLoop();
+        client.send(input);
+        client.socket.shutdownOutput();
+        pause.complete(null);
     }
 
     /** Sends writes of which each starts only when its predecessor has finished. */

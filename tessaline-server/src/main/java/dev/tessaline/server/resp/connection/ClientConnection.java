@@ -187,7 +187,7 @@ public final class ClientConnection {
     }
 
     private Request addRequest(Request request) {
-        request.begin(this, requestCount++, reader.getArrivalNanos());
+        request.begin(this, requestCount++, reader.getArrivalNanos(), reader.getEarliestSendNanos());
         requests.add(request);
         return request;
     }

@@ -48,10 +48,11 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
     private long backlogEndNanos;
     private long lastInputNanos;
     private long observedOutputBytes;
-    /** Input that is read before the end follows a long silence, during all of which the network may have held it. */
-    private long silenceStartNanos;
+    /** The earliest send time of the current burst of input; see {@link #estimateSendNanos}. */
+    private long burstStartNanos;
 
-    private long retransmissionEndNanos;
+    private long burstEndNanos;
+    private boolean awaitingFirstReply;
     private boolean closing;
     private boolean outputEnded;
     private boolean receivedInput;
@@ -76,8 +77,8 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
         this.backlogEndNanos = server.getClock().getTimeNanos();
         this.backlogStartNanos = backlogEndNanos;
         this.lastInputNanos = backlogEndNanos;
-        this.silenceStartNanos = backlogEndNanos;
-        this.retransmissionEndNanos = backlogEndNanos;
+        this.burstStartNanos = backlogEndNanos;
+        this.burstEndNanos = backlogEndNanos;
     }
 
     boolean isOpen() {
@@ -89,24 +90,10 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
         return readNanos - backlogEndNanos < 0 && backlogStartNanos - readNanos < 0 ? backlogStartNanos : readNanos;
     }
 
-    /** Returns whether the client may have sent the input that was read at {@code readNanos} over a request timeout ago. */
-    boolean mayBeLate(long readNanos, long nowNanos) {
-        long timeoutNanos = server.getRequestTimeout().toNanos();
-        return mayPrecedeTimeStep(readNanos)
-                || nowNanos - getEarliestSendNanos(readNanos) > timeoutNanos
-                || nowNanos - pauses.getEarliestArrivalNanos(readNanos) > timeoutNanos;
-    }
-
-    /** Returns whether that input may have been sent before or during a pause that stopped the clocks. */
-    boolean mayPrecedeTimeStep(long readNanos) {
-        return pauses.mayPrecedeTimeStep(getEarliestSendNanos(readNanos));
-    }
-
-    private long getEarliestSendNanos(long readNanos) {
-        long arrivalNanos = getEarliestArrivalNanos(readNanos);
-        return readNanos - retransmissionEndNanos < 0 && silenceStartNanos - arrivalNanos < 0
-                ? silenceStartNanos
-                : arrivalNanos;
+    /** Returns whether a command with {@code earliestSendNanos} may be older than the request timeout. */
+    boolean mayBeLate(long earliestSendNanos, long nowNanos) {
+        return pauses.mayPrecedeTimeStep(earliestSendNanos)
+                || nowNanos - earliestSendNanos > server.getRequestTimeout().toNanos();
     }
 
     ClientProbe getProbe() {
@@ -121,6 +108,7 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
     void finishSlice(long nowNanos) {
         if (writer.getWrittenBytes() != observedOutputBytes) {
             observedOutputBytes = writer.getWrittenBytes();
+            awaitingFirstReply = false;
             probe.recordOutput(nowNanos);
         }
         updateAutoRead();
@@ -210,24 +198,33 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
         }
         long arrivalNanos = server.getClock().getTimeNanos();
         pauses.recordRun(arrivalNanos);
-        observeSilence(arrivalNanos);
+        reader.addInput(input, arrivalNanos, estimateSendNanos(arrivalNanos));
         lastInputNanos = arrivalNanos;
-        reader.addInput(input, arrivalNanos);
         task.runNow(arrivalNanos);
         updateAutoRead();
     }
 
-    /** A short silence adds to the later wait in the node. Unanswered commands keep the start of the silence before them. */
-    private void observeSilence(long arrivalNanos) {
-        long silenceNanos = arrivalNanos - lastInputNanos;
-        long timeoutNanos = server.getRequestTimeout().toNanos();
-        if (silenceNanos > timeoutNanos / 3) {
-            if (connection.getUnansweredCount() == 0 && !reader.hasInput() && !reader.isAwaitingClient()) {
-                silenceStartNanos = lastInputNanos;
-            }
-            retransmissionEndNanos = arrivalNanos + BACKLOG_READ_NANOS;
+    /**
+     * Returns the earliest time at which the client may have sent the input that is read at {@code readNanos}. The network may have held it
+     * during a silence of the connection. The kernel of a client that has closed its socket transmits its send buffer until it receives a
+     * reply, so all input until {@code BACKLOG_READ_NANOS} after the last read before that reply is one burst, with one send time.
+     */
+    private long estimateSendNanos(long readNanos) {
+        boolean followsSilence =
+                readNanos - lastInputNanos > server.getRequestTimeout().toNanos() / 3;
+        if (followsSilence) {
             probe.recordSilence();
         }
+        if (!awaitingFirstReply && (followsSilence || readNanos - burstEndNanos >= 0)) {
+            awaitingFirstReply = true;
+            burstStartNanos = followsSilence ? lastInputNanos : readNanos;
+        }
+        if (awaitingFirstReply) {
+            burstEndNanos = readNanos + BACKLOG_READ_NANOS;
+        }
+        burstStartNanos += Math.min(0, getEarliestArrivalNanos(readNanos) - burstStartNanos);
+        burstStartNanos += Math.min(0, pauses.getEarliestArrivalNanos(readNanos) - burstStartNanos);
+        return burstStartNanos;
     }
 
     @Override
@@ -242,7 +239,9 @@ public final class ClientSocket extends ChannelInboundHandlerAdapter {
         } else if (event instanceof ChannelInputShutdownEvent) {
             long nowNanos = server.getClock().getTimeNanos();
             pauses.recordRun(nowNanos);
-            if (connection.getUnansweredCount() == 1 && !reader.hasInput() && !mayBeLate(lastInputNanos, nowNanos)) {
+            if (connection.getUnansweredCount() == 1
+                    && !reader.hasInput()
+                    && !mayBeLate(reader.getEarliestSendNanos(), nowNanos)) {
                 probe.recordEarlyClose();
             }
             closeAfterInput();

@@ -152,7 +152,7 @@ public final class CommandAdmission {
         if (command == null) {
             return false;
         }
-        if (command.canUndoLaterWrite() && socket.mayBeLate(command.getArrivalNanos(), nowNanos)) {
+        if (command.canUndoLaterWrite() && socket.mayBeLate(command.getEarliestSendNanos(), nowNanos)) {
             if (socket.getProbe().mayHaveClosed(nowNanos)) {
                 refuseCommand(command, RequestException.Kind.OVERLOADED);
                 return true;
@@ -169,15 +169,17 @@ public final class CommandAdmission {
         return progress != Progress.AWAITING_OPERATION && refuseOrPoll(command, progress, nowNanos);
     }
 
-    /** Implements {@code KeyRequest.hasClientGivenUp} for a command that was read at {@code arrivalNanos}. */
-    boolean hasClientGivenUp(long arrivalNanos, long nowNanos) {
+    /** Implements {@code KeyRequest.hasClientGivenUp} for a command with {@code earliestSendNanos}. */
+    boolean hasClientGivenUp(long earliestSendNanos, long nowNanos) {
         loop.pauses().checkClusterTime(nowNanos);
-        return socket.mayBeLate(arrivalNanos, nowNanos) && socket.getProbe().mayHaveClosed(nowNanos);
+        return socket.mayBeLate(earliestSendNanos, nowNanos)
+                && socket.getProbe().mayHaveClosed(nowNanos);
     }
 
     /** Implements {@code KeyRequest.isProbingClient}. A write that was admitted before a pause became known has had no probe. */
-    boolean isProbingClient(long arrivalNanos, long nowNanos) {
-        return socket.mayPrecedeTimeStep(arrivalNanos) && !socket.getProbe().tryFinish(nowNanos);
+    boolean isProbingClient(long earliestSendNanos, long nowNanos) {
+        return loop.pauses().mayPrecedeTimeStep(earliestSendNanos)
+                && !socket.getProbe().tryFinish(nowNanos);
     }
 
     /** Counts an operation of {@code command} that has acquired its part of the window, and returns its deadline. */

@@ -27,6 +27,11 @@ record DeferredCommand(Request request, BooleanSupplier reservation, Runnable ha
     }
 
     @Override
+    public long getEarliestSendNanos() {
+        return request.getEarliestSendNanos();
+    }
+
+    @Override
     public boolean isOldest() {
         return request.isOldest();
     }

@@ -40,7 +40,7 @@ final class KeyOperation extends KeyRequest {
 
     @Override
     public boolean hasClientGivenUp(long nowNanos) {
-        return admission.hasClientGivenUp(command.getArrivalNanos(), nowNanos);
+        return admission.hasClientGivenUp(command.getEarliestSendNanos(), nowNanos);
     }
 
     @Override
@@ -50,7 +50,7 @@ final class KeyOperation extends KeyRequest {
 
     @Override
     public boolean isProbingClient(long nowNanos) {
-        return admission.isProbingClient(command.getArrivalNanos(), nowNanos);
+        return admission.isProbingClient(command.getEarliestSendNanos(), nowNanos);
     }
 
     @Override

@@ -124,6 +124,11 @@ abstract sealed class MultiKeyCommand implements PendingCommand permits MultiKey
     }
 
     @Override
+    public final long getEarliestSendNanos() {
+        return request.getEarliestSendNanos();
+    }
+
+    @Override
     public final boolean isOldest() {
         return request.isOldest();
     }

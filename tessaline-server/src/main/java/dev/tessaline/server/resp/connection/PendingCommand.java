@@ -23,6 +23,9 @@ interface PendingCommand {
 
     long getArrivalNanos();
 
+    /** Returns the earliest time at which the client may have sent the first byte of the command. */
+    long getEarliestSendNanos();
+
     /** Returns how much of its wait so far counts towards the timeout of the command. */
     default long getCountedWaitNanos(KeyValueService service, long nowNanos) {
         return 0;

@@ -39,6 +39,7 @@ public final class Request implements UnansweredCommand {
 
     private long sequenceNumber;
     private long arrivalNanos;
+    private long earliestSendNanos;
     private @Nullable Command command;
     private Metrics.@Nullable Timer timer;
     private long reservedBytes;
@@ -53,10 +54,12 @@ public final class Request implements UnansweredCommand {
     private @Nullable Reply reply;
 
     /** Hands the request, whose arguments are parsed, to its connection. */
-    void begin(ClientConnection newConnection, long newSequenceNumber, long newArrivalNanos) {
+    void begin(
+            ClientConnection newConnection, long newSequenceNumber, long newArrivalNanos, long newEarliestSendNanos) {
         connection = newConnection;
         sequenceNumber = newSequenceNumber;
         arrivalNanos = newArrivalNanos;
+        earliestSendNanos = newEarliestSendNanos;
         resp3 = connection.getSession().resp3;
         timer = null;
         readsKeys = false;
@@ -81,6 +84,10 @@ public final class Request implements UnansweredCommand {
 
     public long getArrivalNanos() {
         return arrivalNanos;
+    }
+
+    long getEarliestSendNanos() {
+        return earliestSendNanos;
     }
 
     public ClientSession getSession() {

@@ -20,6 +20,7 @@ final class RequestReader implements PendingCommand {
     private final RequestParser parser;
     private @Nullable Request partialRequest;
     private long arrivalNanos;
+    private long earliestSendNanos;
 
     RequestReader(ClientConnection connection, BufferBudget budget, BufferBudget.Account account) {
         this.connection = connection;
@@ -28,8 +29,8 @@ final class RequestReader implements PendingCommand {
     }
 
     /** Takes ownership of {@code bytes}. */
-    void addInput(ByteBuf bytes, long nowNanos) {
-        inputs.add(bytes, nowNanos);
+    void addInput(ByteBuf bytes, long nowNanos, long inputSendNanos) {
+        inputs.add(bytes, nowNanos, inputSendNanos);
     }
 
     void discardInput() {
@@ -74,6 +75,9 @@ final class RequestReader implements PendingCommand {
             partialRequest = null;
         }
         arrivalNanos = inputs.getFirstArrivalNanos();
+        if (!parser.hasPartialRequest()) {
+            earliestSendNanos = inputs.getFirstEarliestSendNanos();
+        }
         try {
             if (parser.readRequest(inputs.getFirstBytes(), request.getRawArguments(), authenticated)) {
                 return request;
@@ -125,6 +129,11 @@ final class RequestReader implements PendingCommand {
     @Override
     public long getArrivalNanos() {
         return arrivalNanos;
+    }
+
+    @Override
+    public long getEarliestSendNanos() {
+        return earliestSendNanos;
     }
 
     @Override

@@ -77,12 +77,12 @@ public abstract class ServiceCall<T> implements PendingCommand, ClientCall<T> {
 
     @Override
     public final boolean hasClientGivenUp(long nowNanos) {
-        return admission.hasClientGivenUp(getArrivalNanos(), nowNanos);
+        return admission.hasClientGivenUp(getEarliestSendNanos(), nowNanos);
     }
 
     @Override
     public final boolean isProbingClient(long nowNanos) {
-        return admission.isProbingClient(getArrivalNanos(), nowNanos);
+        return admission.isProbingClient(getEarliestSendNanos(), nowNanos);
     }
 
     @Override
@@ -93,6 +93,11 @@ public abstract class ServiceCall<T> implements PendingCommand, ClientCall<T> {
     @Override
     public final long getArrivalNanos() {
         return request.getArrivalNanos();
+    }
+
+    @Override
+    public final long getEarliestSendNanos() {
+        return request.getEarliestSendNanos();
     }
 
     @Override

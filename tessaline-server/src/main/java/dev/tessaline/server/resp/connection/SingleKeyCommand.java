@@ -30,6 +30,7 @@ public final class SingleKeyCommand extends KeyRequest implements UnansweredComm
     private Metrics.Timer timer;
     private long sequenceNumber;
     private long arrivalNanos;
+    private long earliestSendNanos;
     private long startNanos;
     private int argumentCount;
     /** The memory that is reserved for the command, and for the value that it reads. */
@@ -90,6 +91,7 @@ public final class SingleKeyCommand extends KeyRequest implements UnansweredComm
         timer = request.getTimer();
         sequenceNumber = request.getSequenceNumber();
         arrivalNanos = request.getArrivalNanos();
+        earliestSendNanos = request.getEarliestSendNanos();
         argumentCount = request.getArgumentCount();
         knownValueBytes = 0;
         complete = false;
@@ -148,7 +150,7 @@ public final class SingleKeyCommand extends KeyRequest implements UnansweredComm
 
     @Override
     public boolean hasClientGivenUp(long nowNanos) {
-        return connection.getAdmission().hasClientGivenUp(arrivalNanos, nowNanos);
+        return connection.getAdmission().hasClientGivenUp(earliestSendNanos, nowNanos);
     }
 
     @Override
@@ -158,7 +160,7 @@ public final class SingleKeyCommand extends KeyRequest implements UnansweredComm
 
     @Override
     public boolean isProbingClient(long nowNanos) {
-        return connection.getAdmission().isProbingClient(arrivalNanos, nowNanos);
+        return connection.getAdmission().isProbingClient(earliestSendNanos, nowNanos);
     }
 
     @Override
@@ -203,6 +205,11 @@ public final class SingleKeyCommand extends KeyRequest implements UnansweredComm
     @Override
     public long getArrivalNanos() {
         return arrivalNanos;
+    }
+
+    @Override
+    public long getEarliestSendNanos() {
+        return earliestSendNanos;
     }
 
     @Override

@@ -31,7 +31,7 @@ public final class InputQueue {
     private boolean standingStill;
     private boolean readAheadEnabled;
 
-    private record Input(ByteBuf bytes, long arrivalNanos, int reservedBytes) {}
+    private record Input(ByteBuf bytes, long arrivalNanos, long earliestSendNanos, int reservedBytes) {}
 
     /** {@code onStandstill} runs when {@link #canReadAhead} may have become true. */
     public InputQueue(BufferBudget budget, EventLoop loop, Runnable onStandstill) {
@@ -42,13 +42,16 @@ public final class InputQueue {
     }
 
     /** Takes ownership of {@code bytes}. Behind other input they move to the heap, where the budget bounds them. */
-    public void add(ByteBuf bytes, long arrivalNanos) {
+    public void add(ByteBuf bytes, long arrivalNanos, long earliestSendNanos) {
         if (inputs.isEmpty()) {
-            inputs.add(new Input(bytes, arrivalNanos, 0));
+            inputs.add(new Input(bytes, arrivalNanos, earliestSendNanos, 0));
             return;
         }
-        Input copy =
-                new Input(Unpooled.copiedBuffer(bytes), arrivalNanos, bytes.readableBytes() + INPUT_OVERHEAD_BYTES);
+        Input copy = new Input(
+                Unpooled.copiedBuffer(bytes),
+                arrivalNanos,
+                earliestSendNanos,
+                bytes.readableBytes() + INPUT_OVERHEAD_BYTES);
         bytes.release();
         account.reserve(copy.reservedBytes);
         budget.addReadAheadBytes(copy.reservedBytes);
@@ -86,6 +89,10 @@ public final class InputQueue {
 
     public long getFirstArrivalNanos() {
         return inputs.element().arrivalNanos;
+    }
+
+    public long getFirstEarliestSendNanos() {
+        return inputs.element().earliestSendNanos;
     }
 
     /** Call it after each step of the parser. */

@@ -41,7 +41,7 @@ class InputQueueTest {
     void readsAheadOnlyOnceTheParserStandsStill() {
         var loop = new ManualLoop();
         var queue = new InputQueue(budget, loop, () -> {});
-        queue.add(Unpooled.wrappedBuffer(new byte[READ_BYTES]), 0);
+        queue.add(Unpooled.wrappedBuffer(new byte[READ_BYTES]), 0, 0);
         assertThat(readAhead(queue)).isZero();
 
         loop.timeNanos += Duration.ofMillis(200).toNanos();
@@ -54,7 +54,7 @@ class InputQueueTest {
     private InputQueue createQueue() {
         var queue = new InputQueue(budget, new ManualLoop(), () -> {});
         queue.enableReadAhead();
-        queue.add(Unpooled.wrappedBuffer(new byte[READ_BYTES]), 0);
+        queue.add(Unpooled.wrappedBuffer(new byte[READ_BYTES]), 0, 0);
         return queue;
     }
 
@@ -62,7 +62,7 @@ class InputQueueTest {
     private static int readAhead(InputQueue queue) {
         int byteCount = 0;
         for (; queue.canReadAhead(); byteCount += READ_BYTES) {
-            queue.add(Unpooled.wrappedBuffer(new byte[READ_BYTES]), 0);
+            queue.add(Unpooled.wrappedBuffer(new byte[READ_BYTES]), 0, 0);
         }
         return byteCount;
     }
