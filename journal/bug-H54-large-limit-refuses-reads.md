@@ -20,4 +20,4 @@ It also waited for memory that those waiters had reserved, while the one operati
 **Left.** The refusal is the one that the manual lists for full buffers, but it is still about three times as frequent as before the limit. Queued commands get freed memory before a read that polls.
 
 **Tests.** `OperationWindowTest.readThatGrowsBeyondTheLimitDoesNotStarveTheWaiters` and `onlyAReadThatAsksAgainGrowsBeyondTheLimitOfLargeValues` failed before the first change.
-`largeWaitersStartWhileARunningReadWaitsForTheirMemory` needs the second one's method. The remainder has no test.
+`largeWaitersStartWhileARunningReadWaitsForTheirMemory` needs the second one's method. `BufferBudgetTest.runningReadGetsFreedMemoryBeforeALaterCommand` is expected to fail.

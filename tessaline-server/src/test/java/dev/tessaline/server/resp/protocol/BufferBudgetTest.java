@@ -10,11 +10,35 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BufferBudgetTest {
     private static final long MAX_BYTES = 64 << 20;
 
     private final BufferBudget budget = new BufferBudget(MAX_BYTES, 10_000);
+
+    @Test
+    @ExpectedToFail(
+            value = "A running read polls for memory, so a queued command takes what is freed",
+            withExceptions = AssertionError.class)
+    void runningReadGetsFreedMemoryBeforeALaterCommand() {
+        int valueBytes = 8 << 20;
+        var smallBudget = new BufferBudget(valueBytes * 3 / 2, 100);
+        BufferBudget.Account holder = smallBudget.openAccount();
+        BufferBudget.Account running = smallBudget.openAccount();
+        BufferBudget.Account later = smallBudget.openAccount();
+        holder.reserve(valueBytes);
+        if (running.tryReserve(valueBytes, BufferBudget.Priority.RUNNING)
+                || later.tryReserve(valueBytes, BufferBudget.Priority.OLDEST)) {
+            throw new IllegalStateException("the budget must have room for only one value");
+        }
+
+        holder.release(valueBytes);
+        var _ = later.tryReserve(valueBytes, BufferBudget.Priority.OLDEST);
+
+        assertThat(running.tryReserve(valueBytes, BufferBudget.Priority.RUNNING))
+                .isTrue();
+    }
 
     @Test
     void greedyPipelineLeavesRoomForOtherPipelinesAndLargeCommands() {
