@@ -19,3 +19,4 @@ The scenario now runs all those clients at a tenth of their rate while the logs 
 **Test.** `LogGrowthTest.aFewSmallLiveKeysAmongOverwrittenValuesDoNotGrowTheLog`, which failed before the fix. `theLogShrinksOnceTheKeysFitInMemory` failed in 1 of 17 runs on a loaded host, and in 0 of 15
 with the code of 0.5.0. Its result depended on the lag of the checkpoint thread, by design: a lap keeps a third more than that lag needs.
 The 0.5.0 form took from 1 to 76 attempts in 40 runs. It now has a real checkpoint thread that may lag by one or three frames, the same bound, and one attempt instead of 20.
+`theLogOfARunningEngineShrinksBelowTheFormerRound` keeps the whole engine and the 20 attempts, with a bound of one round instead of two thirds. Each of those 40 runs met it within two attempts.

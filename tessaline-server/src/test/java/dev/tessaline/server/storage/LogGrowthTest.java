@@ -85,6 +85,26 @@ class LogGrowthTest {
         }
     }
 
+    /** The lag of the engine's checkpoint thread is unbounded, so only the first large step of the shrinking is required. */
+    @Test
+    void theLogOfARunningEngineShrinksBelowTheFormerRound() throws IOException {
+        try (TestStore store = openStore()) {
+            writeRound(store, KEY_COUNT);
+        }
+        assertThat(readUsableLogBytes()).isGreaterThan(ROUND_BYTES);
+
+        for (int attempt = 0; readUsableLogBytes() >= ROUND_BYTES; attempt++) {
+            assertThat(attempt).isLessThan(20);
+            try (TestStore store = openStore()) {
+                IntStream.range(0, 30).forEach(_ -> writeRound(store, KEY_COUNT / 10));
+            }
+        }
+
+        try (TestStore store = openStore()) {
+            assertRecords(store);
+        }
+    }
+
     @Test
     void theLogKeepsItsSizeInTheFormatOfTheEarlierRelease() throws IOException {
         try (var store = new TestStore(directory)) {
