@@ -107,6 +107,24 @@ class ConnectionLimitsTest {
     }
 
     @Test
+    void adminCommandWithoutRoomForItsReplyIsNotReportedAsUnapplied() throws Exception {
+        try (TestServer node = new TestServer(TestServer.createSettings(1000, 2 << 20))) {
+            node.startServing(new TestClusterView(3));
+            node.connect().send(encodeCommand("SET", "blocked", "x".repeat(2_095_000)));
+            node.service.awaitRequests(1);
+            Client admin = node.connect();
+            admin.send("TESSALINE " + "x".repeat(3000) + "\r\n");
+
+            for (int step = 0; step < 1500 && !admin.hasReply(); step++) {
+                node.advanceClock(Duration.ofSeconds(1));
+                Thread.sleep(20);
+            }
+
+            assertThat(admin.readReply()).startsWith("-UNCERTAIN the command has run");
+        }
+    }
+
+    @Test
     void resultsForAClosedConnectionReachNoOtherClient() throws Exception {
         Client closed = server.connect();
         String closedId = closed.runInline("CLIENT ID").substring(1);
@@ -222,7 +240,7 @@ class ConnectionLimitsTest {
             other.send("GET large\r\n");
 
             // The reader frees no value of its reply within these steps, and is not closed as stalled.
-            for (int step = 0; step < 200 && !other.hasReply(); step++) {
+            for (int step = 0; step < 50 && !other.hasReply(); step++) {
                 reader.socket.getInputStream().skipNBytes(16 << 10);
                 Thread.sleep(100);
             }

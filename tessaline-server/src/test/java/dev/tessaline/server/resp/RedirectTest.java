@@ -461,8 +461,9 @@ class RedirectTest {
             node.runOnControlLoop(() -> cluster.setSlotReport(0, new SlotReport(0, List.of())));
             waitUntilRedirected(probe, "GET " + tag);
 
-            stranded.send("SET " + tag + " value\r\n");
+            stranded.send("PING\r\nSET " + tag + " value\r\n");
 
+            assertThat(stranded.readReply()).isEqualTo("+PONG");
             assertThat(stranded.isClosedByServer()).isTrue();
             assertThat(plain.runInline("GET " + tag)).isEqualTo("$-1");
         }

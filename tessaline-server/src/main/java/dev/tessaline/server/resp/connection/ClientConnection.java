@@ -117,6 +117,8 @@ public final class ClientConnection {
             throw new CommandException(redirect);
         }
         if (redirector.shouldDisconnect(firstKeyToken) && isOldest(request) && !reader.hasInput()) {
+            // The replies of this slice are still in the loop's encoder.
+            writer.flush();
             socket.closeImmediately();
             throw new CommandException("NOQUORUM this node cannot reach the other racks; this attempt was not applied");
         }

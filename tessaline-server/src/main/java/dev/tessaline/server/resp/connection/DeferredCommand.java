@@ -1,7 +1,6 @@
 package dev.tessaline.server.resp.connection;
 
 import dev.tessaline.core.replication.RequestException;
-import dev.tessaline.server.resp.protocol.Reply;
 import java.util.function.BooleanSupplier;
 
 /** A command without operations whose {@code handler} runs once {@code reservation} has got the resources for it. */
@@ -18,7 +17,7 @@ record DeferredCommand(Request request, BooleanSupplier reservation, Runnable ha
 
     @Override
     public void refuse(RequestException cause) {
-        request.complete(Reply.ofFailure(cause));
+        request.refuseDeferred(cause);
     }
 
     @Override

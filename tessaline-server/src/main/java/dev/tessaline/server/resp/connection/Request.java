@@ -1,5 +1,6 @@
 package dev.tessaline.server.resp.connection;
 
+import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.ReservationKeys;
 import dev.tessaline.core.runtime.Metrics;
 import dev.tessaline.core.store.Key;
@@ -252,10 +253,22 @@ public final class Request implements UnansweredCommand {
         }
     }
 
-    /** Like {@link #completeIfFits(Reply)}. {@code onEnd} runs once {@code result} no longer waits, whatever the outcome. */
+    /**
+     * Like {@link #completeIfFits(Reply)}, for a command that may have had an effect. {@code onEnd} runs once {@code result} no longer
+     * waits, whatever the outcome.
+     */
     public void completeIfFits(Reply result, Runnable onEnd) {
         endListener = onEnd;
         completeIfFits(result);
+    }
+
+    /** Fails a {@link DeferredCommand}. With an {@code endListener}, the command has run and only its reply was waiting. */
+    void refuseDeferred(RequestException cause) {
+        complete(
+                endListener == null
+                        ? Reply.ofFailure(cause)
+                        : Reply.ofError(
+                                "UNCERTAIN the command has run, but the client buffers have no room for its reply"));
     }
 
     private void notifyEnd() {
