@@ -14,3 +14,7 @@ The load is repeated as after any failure. Likewise, a missing or damaged file i
 **Cost.** A link and an unlink per ingested file.
 
 **Tests.** The three `FAILED_SYNC_OF_A_LOAD` cases of `IoErrorTest`, and `DiskFaultTest.keepsItsRecordsIfTheFileOfALoadIsDeleted`. All failed before the fix.
+
+**The tester's script.** Its shim waits for a `link` whose target contains `/records/tables/`. Since the fix of L29, RocksDB names the tables through a descriptor, so the script
+injects nothing and reports a failed setup. A path that kept that text would follow a mount at `records/`, which is L29. The replacement resolves the target with `realpath` first, and is otherwise
+the same: it shows the bug on 0.5.0, and passes on 0.6.0. A model that had not written the change checked it.

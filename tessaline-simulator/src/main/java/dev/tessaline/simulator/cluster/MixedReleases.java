@@ -10,15 +10,19 @@ import dev.tessaline.simulator.environment.Packet;
 import dev.tessaline.simulator.environment.SimulatedHost;
 import dev.tessaline.simulator.node.NodeObserver;
 import dev.tessaline.simulator.node.SimulatedNode;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 
 /**
  * Models a cluster that runs release 0.4.0 or 0.5.0 and is being upgraded. An old process runs the present code at that
  * release's feature level, and neither sends nor receives the message types that were added since.
  *
- * <p>It checks that the level does not rise while a founder has never been upgraded.
+ * <p>It checks that the level does not rise above the highest one that a founder has ever supported.
  */
 public final class MixedReleases implements NodeObserver {
     private static final Set<Integer> LEVEL_2_MESSAGE_TYPES = Set.of(
@@ -29,7 +33,8 @@ public final class MixedReleases implements NodeObserver {
 
     private final FeatureLevel oldLevel;
     private final List<SimulatedNode> founders;
-    private final Set<NodeId> upgradedIds = new HashSet<>();
+    private final Map<NodeId, FeatureLevel> supportedLevels = new HashMap<>();
+    private final Set<FeatureLevel> storedLevels = new HashSet<>();
     private final Set<SimulatedNode> raisedNodes = new HashSet<>();
 
     private MixedReleases(SimulatedCluster cluster, FeatureLevel oldLevel) {
@@ -73,11 +78,17 @@ public final class MixedReleases implements NodeObserver {
 
     @Override
     public void onMetadataStored(SimulatedNode node, MetadataBatch batch) {
-        if (batch.getFeatureLevel() != FeatureLevel.LATEST || !raisedNodes.add(node) || raisedNodes.size() > 1) {
+        FeatureLevel level = batch.getFeatureLevel();
+        if (level == FeatureLevel.LATEST) {
+            raisedNodes.add(node);
+        }
+        if (level == null || !storedLevels.add(level)) {
             return;
         }
         for (SimulatedNode founder : founders) {
-            if (!upgradedIds.contains(founder.getId()) && node.isRunning() && !node.isKnownDeparted(founder.getId())) {
+            if (level.compareTo(supportedLevels.getOrDefault(founder.getId(), oldLevel)) > 0
+                    && node.isRunning()
+                    && !node.isKnownDeparted(founder.getId())) {
                 throw new CheckFailure(
                         Check.FEATURE_LEVEL,
                         "%s raised the feature level before member %s was upgraded".formatted(node, founder));
@@ -87,9 +98,10 @@ public final class MixedReleases implements NodeObserver {
 
     /** A member is upgraded once any of its processes, a clone's too, has spoken with the new release. */
     private void recordSender(Packet packet) {
-        if (!runsOldRelease(packet.source())) {
-            upgradedIds.add(packet.stamp().nodeId());
-        }
+        supportedLevels.merge(
+                packet.stamp().nodeId(),
+                packet.source().getSupportedLevel(),
+                BinaryOperator.maxBy(Comparator.naturalOrder()));
     }
 
     private void installRelease(SimulatedNode node, FeatureLevel level) {

@@ -261,6 +261,7 @@ class ReportTest {
         cluster.awaitResult(first.setNewer(KEY, nowMillis, "ignored"));
         assertThat(readRecord(third)).isNull();
 
+        assertThat(restore(nowMillis)).isTrue();
         long restoredMillis = cluster.simulation.getTrueTimeMillis() + 100;
         assertThat(restore(restoredMillis)).isTrue();
         for (long offsetMillis : List.of(1L, 3L, 2L, -1L)) {
