@@ -232,6 +232,7 @@ final class NodeRuntime {
                 options.getClusterName(),
                 options.getAddressOptions().getAdvertisedAddress(),
                 network.createSeedSource(options.getAddressOptions().getSeeds()),
+                network::listKnownAddresses,
                 options.getTokenLimit(),
                 options.getWeight(),
                 options.getReplacedName(),

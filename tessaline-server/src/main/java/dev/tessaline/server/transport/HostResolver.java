@@ -59,11 +59,21 @@ final class HostResolver {
     }
 
     private Stream<NodeAddress> expandSeed(NodeAddress seed) {
-        List<InetAddress> records =
-                findNamedPeer(seed).map(NamedPeer::getRecords).orElse(List.of());
-        return records.size() < 2
-                ? Stream.of(seed)
-                : records.stream().map(host -> new NodeAddress(NetUtil.toAddressString(host), seed.port()));
+        List<NodeAddress> records = listRecords(seed);
+        return records.size() < 2 ? Stream.of(seed) : records.stream();
+    }
+
+    /** Returns one address per known record of {@code address}, or itself if there is none. It starts a lookup that is due. */
+    List<NodeAddress> listKnownAddresses(NodeAddress address) {
+        var _ = refreshRecords(List.of(address));
+        List<NodeAddress> records = listRecords(address);
+        return records.isEmpty() ? List.of(address) : records;
+    }
+
+    private List<NodeAddress> listRecords(NodeAddress address) {
+        return findNamedPeer(address).map(NamedPeer::getRecords).orElse(List.of()).stream()
+                .map(host -> new NodeAddress(NetUtil.toAddressString(host), address.port()))
+                .toList();
     }
 
     /**

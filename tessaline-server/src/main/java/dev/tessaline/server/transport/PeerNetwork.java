@@ -72,6 +72,11 @@ public final class PeerNetwork implements PeerReachability {
         return () -> network.resolver().expandSeeds(seeds);
     }
 
+    /** Returns the IP addresses that are known for {@code address}, and starts its lookup if that is due. */
+    public List<NodeAddress> listKnownAddresses(NodeAddress address) {
+        return network.resolver().listKnownAddresses(address);
+    }
+
     /** Lets the datagrams of the members in {@code view} correct outdated DNS records. Call it before {@link #bind}. */
     public void setClusterView(ClusterView view) {
         datagrams.setClusterView(view);

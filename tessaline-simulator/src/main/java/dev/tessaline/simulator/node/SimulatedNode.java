@@ -66,6 +66,7 @@ public final class SimulatedNode {
                         clusterName,
                         host.getAddress(),
                         () -> initialSeeds,
+                        List::of,
                         settings.tokenCount(),
                         weight,
                         replacedName,

@@ -317,6 +317,25 @@ class OperatorExitScenarioTest {
     }
 
     @Test
+    void snapshotFromAfterARecoveryRevivesNoPurgedKey() {
+        scenario.writeKey(scenario.ownerA);
+        cluster.getLiveness().awaitReplicasConverged();
+        scenario.ownerA.restartWithDisk(SimulatedDisk::corruptMetadata);
+        scenario.ownerB.restartWithDisk(SimulatedDisk::corruptMetadata);
+        cluster.runFor(LONG_WAIT);
+        recoverAndSettle();
+        cluster.runFor(LONG_WAIT);
+        DiskImage snapshot = scenario.ownerA.getDisk().getImage().copy();
+        cluster.delete(scenario.ownerA.getName(), KEY);
+        cluster.getLiveness().awaitTombstonesPurged();
+
+        scenario.rollBackUndetected(scenario.ownerA, snapshot);
+        cluster.awaitSettled();
+
+        assertKeyIsOnAllTargets(null);
+    }
+
+    @Test
     void lateRequestOfAnEarlierRecoverAcceptsNoFurtherLoss() {
         scenario.ownerA.restartWithDisk(SimulatedDisk::wipe);
         scenario.ownerB.restartWithDisk(SimulatedDisk::wipe);

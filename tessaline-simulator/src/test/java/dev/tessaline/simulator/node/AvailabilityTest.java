@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tessaline.core.health.Problem;
 import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.messaging.Lane;
+import dev.tessaline.core.node.admin.NodeAdmin;
 import dev.tessaline.core.node.status.ProblemFinder;
 import dev.tessaline.core.node.status.StopCheck;
 import dev.tessaline.core.ring.TokenScheme;
@@ -144,6 +145,22 @@ class AvailabilityTest {
 
         assertThat(check.safe()).isFalse();
         assertThat(check.reason()).contains("a1 does not reach b2");
+    }
+
+    @Test
+    void requestAboutACoordinatorDoesNotHideItsCutLinkFromAnother() {
+        cluster.getNetwork()
+                .drop(packet -> packet.involvesHost(cluster.getNode("a1").getHost())
+                        && packet.involvesHost(cluster.getNode("b2").getHost()));
+        NodeAdmin admin = cluster.getNode("c1").getAdmin();
+
+        StopCheck check = cluster.runCommand("check-stop", callback -> {
+            admin.getStatus(_ -> {});
+            admin.checkStop(List.of("a1"), _ -> {});
+            admin.checkStop(List.of("c2"), callback::onSuccess);
+        });
+
+        assertThat(check.safe()).isFalse();
     }
 
     @Test

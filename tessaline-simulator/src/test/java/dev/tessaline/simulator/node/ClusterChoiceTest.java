@@ -4,13 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tessaline.core.node.context.NodeListener.StopReason;
+import dev.tessaline.core.node.identity.ClusterName;
+import dev.tessaline.core.node.identity.ClusterRoster;
+import dev.tessaline.core.node.identity.SeedSurvey;
 import dev.tessaline.core.node.status.InitProgress;
+import dev.tessaline.core.ring.ClusterIdentity;
 import dev.tessaline.core.ring.Member;
+import dev.tessaline.core.ring.NodeAddress;
 import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.environment.NetworkRule;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -66,6 +72,42 @@ class ClusterChoiceTest {
         cluster.runFor(Duration.ofSeconds(6));
 
         assertThat(joiner.isMember()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "blank seeds look like nodes that join together with this one",
+            withExceptions = AssertionError.class)
+    void seedOfAnotherClusterIsNotTrustedBesideABlankSeed() {
+        createClusters("", "");
+        SimulatedNode blankSeed = cluster.getNodes().addNode("b3");
+        blankSeed.setSeeds(List.of());
+        blankSeed.start();
+        SimulatedNode joiner = startJoiner("", "b3", "c2");
+        cluster.runFor(Duration.ofSeconds(6));
+
+        assertThat(joiner.isMember()).isFalse();
+    }
+
+    @Test
+    void silentSeedIsRecognizedAsAMemberUnderAnotherSpelling() {
+        createCluster("", "a1", "b1", "c1");
+        ClusterIdentity identity =
+                Objects.requireNonNull(cluster.getStatus("a1").cluster());
+        ClusterRoster roster =
+                new ClusterRoster(identity, cluster.getNode("a1").getView().getMembers(), false);
+        NodeAddress answeringSeed = cluster.getNode("a1").getMember().address();
+        NodeAddress memberAddress = cluster.getNode("b1").getMember().address();
+        NodeAddress alias = new NodeAddress("alias.test", memberAddress.port());
+        SeedSurvey survey = new SeedSurvey(ClusterName.NONE);
+        survey.startRound(List.of(answeringSeed, alias));
+        survey.recordAnswer(new SeedSurvey.Answer(answeringSeed, 1, identity.clusterId(), ClusterName.NONE));
+
+        assertThat(survey.isConfirmed(roster, List::of)).isFalse();
+        assertThat(survey.isConfirmed(roster, address -> List.of(address.equals(alias) ? memberAddress : address)))
+                .isTrue();
+        assertThat(survey.isConfirmed(roster, address -> List.of(address.equals(memberAddress) ? alias : address)))
+                .isTrue();
     }
 
     @Test

@@ -33,7 +33,6 @@ import dev.tessaline.core.wire.Encodable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -70,7 +69,7 @@ final class StatusCollector {
     private final MemberPoll<HealthRequest, HealthReply> healthPoll;
     private final MemberPoll<Empty, OwnershipStatus> ownershipPoll;
     private final List<Consumer<ClusterStatus>> waitingCallers = new ArrayList<>();
-    private final Set<String> stoppingNames = new HashSet<>();
+    private final List<List<String>> stopRequests = new ArrayList<>();
     private final ReplicaVerifier verifier;
     private boolean polling;
     private long lastPollNanos;
@@ -109,7 +108,7 @@ final class StatusCollector {
 
     /** Makes the next poll that begins verify the replicas that would remain without the members with {@code names}. */
     void prepareStopCheck(List<String> names) {
-        stoppingNames.addAll(names);
+        stopRequests.add(names);
     }
 
     /** Returns the estimate of any member's latest poll. Any thread may call this method. */
@@ -125,9 +124,9 @@ final class StatusCollector {
         if (!polling) {
             return;
         }
-        Set<String> names = Set.copyOf(stoppingNames);
-        stoppingNames.clear();
-        pollMembers(replies -> verifyReplicas(replies, names, faults -> {
+        List<List<String>> requests = List.copyOf(stopRequests);
+        stopRequests.clear();
+        pollMembers(replies -> verifyReplicas(replies, requests, faults -> {
             Duration spacing = SPACING_PER_MEMBER
                     .multipliedBy(replies.members.size())
                     .plus(SPACING_PER_UNSETTLED_MEMBER.multipliedBy(replies.details.size()));
@@ -140,7 +139,8 @@ final class StatusCollector {
         }));
     }
 
-    private void verifyReplicas(Replies replies, Set<String> stoppedNames, Consumer<List<ReplicaFault>> onComplete) {
+    private void verifyReplicas(Replies replies, List<List<String>> requests, Consumer<List<ReplicaFault>> onComplete) {
+        Set<String> stoppedNames = requests.stream().flatMap(List::stream).collect(Collectors.toSet());
         Function<NodeId, HealthReport> reports = id -> {
             HealthReply reply = replies.summaries.get(id);
             return reply == null ? HealthReport.EMPTY : reply.health();
@@ -172,8 +172,9 @@ final class StatusCollector {
                         .limit(ReplicaProbe.MAX_PEER_COUNT)
                         .forEach(peers::add);
             }
-            // Every member that keeps running coordinates every key.
-            if (replies.summaries.containsKey(member.id()) && !stoppedNames.contains(member.name())) {
+            // Every member that keeps running, by any of the requests, coordinates every key.
+            if (replies.summaries.containsKey(member.id())
+                    && requests.stream().anyMatch(names -> !names.contains(member.name()))) {
                 stoppedRangeParticipants.stream()
                         .filter(peer -> !peer.id().equals(member.id()))
                         .forEach(peers::add);

@@ -4,6 +4,7 @@ import dev.tessaline.core.node.identity.Candidate;
 import dev.tessaline.core.node.identity.ClusterName;
 import dev.tessaline.core.ring.NodeAddress;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param address the client address that the node advertises
  * @param seedSource the first contacts of a blank node, which change with the DNS records of their names
+ * @param addressResolver gives the IP addresses that are known so far for an address, without blocking
  * @param weight the number of token sets that the node takes
  * @param replacedName the member whose token sets the node takes when it joins
  */
@@ -21,6 +23,7 @@ public record NodeSettings(
         ClusterName clusterName,
         NodeAddress address,
         Supplier<List<NodeAddress>> seedSource,
+        Function<NodeAddress, List<NodeAddress>> addressResolver,
         int tokenLimit,
         int weight,
         @Nullable String replacedName,

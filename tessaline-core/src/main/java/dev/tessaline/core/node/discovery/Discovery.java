@@ -276,7 +276,7 @@ public final class Discovery {
         if (!survey.isAgreed(roster.cluster().clusterId())) {
             return false;
         }
-        boolean confirmed = survey.isConfirmed(roster);
+        boolean confirmed = survey.isConfirmed(roster, context.settings().addressResolver());
         if (!confirmed) {
             setWaitCause(
                     ("seeds %s do not answer, and are not members of the cluster of the only seed that does; make them reachable,"

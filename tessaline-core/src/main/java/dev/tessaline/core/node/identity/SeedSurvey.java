@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -88,14 +89,26 @@ public final class SeedSurvey {
     /**
      * Returns whether the agreed cluster of {@code roster} may be joined without the silent seeds: its name, a second
      * process or a silent seed's address among its members confirms it. No length of silence does.
+     *
+     * @param resolver gives the IP addresses of an address, since a seed and a member may spell one differently
      */
-    public boolean isConfirmed(ClusterRoster roster) {
+    public boolean isConfirmed(ClusterRoster roster, Function<NodeAddress, List<NodeAddress>> resolver) {
         List<NodeAddress> silentSeeds = listUnansweredSeeds();
         List<NodeAddress> memberSeeds = streamMemberAnswers().map(Answer::seed).toList();
         return localName.isSet()
                 || streamMemberAnswers().map(Answer::processId).distinct().count() > 1
                 || roster.members().stream().anyMatch(member -> silentSeeds.contains(member.address()))
-                || silentSeeds.stream().allMatch(seed -> isInOtherAddressFamily(seed, memberSeeds));
+                || silentSeeds.stream().allMatch(seed -> isInOtherAddressFamily(seed, memberSeeds))
+                || resolvesToMember(silentSeeds, roster, resolver);
+    }
+
+    private static boolean resolvesToMember(
+            List<NodeAddress> silentSeeds, ClusterRoster roster, Function<NodeAddress, List<NodeAddress>> resolver) {
+        Set<NodeAddress> seedAddresses =
+                silentSeeds.stream().map(resolver).flatMap(List::stream).collect(Collectors.toSet());
+        return roster.members().stream()
+                .flatMap(member -> resolver.apply(member.address()).stream())
+                .anyMatch(seedAddresses::contains);
     }
 
     /**

@@ -82,7 +82,7 @@ public final class LocalCopy {
         this.store = store;
         this.requestCacheCapacity = Math.max(16_384, settings.streaming().chunkBytes() / 8);
         this.publishedRanges = publishedRanges;
-        this.bounds = new PurgeBoundsTable(metadata, this::findRecoveringSalvagedRanges);
+        this.bounds = new PurgeBoundsTable(metadata, this::getSalvagedRanges);
         this.salvagedRanges = PurgeBoundsTable.loadSalvagedRanges(metadata);
         this.reservationFence = new ReservationFence(metadata, environment.loop());
         this.cursors = new CursorTable(metadata);
@@ -220,13 +220,11 @@ public final class LocalCopy {
         return rangesWithLoadedCursors;
     }
 
-    /** Returns the ranges with records from a copy whose bounds were unknown. Their bounds may understate what they hold. */
+    /**
+     * Returns the ranges under recovery with records from a copy whose bounds were unknown. Their bounds may understate what they hold.
+     * An owner has merged every copy, and its stored mark may be as old as a restored snapshot, so owned ranges never count.
+     */
     public RangeSet getSalvagedRanges() {
-        return salvagedRanges;
-    }
-
-    /** A recovery that a restart interrupts must still keep these records. Once it has made this node the owner, it has merged every copy. */
-    private RangeSet findRecoveringSalvagedRanges() {
         return salvagedRanges.subtract(findOwnedRanges(salvagedRanges));
     }
 
