@@ -1,16 +1,14 @@
-# H52: the manual's undo of a replacement failed
+# H52 and H58: the manual's undo of a replacement fails
 
-**Found by** a model tester of membership and ownership.
+**Found by** a model tester of membership and ownership. **Open; a fix was undone.**
 
-**Symptom.** `cancel` of the old node returned only when the new one had joined with other tokens. The second `cancel` then failed, and the rejected machine stayed a member.
+**Symptom.** `cancel` of the old node returns only when the new one has joined with other tokens. The second `cancel` then fails, and the rejected machine stays a member until it runs `leave`. The manual now says so.
 
-**Cause.** The new node lost its token sets to the old one, and selected free ones like any joiner.
+**Cause.** The new node loses its token sets to the old one, and selects free ones like any joiner.
 
-**Fix.** A JOINING replacement keeps its sets while its predecessor stays with a higher precedence. It hands its ranges back, receives none, and reports `MOVE_BLOCKED` with the two ways on: `cancel`, or a restart without `--replace`.
-If the predecessor departs after all, the replacement continues. The members' tokens are the only state, so a restart changes nothing.
+**Tried.** In d44dbacd, a JOINING replacement kept its sets while its predecessor stayed with a higher precedence, and reported `MOVE_BLOCKED`. The tester's script passed. But that join never ended without a second `cancel`, against the promise
+that joins finish: simulator seeds 700768 and 701145 failed `MEMBERSHIP_SETTLED` (H58), after 300 others had passed. The change was undone.
 
-**Rejected.** If the new node left by itself, the manual's second `cancel` would fail, or reverse that leave. If the first command only returned earlier, the second would still race the join.
+**Left to try.** The same wait, limited to a minute after the new node has handed its last range back. If it left by itself instead, the manual's second `cancel` would fail, or reverse that leave.
 
-**Cost.** It needs feature level 4. A script that cancels only the old node no longer gains a member.
-
-**Test.** `ReplacementTest.replacementAwaitsItsOwnCancelAfterThatOfThePredecessor` failed before the fix.
+**Test.** `ReplacementTest.replacementAwaitsItsOwnCancelAfterThatOfThePredecessor` is expected to fail.

@@ -39,9 +39,6 @@ final class NodeReplacement {
     private @Nullable NodeId pendingPredecessorId;
     private long startNanos;
 
-    /** Unlike {@link #pendingPredecessorId}, it stays set once the predecessor has begun to leave. */
-    private @Nullable NodeId replacedId;
-
     /** Whether the predecessor was LEAVING before this node joined, and has not answered since. Any other leaver may be handing off to it. */
     private boolean silentLeaver;
 
@@ -55,7 +52,7 @@ final class NodeReplacement {
         this.statusSource = statusSource;
     }
 
-    /** Runs {@code onEnd} once the predecessor is no longer awaited. */
+    /** Runs {@code onEnd} when {@link #isPending} becomes false. */
     void start(Runnable onEnd) {
         context.rpc().register(NodeMessages.REQUEST_LEAVE, this::handleLeaveRequest);
         Member local = getMember(context.localProcess().getNodeId());
@@ -80,7 +77,6 @@ final class NodeReplacement {
                 .findFirst()
                 .ifPresent(predecessor -> {
                     pendingPredecessorId = predecessor.id();
-                    replacedId = predecessor.id();
                     startNanos = context.getTimeNanos();
                     silentLeaver = predecessor.state() == NodeState.LEAVING && local.generation() == 1;
                     context.getLog().info("replacing %s, with %s".formatted(predecessor.name(), sets));
@@ -90,30 +86,11 @@ final class NodeReplacement {
 
     /** Returns whether this node must keep its sets although the predecessor may still have precedence. */
     boolean isPending() {
-        return pendingPredecessorId != null || isCancelled();
-    }
-
-    /** After a cancel of the predecessor's leave, this node awaits its own. With other sets it would finish its join first. */
-    private boolean isCancelled() {
-        if (replacedId == null) {
-            return false;
-        }
-        Member local = getMember(context.localProcess().getNodeId());
-        Member predecessor = getMember(replacedId);
-        return local.state() == NodeState.JOINING && predecessor.state().isStaying() && !mayReplace(local, predecessor);
+        return pendingPredecessorId != null;
     }
 
     /** Reports a replacement whose predecessor has not begun to depart, since no move shows that wait. */
     Optional<Problem> findBlockedReplacement(String localName) {
-        if (isCancelled()) {
-            return Optional.of(new Problem(
-                    ProblemKind.MOVE_BLOCKED,
-                    localName,
-                    "%s was to replace %s, whose leave was cancelled"
-                            .formatted(localName, context.settings().replacedName()),
-                    "run `tessaline cancel --host %s`, or restart it without --replace to add it as a further node"
-                            .formatted(context.settings().address())));
-        }
         if (pendingPredecessorId == null || context.getTimeNanos() - startNanos < BLOCKED_THRESHOLD.toNanos()) {
             return Optional.empty();
         }
