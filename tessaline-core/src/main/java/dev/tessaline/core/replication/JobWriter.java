@@ -122,11 +122,14 @@ public final class JobWriter {
             return;
         }
         VersionedValue replaced = stored.value();
+        boolean sharesTimestamp = version.timestampMicros() == stored.getTimestampMicros()
+                && timeAdmission.hasValidEventTime(version, stored.time());
         writeDates.raiseDate(
                 key,
                 replaced == null
                         ? new Version(stored.getTimestampMicros(), WriteKind.PLAIN.createWriteId(0))
                         : replaced.version().withoutPendingErasure(),
+                sharesTimestamp,
                 version.isReport() ? 0 : dueMicros / 1000,
                 version.hasReportHistory(),
                 stored.time(),

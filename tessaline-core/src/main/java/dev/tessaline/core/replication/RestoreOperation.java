@@ -76,7 +76,7 @@ final class RestoreOperation extends Operation {
         Version found = result.getLatest().getVersion();
         if (isDeleted(result.getLatest())) {
             Completion onRaised = Completions.continueWith(_ -> handleQueryTimeout(), () -> storeAbove(result));
-            writeDates.raiseDate(key, found, 0, true, now, request.getDeadlineNanos(), onRaised);
+            writeDates.raiseDate(key, found, false, 0, true, now, request.getDeadlineNanos(), onRaised);
             return;
         }
         Consumer<WriteDates.Order> onRead = order -> {

@@ -86,10 +86,13 @@ final class WriteDates {
      * Prepares a write that must ignore the same reports as the record that it replaces, and those up to {@code minDateMillis}.
      *
      * @param replaced the version of that record, or for a key without one, any version with the timestamp that the write exceeds
+     * @param sharesTimestamp whether the write is a report with a valid event time at the timestamp of {@code replaced}. Its date is then
+     *     stored 1 microsecond lower, like those of the later reports at that timestamp, which must be able to replace it.
      */
     void raiseDate(
             Key key,
             Version replaced,
+            boolean sharesTimestamp,
             long minDateMillis,
             boolean hasReportHistory,
             TimeBounds now,
@@ -100,7 +103,7 @@ final class WriteDates {
             long dateMillis = findDate(stored, replaced, now).orElse(now.getLatestMillis());
             storeDate(
                     key,
-                    replaced.timestampMicros(),
+                    replaced.timestampMicros() - (sharesTimestamp ? 1 : 0),
                     Math.max(dateMillis, minDateMillis),
                     hasReportHistory,
                     deadlineNanos,
@@ -147,8 +150,9 @@ final class WriteDates {
 
     /** Reads the time at which the write of {@code version} was made, which is its timestamp unless it has stored another. */
     void readWriteTimeMicros(Key key, Version version, long deadlineNanos, Callback<Long> callback) {
-        if (!version.hasReportHistory()) {
-            // The date of such a key is the time of its last write, which is at most one step above the date's record.
+        if (!version.hasReportHistory() || version.getKind() == WriteKind.MERGED_WITH_REPORT) {
+            // A write that found no report history stored its time as the date, at most one step below its own
+            // timestamp.
             Consumer<StoredRecord> onDate = stored -> callback.onSuccess(
                     stored.value() != null
                                     && stored.getTimestampMicros()

@@ -501,6 +501,25 @@ class EndedJobTest {
         assertTimesSelectWrite(command);
     }
 
+    @Test
+    void theTimesOfARestoreFindASetAboveAFarFutureTimestampAfterAnIgnoredReport() {
+        skewAllClocks(Duration.ofHours(2));
+        setValue("ahead");
+        skewAllClocks(Duration.ZERO);
+        long minMicros = getMinDueMicros();
+        setValue("current");
+        long maxMicros = (getTimeMillis() + 1) * 1000;
+        sendReport(1000, "ignored");
+        cluster.runFor(Duration.ofSeconds(10));
+        long startMicros = getTimeMillis() * 1000;
+
+        replaceKey(new KeyReplacer.Selection(maxMicros, Long.MAX_VALUE, false, startMicros));
+        assertThat(readAfterDelayedStores()).as("with times after the SET").isEqualTo("current");
+
+        replaceKey(new KeyReplacer.Selection(minMicros, maxMicros, false, startMicros));
+        assertThat(readAfterDelayedStores()).as("with times around the SET").isEqualTo("good");
+    }
+
     private void assertTimesSelectWrite(String command) {
         cluster.runFor(Duration.ofSeconds(10));
         long minMicros = getMinDueMicros();

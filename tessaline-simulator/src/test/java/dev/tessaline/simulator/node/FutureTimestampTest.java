@@ -423,7 +423,28 @@ class FutureTimestampTest {
     void aRepeatedReportChangesNothingAfterAConcurrentDelete() {
         writeWhileClocksAreAhead("SETNEWER");
         runWrite("SET");
+        assertRepetitionsChangeNothingAfterConcurrentDeletes(() -> {});
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SET", "SETNEWER"})
+    void aRepeatedReportChangesNothingAfterAnImportAndAConcurrentDelete(String replacedCommand) {
+        writeWhileClocksAreAhead("SETNEWER");
+        assertRepetitionsChangeNothingAfterConcurrentDeletes(() -> {
+            // Cluster time passes the event time of the previous iteration.
+            cluster.runFor(Duration.ofSeconds(3));
+            runWrite("SET");
+            if (replacedCommand.equals("SETNEWER")) {
+                sendReport(getTrueTimeMillis() + 10, "replaced");
+            }
+            restoreReport("IMPORT", getTrueTimeMillis() + 20, "imported");
+            assertThat(readValue()).hasValue("imported");
+        });
+    }
+
+    private void assertRepetitionsChangeNothingAfterConcurrentDeletes(Runnable prepareKey) {
         for (int delayMicros = 0; delayMicros < 10_000; delayMicros += 500) {
+            prepareKey.run();
             List<WriteResult> results = new ArrayList<>();
             cluster.getSimulation()
                     .getScheduler()
@@ -441,6 +462,27 @@ class FutureTimestampTest {
             sendReport(eventTimeMillis, "report");
 
             assertThat(readValue()).as("delayMicros=%d", delayMicros).isEqualTo(value);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A date does not record whether a DEL or a report with that event time stored it",
+            withExceptions = AssertionError.class)
+    void aDeletedReportReplacesNoRestoredOneWithTheSameEventTime() {
+        writeWhileClocksAreAhead("SETNEWER");
+        runWrite("SET");
+        // One of the two orders gives the deleted report the higher hash.
+        for (List<String> values : List.of(List.of("one", "two"), List.of("two", "one"))) {
+            long eventTimeMillis = getTrueTimeMillis() + 60_000;
+            sendReport(eventTimeMillis, values.getFirst());
+            runWrite("DEL");
+            restoreReport("RESTOREREPORT", eventTimeMillis, values.getLast());
+            assertThat(readValue()).as("after RESTOREREPORT").hasValue(values.getLast());
+
+            sendReport(eventTimeMillis, values.getFirst());
+
+            assertThat(readValue()).as("after the repeated report").hasValue(values.getLast());
         }
     }
 
