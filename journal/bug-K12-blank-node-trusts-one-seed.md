@@ -23,6 +23,6 @@ So does one foreign seed whose cluster has had a member at a silent seed's addre
 **Tests.** `ClusterChoiceTest.onlySeedThatAnswersIsNeverTrustedAlone`, `nodeWithOutdatedSeedsNamesTheRemedy` and `ClusterCreationTest.partitionedSetsWithTheSameSeedsCreateOneCluster` failed before the fix.
 `deadSeedsThatAreNoMembersDoNotBlockAJoin` required the unsafe join; its two successors require it within 6 s instead of 33, given a second member or a name. `twoSeedsOfAnotherClusterAreNotTrusted` is expected to fail.
 
-**Two finds of a model tester of the fixes.** A silent seed was compared with the members as text, so a host name never matched an advertised IP address, and the removed timeout had hidden that. Both sides are now resolved too
+**Two finds of a model tester of the fixes.** H59: a silent seed was compared with the members as text, so a host name never matched an advertised IP address, and the removed timeout had hidden that. Both sides are now resolved too
 (`silentSeedIsRecognizedAsAMemberUnderAnotherSpelling`). And one foreign seed is still trusted if the other seeds are blank, since new nodes that list each other beside one member look the same.
 That is open, and `seedOfAnotherClusterIsNotTrustedBesideABlankSeed` is expected to fail.

@@ -15,5 +15,5 @@ the records, and it was in memory. After the restart, the merge of the survivor 
 
 **Test.** `OperatorExitScenarioTest.recoverKeepsTheWriteOfACopyWithoutMetadata` failed with the restart, and passed without it.
 
-**A regression of this fix,** found by a model tester of the fixes. The key stays on disk until the bounds next change. A snapshot from that time, restored after a purge, kept its outdated records while it caught up as an owner,
+**L50, a regression of this fix,** found by a model tester of the fixes. The key stays on disk until the bounds next change. A snapshot from that time, restored after a purge, kept its outdated records while it caught up as an owner,
 and deleted keys returned. The mark now counts only for ranges that the node does not own; a takeover or handoff discards those copies anyway. `snapshotFromAfterARecoveryRevivesNoPurgedKey` failed before.

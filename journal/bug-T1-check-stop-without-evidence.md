@@ -31,5 +31,5 @@ and a whole rack's 106,000, whose connections close after two idle minutes. That
 `cutLinkBetweenOldMembersMakesNoKeyUnavailable`, `oldMemberThatAProbeMissesProvesNoLink`, `stopIsUnsafeIfAnyCoordinatorWouldLoseItsQuorum`.
 `stopInALargeClusterIsUnsafeIfAnyCoordinatorWouldLoseItsQuorum` and `stopOfOneNodeOfALargeClusterNeedsOnlyTheLinksToItsGroup` failed with the limit of 32. `stopIsUnsafeBesideTheHungDiskOfAnIdleOldMember` is expected to fail.
 
-**A regression of the probe at any size,** found by a model tester of the fixes. Concurrent requests share a poll, which skipped the links of every node that any of them named. It now skips only the nodes that all name.
+**T25, a regression of the probe at any size,** found by a model tester of the fixes. Concurrent requests share a poll, which skipped the links of every node that any of them named. It now skips only the nodes that all name.
 `requestAboutACoordinatorDoesNotHideItsCutLinkFromAnother` failed before.
