@@ -23,7 +23,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -33,7 +35,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.exceptions.JedisDataException;
+import redis.clients.jedis.params.ScanParams;
 import redis.clients.jedis.params.SetParams;
+import redis.clients.jedis.resps.ScanResult;
 
 /** The procedures of docs/backup.md, with a shared directory. */
 @Tag("slow")
@@ -324,12 +328,31 @@ class BackupIT {
         assertThat(keys).isNotEmpty();
         try (Jedis jedis = connect(cluster.getNode(0))) {
             for (String key : keys.subList(0, Math.min(100, keys.size()))) {
-                try {
-                    assertThat(jedis.get(key)).as(key).isNotNull();
-                } catch (JedisDataException refusal) {
-                    assertThat(refusal).hasMessageStartingWith("NOTREADY the restore");
-                }
+                assertPassesOrIsRefused(() -> assertThat(jedis.get(key)).as(key).isEqualTo("good"));
+                assertPassesOrIsRefused(
+                        () -> assertThat(jedis.mget(key)).as(key).containsExactly("good"));
+                assertPassesOrIsRefused(
+                        () -> assertThat(jedis.exists(key)).as(key).isTrue());
+                assertPassesOrIsRefused(() -> assertThat(jedis.ttl(key)).as(key).isNotEqualTo(-2));
             }
+            assertPassesOrIsRefused(() -> {
+                Set<String> scannedKeys = new HashSet<>();
+                String cursor = ScanParams.SCAN_POINTER_START;
+                do {
+                    ScanResult<String> page = jedis.scan(cursor, new ScanParams().count(1000));
+                    scannedKeys.addAll(page.getResult());
+                    cursor = page.getCursor();
+                } while (!cursor.equals(ScanParams.SCAN_POINTER_START));
+                assertThat(scannedKeys).containsAll(keys);
+            });
+        }
+    }
+
+    private static void assertPassesOrIsRefused(Runnable assertion) {
+        try {
+            assertion.run();
+        } catch (JedisDataException refusal) {
+            assertThat(refusal).hasMessageStartingWith("NOTREADY the restore");
         }
     }
 

@@ -5,6 +5,7 @@ import dev.tessaline.server.backup.format.Manifest;
 import dev.tessaline.server.backup.job.BackupCluster;
 import dev.tessaline.server.client.NodeClient;
 import java.io.IOException;
+import java.time.Instant;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -30,7 +31,9 @@ final class BackupCreateCommand extends ClientCommand {
     @Override
     void runCommand(NodeClient client) throws IOException, InterruptedException {
         BackupJobRunner.runJob(storeOptions.parseLocation(location), waiter, job -> {
-            Manifest backup = job.createBackup(new BackupCluster(client, this::createClient), full);
+            var cluster = new BackupCluster(client, this::createClient);
+            Instant clusterTime = Instant.ofEpochMilli(BackupRestoreCommand.fetchTimeMicros(client) / 1000);
+            Manifest backup = job.createBackup(cluster, clusterTime, full);
             return "Backup %s is complete: %s, %s written."
                     .formatted(
                             backup.id(),

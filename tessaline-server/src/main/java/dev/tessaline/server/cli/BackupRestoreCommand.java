@@ -122,7 +122,7 @@ final class BackupRestoreCommand extends ClientCommand {
     }
 
     /** Returns the cluster time, or this machine's while that is only bounded. */
-    private static long fetchTimeMicros(NodeClient client) {
+    static long fetchTimeMicros(NodeClient client) {
         try {
             List<?> time = (List<?>) Objects.requireNonNull(client.executeCommand("TIME"));
             return Long.parseLong(new String((byte[]) time.get(0), UTF_8)) * 1_000_000

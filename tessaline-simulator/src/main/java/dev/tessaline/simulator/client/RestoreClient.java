@@ -24,6 +24,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -52,6 +53,10 @@ public final class RestoreClient implements NodeObserver {
     private final Function<SimulatedNode, Duration> pauser;
     private final Scheduler scheduler;
     private final RandomGenerator random;
+
+    /** Separate, so that the histories with concurrent writes shift no draw of the others. */
+    private final RandomGenerator concurrentWriteRandom;
+
     private int keyCount;
     private long checkedReadCount;
     private boolean stopped;
@@ -65,6 +70,7 @@ public final class RestoreClient implements NodeObserver {
         this.pauser = pauser;
         this.scheduler = nodes.getSimulation().getScheduler();
         this.random = nodes.getSimulation().createRandom();
+        this.concurrentWriteRandom = new SplittableRandom(nodes.getSimulation().getSeed());
     }
 
     public void start() {
@@ -88,38 +94,41 @@ public final class RestoreClient implements NodeObserver {
 
     private void startNextKey() {
         if (!stopped) {
-            new KeyHistory(Key.of("restored-" + keyCount++)).start();
-            new KeyHistory(Key.of("restored-" + keyCount++)).startConcurrentWrite();
-            scheduler.schedule(drawInterval(), this::startNextKey);
+            new KeyHistory(Key.of("restored-" + keyCount), random).start();
+            new KeyHistory(Key.of("concurrent-" + keyCount++), concurrentWriteRandom).startConcurrentWrite();
+            scheduler.schedule(drawInterval(random), this::startNextKey);
         }
     }
 
-    private Duration drawInterval() {
+    private static Duration drawInterval(RandomGenerator random) {
         return Duration.ofMillis(random.nextInt(MAX_INTERVAL_MILLIS));
-    }
-
-    private Optional<SimulatedNode> drawNode() {
-        List<SimulatedNode> members = nodes.getRunningMembers();
-        return members.isEmpty() || dataLost
-                ? Optional.empty()
-                : Optional.of(members.get(random.nextInt(members.size())));
-    }
-
-    private <T extends @Nullable Object> void sendRequest(
-            BiConsumer<KeyValueService, ClientCall<T>> request, Consumer<T> onSuccess) {
-        drawNode().ifPresent(node -> connections.<T>sendRequest(node, new Call(0), request, onSuccess));
     }
 
     /** The writes of one key. A client's write that fails ends it, because that may take effect at any later time. */
     private final class KeyHistory {
         private final Key key;
+        private final RandomGenerator random;
+        private boolean concurrent;
         private Duration pauseEndTime = Duration.ZERO;
         private final List<VersionedValue> backups = new ArrayList<>();
         private byte valueCount;
         private int jobCount;
 
-        KeyHistory(Key key) {
+        KeyHistory(Key key, RandomGenerator random) {
             this.key = key;
+            this.random = random;
+        }
+
+        private Optional<SimulatedNode> drawNode() {
+            List<SimulatedNode> members = nodes.getRunningMembers();
+            return members.isEmpty() || dataLost
+                    ? Optional.empty()
+                    : Optional.of(members.get(random.nextInt(members.size())));
+        }
+
+        private <T extends @Nullable Object> void sendRequest(
+                BiConsumer<KeyValueService, ClientCall<T>> request, Consumer<T> onSuccess) {
+            drawNode().ifPresent(node -> connections.<T>sendRequest(node, new Call(0), request, onSuccess));
         }
 
         void start() {
@@ -135,6 +144,7 @@ public final class RestoreClient implements NodeObserver {
         }
 
         void startConcurrentWrite() {
+            concurrent = true;
             switch (random.nextInt(3)) {
                 case 0 -> writeDuringJob();
                 case 1 -> writeAfterReadingJobValue();
@@ -159,7 +169,7 @@ public final class RestoreClient implements NodeObserver {
                     1);
             scheduler.schedule(
                     drawWriteDelay(),
-                    () -> RestoreClient.this.<@Nullable VersionedValue>sendRequest(
+                    () -> this.<@Nullable VersionedValue>sendRequest(
                             (service, call) -> service.get(key, call), found -> {
                                 if (found != null) {
                                     writeValue(value, () -> onEnded.onComplete(null));
@@ -201,7 +211,7 @@ public final class RestoreClient implements NodeObserver {
 
         /** Most jobs take a few milliseconds, and some take seconds. */
         private Duration drawWriteDelay() {
-            return drawInterval().dividedBy(1L << random.nextInt(12));
+            return drawInterval(random).dividedBy(1L << random.nextInt(12));
         }
 
         private void writeAfterJob() {
@@ -211,7 +221,9 @@ public final class RestoreClient implements NodeObserver {
                     writeValue(value, () -> checkValue(value, READ_COUNT_AFTER_PAUSES));
                 }
                 case 2 ->
-                    sendReport(drawPastTimeMillis(), random.nextBoolean() ? this::startLastJob : this::writeAfterJob);
+                    sendReport(
+                            drawPastTimeMillis(),
+                            concurrent && random.nextBoolean() ? this::writeAfterJob : this::startLastJob);
                 default -> startLastJob();
             }
         }
@@ -245,7 +257,7 @@ public final class RestoreClient implements NodeObserver {
                 offerPause(node);
                 job.startTask(node);
             });
-            scheduler.schedule(drawInterval().dividedBy(4), () -> startTasks(job, remainingCount - 1));
+            scheduler.schedule(drawInterval(random).dividedBy(4), () -> startTasks(job, remainingCount - 1));
         }
 
         /** To the protocol, a late permit is a pause just after the node has received it. */
@@ -273,8 +285,7 @@ public final class RestoreClient implements NodeObserver {
 
         private void sendReport(long eventTimeMillis, Runnable onSuccess) {
             var report = new EventTimeWrite(eventTimeMillis, createValue());
-            RestoreClient.this.<WriteResult>sendRequest(
-                    (service, call) -> service.setNewer(key, report, call), _ -> onSuccess.run());
+            this.<WriteResult>sendRequest((service, call) -> service.setNewer(key, report, call), _ -> onSuccess.run());
         }
 
         private void writeValue(byte @Nullable [] value, Runnable onSuccess) {
@@ -282,7 +293,7 @@ public final class RestoreClient implements NodeObserver {
         }
 
         private void writeValueForVersion(byte @Nullable [] value, Consumer<Version> onSuccess) {
-            RestoreClient.this.<WriteResult>sendRequest(
+            this.<WriteResult>sendRequest(
                     (service, call) -> {
                         if (value == null) {
                             service.delete(key, call);
@@ -294,19 +305,18 @@ public final class RestoreClient implements NodeObserver {
         }
 
         private void checkValue(byte @Nullable [] expected, int remainingCount) {
-            RestoreClient.this.<@Nullable VersionedValue>sendRequest(
-                    (service, call) -> service.get(key, call), found -> {
-                        checkedReadCount++;
-                        if (!Arrays.equals(found == null ? null : found.value(), expected)) {
-                            throw new CheckFailure(
-                                    Check.ENDED_RESTORE,
-                                    "key %s holds %s, but its last write was %s"
-                                            .formatted(key, found, Arrays.toString(expected)));
-                        }
-                    });
+            this.<@Nullable VersionedValue>sendRequest((service, call) -> service.get(key, call), found -> {
+                checkedReadCount++;
+                if (!Arrays.equals(found == null ? null : found.value(), expected)) {
+                    throw new CheckFailure(
+                            Check.ENDED_RESTORE,
+                            "key %s holds %s, but its last write was %s"
+                                    .formatted(key, found, Arrays.toString(expected)));
+                }
+            });
             int nextCount = remainingCount - (scheduler.getTime().compareTo(pauseEndTime) > 0 ? 1 : 0);
             if (nextCount > 0) {
-                scheduler.schedule(drawInterval(), () -> checkValue(expected, nextCount));
+                scheduler.schedule(drawInterval(random), () -> checkValue(expected, nextCount));
             }
         }
 

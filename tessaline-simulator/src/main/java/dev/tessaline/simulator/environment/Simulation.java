@@ -50,6 +50,10 @@ public final class Simulation {
         return network;
     }
 
+    public long getSeed() {
+        return seed;
+    }
+
     /** Returns a new generator that derives from the seed. */
     public RandomGenerator createRandom() {
         return random.split();

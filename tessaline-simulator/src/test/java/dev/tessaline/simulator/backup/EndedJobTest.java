@@ -148,6 +148,8 @@ class EndedJobTest {
         deleteAndPurge();
 
         assertThat(readAfterDelayedStores()).isNull();
+        assertThat(this.<VersionedValue>runRequest((service, call) -> service.get(KEY, call)))
+                .isNull();
     }
 
     @ParameterizedTest
@@ -169,8 +171,11 @@ class EndedJobTest {
         setValue("future");
         skewAllClocks(Duration.ZERO);
         runJob(Kind.RESTORE, createReport(1000, "restored"));
+        cluster.runFor(Duration.ofSeconds(10));
+        long eventTimeMillis = getTimeMillis();
+        cluster.runFor(Duration.ofSeconds(10));
         interruptJob(Kind.RESTORE, createReport(2000, "wrong"));
-        sendReport(getTimeMillis(), "good");
+        sendReport(eventTimeMillis, "good");
 
         assertThat(readAfterDelayedStores()).isEqualTo("good");
     }
@@ -292,6 +297,7 @@ class EndedJobTest {
         setValue("good");
 
         assertThat(getTimestampMicros("a1")).isGreaterThan(dueMicros);
+        assertThat(readAfterDelayedStores()).isEqualTo("good");
     }
 
     @Test
@@ -308,6 +314,31 @@ class EndedJobTest {
         cluster.awaitReply(cluster.set("a2", "vehicle:1"));
 
         assertThat(getTimestampMicros("a2")).isGreaterThan(dueMicros);
+    }
+
+    @Test
+    void losesToASetWhoseQuorumHasMovedAfterClusterTimeHasSteppedBack() {
+        interruptJobDuringSet();
+        for (String rack : List.of("a", "c")) {
+            cluster.join(rack + "2");
+            cluster.awaitSettled();
+            cluster.leave(rack + "1");
+            cluster.awaitSettled();
+        }
+        skewAllClocks(Duration.ofHours(-1));
+        // The node of the job keeps its delayed store, and its fence must not answer.
+        NetworkRule partition = cluster.partition("b1");
+        assertThat(cluster.awaitReply(cluster.set("a2", "vehicle:1")).isSuccessful())
+                .isTrue();
+        partition.remove();
+        cluster.runFor(Duration.ofSeconds(15));
+        VersionedValue expected = cluster.getNode("a2").getStoredValue(KEY);
+        delayedPermits.removeLast().run();
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(cluster.getNodes().getRunningMembers())
+                .extracting(node -> node.getStoredValue(KEY))
+                .containsOnly(expected);
     }
 
     @ParameterizedTest
@@ -330,7 +361,7 @@ class EndedJobTest {
     })
     void eventTimesDecideBetweenAnImportAndAConcurrentRestoreReport(
             boolean restored, long importMillis, String importValue, long clientMillis, String expected) {
-        for (int delayMicros = -20_000; delayMicros < 20_000; delayMicros += 1000) {
+        for (int delayMicros = -20_000; delayMicros < 20_000; delayMicros += 500) {
             sendReport(1000, "first");
             this.<WriteResult>runRequest((service, call) -> service.delete(KEY, call));
             if (restored) {

@@ -42,7 +42,8 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
     private static final Duration MERGE_POLL_INTERVAL = Duration.ofMillis(200);
 
     /** Creates a backup, which reuses the files of the latest one unless {@code full}. */
-    public Manifest createBackup(BackupCluster cluster, boolean full) throws IOException, InterruptedException {
+    public Manifest createBackup(BackupCluster cluster, Instant clusterTime, boolean full)
+            throws IOException, InterruptedException {
         var repository = new Repository(store);
         var unfinishedBackups = new UnfinishedBackups(store, cluster, progress);
         List<String> interruptedIds = unfinishedBackups.discardInterruptedBackups();
@@ -50,7 +51,7 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
         ageLimit.ifPresent(rule -> progress.reportWarning(rule
                 + " in this location, so this backup is a full one; replace the rule by `tessaline backup prune`"));
         Manifest started = repository.startBackup(
-                cluster.getClusterId(), Instant.now().truncatedTo(ChronoUnit.SECONDS), full || ageLimit.isPresent());
+                cluster.getClusterId(), clusterTime.truncatedTo(ChronoUnit.SECONDS), full || ageLimit.isPresent());
         // Tasks end at multiples of a power of two, so successive backups mostly have the same parts.
         int taskCount = MIN_TASKS_PER_NODE * cluster.refreshMembers().size();
         long tokenMask = -1L >>> (Integer.SIZE - Integer.numberOfLeadingZeros(taskCount));

@@ -45,9 +45,8 @@ record RestoreTask(Task task, TaskControl control, ObjectStore store) {
     KeyReplacer.Result replaceKeys() throws IOException {
         var pattern = new GlobPattern(task.pattern().getBytes(UTF_8));
         List<KeyReplacer.Result> results = new ArrayList<>();
-        long startMillis = FileNames.findStartTime(task.backupId())
-                .map(Instant::toEpochMilli)
-                .orElse(0L);
+        long startMillis = getMaxSkippedExpiryMillis(
+                task.backupId(), Objects.requireNonNull(task.selection()).startMicros());
         forEachChunk(key -> pattern.matches(key.getBytes()), records -> {
             for (List<KeyedValue> batch : records.stream()
                     .filter(record -> !wasAwaitingPurge(record.value(), startMillis))
@@ -58,6 +57,12 @@ record RestoreTask(Task task, TaskControl control, ObjectStore store) {
             }
         });
         return results.stream().reduce(KeyReplacer.Result.EMPTY, KeyReplacer.Result::add);
+    }
+
+    /** The id may have the time of a wrong clock, so a value must also have expired by the cluster time {@code restoreStartMicros}. */
+    static long getMaxSkippedExpiryMillis(String backupId, long restoreStartMicros) {
+        return Math.min(
+                FileNames.findStartTime(backupId).map(Instant::toEpochMilli).orElse(0L), restoreStartMicros / 1000);
     }
 
     /** A value without a report history that had expired by {@code startMillis} means the same as no record, which a purge would have left. */

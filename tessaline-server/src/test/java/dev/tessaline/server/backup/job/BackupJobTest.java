@@ -21,6 +21,7 @@ import dev.tessaline.server.client.NodeClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -45,7 +46,8 @@ class BackupJobTest {
             address = node.getAddress().toString();
             var cluster = new BackupCluster(seed, member -> new NodeClient(member, ClientSettings.DEFAULT));
 
-            assertThatThrownBy(() -> job.createBackup(cluster, false)).hasMessageContaining("a restore has run");
+            assertThatThrownBy(() -> job.createBackup(cluster, Instant.EPOCH, false))
+                    .hasMessageContaining("a restore has run");
         }
         assertThat(new Repository(store).listBackups().completeIds()).isEmpty();
     }

@@ -1,0 +1,16 @@
+package dev.tessaline.server.backup.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RestoreTaskTest {
+    /** The id is that of a backup at 100 s. */
+    @ParameterizedTest
+    @CsvSource({"200000000, 100000", "50000000, 50000", "0, 0"})
+    void aValueIsSkippedOnlyIfItHadExpiredByBothTheBackupAndTheRestore(long restoreStartMicros, long expectedMillis) {
+        assertThat(RestoreTask.getMaxSkippedExpiryMillis("000001-19700101T000140Z-00000000", restoreStartMicros))
+                .isEqualTo(expectedMillis);
+    }
+}
