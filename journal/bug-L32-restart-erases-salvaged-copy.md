@@ -7,7 +7,7 @@
 **Cause.** The node merged the old disk first and inherited its purge bounds, which predate the survivor's purge. Only `LocalCopy.salvagedRanges` said that those bounds understate
 the records, and it was in memory. After the restart, the merge of the survivor took the local copy for an outdated one.
 
-**Fix.** The salvaged ranges that the node does not own yet are stored in every batch that stores purge bounds. The key is absent outside a recovery, and earlier releases ignore it, so it waits for no feature level.
+**Fix.** The salvaged ranges that the node does not own yet are stored in every batch that stores purge bounds. Earlier releases ignore the key, so it waits for no feature level.
 
 **Rejected.** Keeping every copy that has an open claim needs no key, but brings deleted keys back from the node's own old disk.
 

@@ -20,7 +20,7 @@ import java.util.function.Supplier;
 public final class PurgeBoundsTable extends DurableIntervalMap<PurgeBounds> implements PurgeFence {
     private static final String KEY_PREFIX = "repair/v1/bounds/";
 
-    /** Exists only during a recovery. Earlier releases ignore it. */
+    /** Written during a recovery, and deleted by the first save after it. Earlier releases ignore it. */
     private static final String SALVAGED_KEY = "repair/v1/salvaged";
 
     private final IntervalMap<Long> catchUpRounds = new IntervalMap<>(Long.MAX_VALUE);
