@@ -739,6 +739,35 @@ class EndedJobTest {
     }
 
     @Test
+    @ExpectedToFail("a restore with --changed-before counts as made at that time")
+    void theTimesOfARestoreFindTheValueOfAnEarlierLimitedRestore() {
+        setValue("bad");
+        cluster.runFor(Duration.ofSeconds(30));
+        long minMicros = getMinDueMicros();
+        SimulatedJob job = createDelayedJob(Kind.RESTORE, createValue("wrong"));
+        job.setChangedBefore((getTimeMillis() - 20_000) * 1000);
+        runUntilPermit(() -> job.startTask(cluster.getNode("b1")));
+        finishJob(job);
+
+        replaceKey(new KeyReplacer.Selection(minMicros, getTimeMillis() * 1000, false, getTimeMillis() * 1000));
+
+        assertThat(readAfterDelayedStores()).isEqualTo("good");
+    }
+
+    @Test
+    @ExpectedToFail("a restored report is selected by its event time alone")
+    void theTimesOfARestoreFindTheReportOfAnEarlierRestore() {
+        long minMicros = (getTimeMillis() - 1000) * 1000;
+        sendReport(getTimeMillis(), "bad");
+        cluster.runFor(Duration.ofSeconds(30));
+        runJob(Kind.RESTORE, createReport(1000, "wrong"));
+
+        replaceKey(new KeyReplacer.Selection(minMicros, getTimeMillis() * 1000, false, getTimeMillis() * 1000));
+
+        assertThat(readAfterDelayedStores()).isEqualTo("good");
+    }
+
+    @Test
     void aRepeatedImportEndsWithTheSameFutureReport() {
         VersionedValue report = createReport(getTimeMillis() + 120_000, "second line");
         for (int index = 0; index < 2; index++) {
