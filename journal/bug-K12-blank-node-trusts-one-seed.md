@@ -25,4 +25,4 @@ So does one foreign seed whose cluster has had a member at a silent seed's addre
 
 **Two finds of a model tester of the fixes.** H59: a silent seed was compared with the members as text, so a host name never matched an advertised IP address, and the removed timeout had hidden that. Both sides are now resolved too
 (`silentSeedIsRecognizedAsAMemberUnderAnotherSpelling`). And one foreign seed is still trusted if the other seeds are blank, since new nodes that list each other beside one member look the same.
-That is open, and `seedOfAnotherClusterIsNotTrustedBesideABlankSeed` is expected to fail.
+That is W28, which a model tester of the membership fixes found. It is open, and `seedOfAnotherClusterIsNotTrustedBesideABlankSeed` is expected to fail.

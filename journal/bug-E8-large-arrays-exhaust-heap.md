@@ -1,6 +1,6 @@
-# Found with K44: values of 1 MiB took twice their budget of the heap
+# E8: values of 1 MiB took twice their budget of the heap
 
-**Found by** a model, while it measured resident memory. The code is older than 0.6.0.
+**Found by** a model, while it measured resident memory for K44. The code is older than 0.6.0.
 
 **How it showed.** A node with `--memory 1536m` was the slowest replica under writes of 1 MiB and then 8 MiB, and exited with `OutOfMemoryError` in 2 of 2 runs. Its heap dump had 250 MB live in a heap of 384 MiB.
 One run without the fix of K18 did not exit, but most of its clients had stopped at timeouts.
