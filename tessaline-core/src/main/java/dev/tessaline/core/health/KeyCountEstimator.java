@@ -6,10 +6,12 @@ import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.runtime.Environment;
 import dev.tessaline.core.store.ChangeCursor;
+import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.RecordStore;
 import java.time.Duration;
 import java.util.OptionalDouble;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,7 @@ public final class KeyCountEstimator {
 
     private final Environment environment;
     private final RecordStore store;
+    private final Predicate<Key> isInternalKey;
     private final Supplier<RangeSet> votingRanges;
     private final SectorCounts sectorCounts = new SectorCounts(SECTOR_COUNT);
     private int sectorIndex;
@@ -50,9 +53,11 @@ public final class KeyCountEstimator {
     private volatile long ringKeyCount;
     private volatile long keyCount;
 
-    public KeyCountEstimator(Environment environment, RecordStore store, Supplier<RangeSet> votingRanges) {
+    public KeyCountEstimator(
+            Environment environment, RecordStore store, Predicate<Key> isInternalKey, Supplier<RangeSet> votingRanges) {
         this.environment = environment;
         this.store = store;
+        this.isInternalKey = isInternalKey;
         this.votingRanges = votingRanges;
     }
 
@@ -87,7 +92,7 @@ public final class KeyCountEstimator {
         long nowMillis = TimeUnit.MICROSECONDS.toMillis(environment.clock().getWallTimeMicros());
         pausedNanos = 0;
         scanStartNanos = startNanos;
-        new KeyCounter(store, ranges, keyCount, nowMillis, this::startScan, callback).start();
+        new KeyCounter(store, isInternalKey, ranges, keyCount, nowMillis, this::startScan, callback).start();
     }
 
     /** While keys are written, the scans are spread out: a sector's scans in a row take a core from the requests for 15 ms. */

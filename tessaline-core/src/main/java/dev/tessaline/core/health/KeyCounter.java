@@ -1,10 +1,10 @@
 package dev.tessaline.core.health;
 
-import dev.tessaline.core.replication.ReservationKeys;
 import dev.tessaline.core.ring.KeyTokens;
 import dev.tessaline.core.ring.RangeSet;
 import dev.tessaline.core.ring.TokenRange;
 import dev.tessaline.core.runtime.Callback;
+import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.Page;
 import dev.tessaline.core.store.RecordHeader;
 import dev.tessaline.core.store.RecordStore;
@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 
 /**
  * Estimates the live keys of some ranges once, at a cost that follows the number of hash slots, not of keys.
@@ -30,6 +31,7 @@ final class KeyCounter {
     private static final double LARGE_SLOT_SHARE = 0.02;
 
     private final RecordStore store;
+    private final Predicate<Key> isInternalKey;
     private final Deque<TokenRange> remainingRanges;
     private final long expectedTotal;
     private final long nowMillis;
@@ -44,6 +46,7 @@ final class KeyCounter {
     /** {@code expectedTotal} is the last estimate for the whole store. {@code pacer} starts each scan but the first. */
     KeyCounter(
             RecordStore store,
+            Predicate<Key> isInternalKey,
             RangeSet ranges,
             long expectedTotal,
             long nowMillis,
@@ -51,6 +54,7 @@ final class KeyCounter {
             Callback<Result> callback) {
         this.pacer = pacer;
         this.store = store;
+        this.isInternalKey = isInternalKey;
         this.remainingRanges = new ArrayDeque<>(ranges.getRanges());
         this.expectedTotal = expectedTotal;
         this.nowMillis = nowMillis;
@@ -115,7 +119,7 @@ final class KeyCounter {
     private double countLiveKeys(List<RecordHeader> headers, long lastToken) {
         return (double) headers.stream()
                 .filter(header -> header.key().getToken() <= lastToken && !header.tombstone())
-                .filter(header -> !ReservationKeys.isReservationKey(header.key()))
+                .filter(header -> !isInternalKey.test(header.key()))
                 .filter(header ->
                         header.expiresAtMillis() == VersionedValue.NO_EXPIRY || header.expiresAtMillis() > nowMillis)
                 .count();

@@ -8,6 +8,7 @@ import dev.tessaline.core.node.context.ControlContext;
 import dev.tessaline.core.node.context.NodeServices;
 import dev.tessaline.core.node.status.ClusterStatus;
 import dev.tessaline.core.node.status.ProblemFinder;
+import dev.tessaline.core.replication.ReservationKeys;
 import dev.tessaline.core.ring.ClusterView;
 import dev.tessaline.core.ring.Member;
 import dev.tessaline.core.ring.RangeSet;
@@ -44,7 +45,8 @@ public final class HealthMonitor {
         this.services = services;
         this.admin = admin;
         this.view = services.getMembership();
-        this.keyCountEstimator = new KeyCountEstimator(context.environment(), store, this::findVotingRanges);
+        this.keyCountEstimator = new KeyCountEstimator(
+                context.environment(), store, ReservationKeys::isReservationKey, this::findVotingRanges);
         this.problemLog = new ProblemLog(context.getLog());
     }
 
