@@ -13,7 +13,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
@@ -235,6 +238,34 @@ class RedirectTest {
 
         assertThat(client.runInline("MSET %s 2 %s 2".formatted(keptKeys.getLast(), movedKey)))
                 .isEqualTo(redirect);
+    }
+
+    @Test
+    void commandOnSeveralSlotsKeepsTheTargetOfEachRedirectedSlot() throws Exception {
+        try (TestServer node = new TestServer(RespSettings.DEFAULT)) {
+            node.startServing(new TestClusterView(3));
+            List<String> keys = findLocalKeys(node);
+            Client writer = connectClusterClient(node, keys);
+            node.server.handOverClients(false);
+            node.stopClock();
+            Map<String, String> keysByTarget = new TreeMap<>();
+            Map<String, String> redirectsByKey = new HashMap<>();
+            for (String key : keys) {
+                String redirect = writer.runInline("SET " + key + " 1");
+                assertThat(redirect).startsWith("-MOVED ");
+                keysByTarget.put(redirect.substring(redirect.lastIndexOf(' ')), key);
+                redirectsByKey.put(key, redirect);
+            }
+            assertThat(keysByTarget).hasSize(2);
+            List<String> pair = List.copyOf(keysByTarget.values());
+
+            assertThat(writer.runInline("MGET " + String.join(" ", pair)))
+                    .isEqualTo(redirectsByKey.get(pair.getFirst()));
+
+            for (String key : pair) {
+                assertThat(writer.runInline("SET " + key + " 2")).isEqualTo(redirectsByKey.get(key));
+            }
+        }
     }
 
     @Test

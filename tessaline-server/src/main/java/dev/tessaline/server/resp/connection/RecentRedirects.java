@@ -98,13 +98,18 @@ final class RecentRedirects {
         return true;
     }
 
-    /** Records that a redirected command also has keys in {@code slots}. Returns false if the client buffers lack room for some. */
+    /**
+     * Records that a redirected command also has keys in {@code slots}. Returns false if the client buffers lack room for some. A slot
+     * that has another target than {@code target} keeps it, because its earlier commands are repeated there.
+     */
     boolean tryAddSlots(BitSet slots, NodeAddress target) {
         for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
-            if (!redirectsBySlot.containsKey(slot) && !tryReserveEntry()) {
+            NodeAddress earlierTarget = findTarget(slot);
+            if (earlierTarget == null && !tryReserveEntry()) {
                 return false;
             }
-            redirectsBySlot.put(slot, new SlotRedirects(target, MIXED, 1, false));
+            redirectsBySlot.put(
+                    slot, new SlotRedirects(earlierTarget == null ? target : earlierTarget, MIXED, 1, false));
         }
         return true;
     }

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Later commands of the slot that could depend on it are redirected too, and while the client may not have read the
  *       redirect, to the same node, even if that has fallen silent or the slot has moved again. The last command of the input is
  *       preferred, so there rarely are any.
- *   <li>A command on several slots follows a redirect of any of them, and takes the others along. So it starts a redirect only at a
+ *   <li>A command on several slots follows a redirect of any of them, and takes those without a redirect along. So it starts a redirect only at a
  *       node without slots.
  *   <li>After the reload, new commands could overtake those that are unanswered here. So a connection that relies on the order of
  *       its pipeline is redirected only if it must leave this node anyway, or has stopped following any map: ioredis sends the
