@@ -12,6 +12,7 @@ import dev.tessaline.simulator.node.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Keeps a schedule within the product's stated limit: data is damaged in one rack at a time. A rack counts as damaged
@@ -20,6 +21,7 @@ import java.util.List;
  */
 final class DamageLimit {
     private static final int NO_RACK = -1;
+    private static final Duration REMOVAL_POLL_INTERVAL = Duration.ofMillis(10);
 
     private final FaultContext context;
     private final Duration maxMessageDelay;
@@ -28,6 +30,7 @@ final class DamageLimit {
     private Duration damageTime = Duration.ZERO;
     private Duration lastDeliveryTime = Duration.ZERO;
     private int pendingRemovalCount;
+    private int unpublishedRemovalCount;
 
     DamageLimit(FaultContext context) {
         this.context = context;
@@ -67,6 +70,24 @@ final class DamageLimit {
         };
     }
 
+    /**
+     * Keeps the damaged rack damaged until {@code hasEnded} holds. A member publishes a removal only after it has probed the
+     * removed node, and the rack looks intact until then.
+     */
+    void trackAcceptedRemoval(BooleanSupplier hasEnded) {
+        unpublishedRemovalCount++;
+        waitUntilRemovalEnds(hasEnded);
+    }
+
+    private void waitUntilRemovalEnds(BooleanSupplier hasEnded) {
+        if (hasEnded.getAsBoolean()) {
+            unpublishedRemovalCount--;
+            tryDamageRack(damagedRack);
+        } else {
+            context.scheduler.schedule(REMOVAL_POLL_INTERVAL, () -> waitUntilRemovalEnds(hasEnded));
+        }
+    }
+
     /** Keeps the damaged rack damaged for as long as two hosts run one of its members. */
     void trackDuplicates() {
         tryDamageRack(damagedRack);
@@ -86,6 +107,7 @@ final class DamageLimit {
     private boolean isRecovered() {
         List<SimulatedNode> nodes = context.nodes.getActiveNodes();
         return !hasPendingRemoval()
+                && unpublishedRemovalCount == 0
                 && context.scheduler.getTime().compareTo(lastDeliveryTime) > 0
                 && holdStartTimes.stream().allMatch(startTime -> startTime.compareTo(damageTime) > 0)
                 && nodes.stream().noneMatch(SimulatedNode::hasActiveDuplicate)

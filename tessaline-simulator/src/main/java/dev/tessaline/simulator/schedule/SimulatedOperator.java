@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Gives operator commands during faults. A command may be refused, or lost in a crash; methods return false then. */
 final class SimulatedOperator {
@@ -229,12 +230,17 @@ final class SimulatedOperator {
 
     private boolean tryRemoval(SimulatedNode node) {
         List<SimulatedNode> members = nodes.getRunningMembers();
-        return !members.isEmpty()
-                && context.tryCommand(
-                        context.random.drawElement(members),
-                        "remove " + node,
-                        admin -> admin.removeMember(
-                                node.getMemberName() + "@" + node.getHost().getAddress(), _ -> {}));
+        if (members.isEmpty()) {
+            return false;
+        }
+        SimulatedNode coordinator = context.random.drawElement(members);
+        long processId = coordinator.getProcessId();
+        AtomicBoolean completed = new AtomicBoolean();
+        return context.tryCommand(coordinator, "remove " + node, admin -> {
+            admin.removeMember(node.getMemberName() + "@" + node.getHost().getAddress(), _ -> completed.set(true));
+            limit.trackAcceptedRemoval(
+                    () -> completed.get() || !coordinator.isRunning() || coordinator.getProcessId() != processId);
+        });
     }
 
     private boolean runDepartureCommand(SimulatedNode node, String description, FaultContext.AdminCall call) {
