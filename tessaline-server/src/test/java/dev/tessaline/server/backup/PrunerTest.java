@@ -257,6 +257,38 @@ class PrunerTest {
         assertThat(store.files.keySet()).allMatch(name -> name.contains(started.id()) || name.endsWith(".cancelled"));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aSuccessfulBackupStaysAlthoughTheClockOfAnotherClusterIsDaysAhead(int commitStepCount) throws Exception {
+        Set<Boolean> successes = new TreeSet<>();
+        for (int pruneStepCount = 0; pruneStepCount < 30; pruneStepCount++) {
+            store.files.clear();
+            var backup = new Actor(view -> createBackup(view, createRecords(0)));
+            while (store.files.keySet().stream().noneMatch(name -> name.endsWith(".committing"))) {
+                backup.runSteps(1);
+            }
+            backup.runSteps(commitStepCount);
+            String id = new Repository(store).listBackups().incompleteIds().getFirst();
+            Manifest started = new Repository(store).startBackup("other", Instant.EPOCH.plus(Duration.ofDays(2)), true);
+            TestBackups.completeBackup(store, started, createRecords(1));
+            var pruning = new Actor(PrunerTest::keepLatest);
+
+            pruning.runSteps(pruneStepCount);
+            backup.runSteps(Integer.MAX_VALUE);
+            pruning.runSteps(Integer.MAX_VALUE);
+
+            assertThat(pruning.outcome).isEqualTo("done");
+            successes.add(backup.outcome.equals("done"));
+            if (backup.outcome.equals("done")) {
+                assertThat(new Repository(store).listBackups().completeIds())
+                        .as("after %d steps of the pruning", pruneStepCount)
+                        .contains(id);
+                assertThat(readBackup(store, id)).isEqualTo(createRecords(0));
+            }
+        }
+        assertThat(successes).containsExactly(false, true);
+    }
+
     @Test
     void aBackupThatFailedInItsCommitIsDiscardedAfterTheNextOne() throws Exception {
         createBackup(store, createRecords(0));

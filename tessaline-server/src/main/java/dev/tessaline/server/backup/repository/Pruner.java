@@ -30,6 +30,8 @@ import java.util.stream.Stream;
  *       manifests, then reads the files of every stage, and keeps what they use.
  *   <li>A backup writes COMMITTING, then checks that its STARTED exists. A pruning deletes STARTED to cancel a backup that a
  *       later one has overtaken, whether it is interrupted or only slow, and then reads COMMITTING.
+ *   <li>An overtaken backup writes its manifest, then checks its STARTED again. A pruning deletes STARTED, then checks that there is
+ *       no manifest before it cancels a backup that need not be old. So no clock can void a backup that has succeeded.
  *   <li>A data directory is created after its STARTED. A pruning lists the directories before it reads the stages.
  * </ul>
  *
@@ -103,7 +105,9 @@ public final class Pruner {
                 continue;
             }
             List<String> ownIds = findIdsOfSameCluster(kept, Stage.COMMITTING, id);
-            if (ownIds.isEmpty() ? isOvertakenByAnyCluster(id, keptIds) : precedes(id, ownIds.getFirst())) {
+            if (ownIds.isEmpty()
+                    ? isOvertakenByAnyCluster(id, keptIds) && !store.hasFile(Stage.MANIFEST.getFileName(id))
+                    : precedes(id, ownIds.getFirst())) {
                 writeCancellation(id);
             }
         }

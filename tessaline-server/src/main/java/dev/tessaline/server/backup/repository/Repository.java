@@ -176,7 +176,9 @@ public final class Repository {
         }
         manifest.write(store, Stage.MANIFEST);
         // The part shows that the location is mounted again, in case the manifest went to the bare mount point.
-        if (!store.hasFile(manifest.parts().getFirst().name()) || !store.hasFile(Stage.MANIFEST.getFileName(id))) {
+        if (!store.hasFile(manifest.parts().getFirst().name())
+                || !store.hasFile(Stage.MANIFEST.getFileName(id))
+                || isOvertaken(id)) {
             throw createCancellationError(id);
         }
         store.deleteFile(Stage.COMMITTING.getFileName(id));
