@@ -39,7 +39,7 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
     private static final int MIN_TASKS_PER_NODE = 16;
 
     private static final int MAX_COMMIT_ATTEMPT_COUNT = 3;
-    private static final Duration MERGE_POLL_INTERVAL = Duration.ofMillis(200);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
     /** Creates a backup, which reuses the files of the latest one unless {@code full}. */
     public Manifest createBackup(BackupCluster cluster, Instant clusterTime, boolean full)
@@ -70,13 +70,16 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
 
     private Manifest writeAndCommit(BackupCluster cluster, SingleCopyPhase phase, Manifest started)
             throws IOException, InterruptedException {
-        long endedRestoreNumber = fetchEndedRestoreNumber(cluster);
+        long endedRestoreNumber = getEndedRestoreNumber(awaitAnySummary(cluster));
         for (int attemptNumber = 1; ; attemptNumber++) {
             new PhaseRunner(cluster, phase, progress).runUntilDone("backing up");
-            // Nodes refuse to read a range during a restore, but not before and after it.
-            if (fetchEndedRestoreNumber(cluster) > endedRestoreNumber) {
+            // Nodes refuse to read a range only while a restore has yet to load it. Every member begins a restore
+            // before any loads.
+            List<ReplicaSummary> summaries = awaitAnySummary(cluster);
+            if (getEndedRestoreNumber(summaries) > endedRestoreNumber
+                    || !findRestoringIds(summaries).isEmpty()) {
                 throw new JobException(
-                        "a restore has run during this backup, which may lack the restored keys; repeat the command");
+                        "a restore has run during this backup, which may lack the restored keys; repeat the command once that restore has ended");
             }
             try {
                 return new Repository(store)
@@ -95,8 +98,22 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
         }
     }
 
-    private static long fetchEndedRestoreNumber(BackupCluster cluster) {
-        return getEndedRestoreNumber(cluster.fetchAvailableSummaries(new BackupRequest(BackupRequest.Kind.INSPECT)));
+    /** Returns the summaries of the members that answer, once at least one does. */
+    private static List<ReplicaSummary> awaitAnySummary(BackupCluster cluster) throws InterruptedException {
+        long startNanos = System.nanoTime();
+        while (true) {
+            List<ReplicaSummary> summaries =
+                    cluster.fetchAvailableSummaries(new BackupRequest(BackupRequest.Kind.INSPECT));
+            if (!summaries.isEmpty()) {
+                return summaries;
+            }
+            if (System.nanoTime() - startNanos > PhaseRunner.PROGRESS_TIMEOUT.toNanos()) {
+                throw new JobException(
+                        "no member has answered for %d s, so a restore during this backup cannot be excluded; repeat the command"
+                                .formatted(PhaseRunner.PROGRESS_TIMEOUT.toSeconds()));
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
     }
 
     private static long getEndedRestoreNumber(Collection<ReplicaSummary> summaries) {
@@ -169,7 +186,7 @@ public record BackupJob(Supplier<StoreLocation> location, ObjectStore store, Job
         List<String> backupIds =
                 findRestoringIds(sendToAllMembers(cluster, control, new BackupRequest(BackupRequest.Kind.STOP_LOADS)));
         while (!backupIds.isEmpty() && !mergeLoads(cluster, control)) {
-            Thread.sleep(MERGE_POLL_INTERVAL);
+            Thread.sleep(POLL_INTERVAL);
         }
         if (!backupIds.isEmpty()) {
             // A member finishes once per run, and two restores that began together may have left different backups.

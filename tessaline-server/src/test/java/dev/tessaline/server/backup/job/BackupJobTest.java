@@ -24,9 +24,12 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class BackupJobTest {
@@ -35,9 +38,31 @@ class BackupJobTest {
 
     private volatile String address;
     private volatile long endedRestoreNumber;
+    private volatile String restoringId;
+    private volatile Runnable onPartWritten;
+
+    /** While it is positive, the node answers as one of another cluster, so the command gets no summary. */
+    private final AtomicInteger foreignSummaryCount = new AtomicInteger();
 
     @Test
     void aBackupFailsIfARestoreEndsAfterItsFirstRange() throws IOException {
+        onPartWritten = () -> endedRestoreNumber = 1;
+
+        assertBackupFails();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void aBackupFailsIfARestoreIsUnfinishedAfterItsLastRange(int missingSummaryCount) throws IOException {
+        onPartWritten = () -> {
+            restoringId = "000001-19700101T000000Z-00000000";
+            foreignSummaryCount.set(missingSummaryCount);
+        };
+
+        assertBackupFails();
+    }
+
+    private void assertBackupFails() throws IOException {
         var store = new DirectoryStore(directory);
         var job = new BackupJob(() -> new StoreLocation(directory.toString(), null), store, new JobProgress(_ -> {}));
         try (var node = new FakeNode(command -> Json.encodeDocument(
@@ -58,14 +83,14 @@ class BackupJobTest {
             case RUN_TASK -> writeEmptyPart(request.task());
             default ->
                 new ReplicaSummary(
-                        "1",
+                        foreignSummaryCount.getAndDecrement() > 0 ? "2" : "1",
                         true,
                         1,
                         1,
                         true,
                         List.of(TokenRange.ALL),
                         Set.of(),
-                        null,
+                        restoringId,
                         0,
                         0,
                         List.of(),
@@ -81,7 +106,7 @@ class BackupJobTest {
             PartWriter.Result part = new PartWriter(
                             new DirectoryStore(directory), task.backupId(), "n0", task.tokens(), List.of(), 1024)
                     .finish(task.tokens().last());
-            endedRestoreNumber = 1;
+            onPartWritten.run();
             return new TaskStatus(0, 0, new TaskStatus.Result(part, List.of(), KeyReplacer.Result.EMPTY), null);
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
