@@ -8,6 +8,7 @@
 
 **Fix.** A job's report that shares the timestamp and has a valid event time stores its date at t - 1. Its version is at least that of the replaced record, so versions reject the earlier reports even if that store loses. There is no new message, format or cost.
 
-**What remains,** by reading only: a job that goes above the record stores its date at t. If it fails before its reservation, the key stays at t, and the symptom is possible until the next `SET` or `DEL`.
+The first fix left a job that goes above the record. It stored its date at t, and if it failed before its reservation, the key stayed at t and the symptom returned. Now every write that replaces a valid report stores its date at t - 1.
+A report or job that has read a date record with a higher timestamp stores its own at that one, so the later date wins.
 
-**Test.** `FutureTimestampTest.aRepeatedReportChangesNothingAfterAnImportAndAConcurrentDelete` failed before the fix, for an import over a `SET` and over a report.
+**Tests.** In `FutureTimestampTest`, `aRepeatedReportChangesNothingAfterAnImportAndAConcurrentDelete` and `aRepeatedReportChangesNothingAfterAFailedImportAndAConcurrentDelete` failed before their fixes.

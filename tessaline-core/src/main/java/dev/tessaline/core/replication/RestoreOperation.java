@@ -25,7 +25,10 @@ final class RestoreOperation extends Operation {
     private final JobWriter jobWriter;
     private final WriteDates writeDates;
 
-    /** Is read only if the key holds a restored report, whose timestamp this one could share. */
+    /**
+     * Is read only if the key holds a restored report, whose timestamp this one could share, or has a timestamp far in the future. The
+     * query is then repeated, so that no reservation is that of a job which replaces a later record.
+     */
     private @Nullable Reservations reservations;
 
     /** The version is chosen at the first query only: a record that was stored under two versions could take effect twice. */
@@ -58,7 +61,11 @@ final class RestoreOperation extends Operation {
             Versions.setReportVersion(request, now);
             if (writeDates.needsDate(found.getTimestampMicros(), now)
                     && (isDeleted(found) || !timeAdmission.hasValidEventTime(found.getVersion(), now))) {
-                checkDate(result.createCopy());
+                if (reservations == null) {
+                    readReservations();
+                } else {
+                    checkDate(result.createCopy());
+                }
                 return;
             }
             setChosenVersion(chooseVersion(found));
@@ -92,15 +99,11 @@ final class RestoreOperation extends Operation {
 
     /** Takes the timestamp that a concurrent SETNEWER takes, so that event times decide. */
     private void storeAbove(QueryResult result) {
-        Consumer<Reservations> onRead = latestReservations -> {
-            setChosenVersion(Versions.createVersionAbove(
-                    report.getVersion(),
-                    result.getLatest().getVersion(),
-                    latestReservations.getReportFloorMicros(report.getVersion(), true)));
-            storeLaterRecord(result);
-        };
-        jobWriter.readReservations(
-                batch.getKey().toKey(), request.queryDeadlineNanos, Callback.of(onRead, _ -> handleQueryTimeout()));
+        setChosenVersion(Versions.createVersionAbove(
+                report.getVersion(),
+                result.getLatest().getVersion(),
+                Objects.requireNonNull(reservations).getReportFloorMicros(report.getVersion(), true)));
+        storeLaterRecord(result);
     }
 
     private void setChosenVersion(Version version) {

@@ -8,7 +8,6 @@ import dev.tessaline.core.store.RecordBuffer;
 import dev.tessaline.core.store.Version;
 import dev.tessaline.core.time.ClusterClock;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +28,9 @@ final class SetNewerOperation extends Operation {
     private final WriteDates writeDates;
     private @Nullable KeyRequest newest;
     private int ignoredCount;
+
+    /** Is set once the report has been stored at a timestamp far in the future. */
+    private WriteDates.@Nullable Order futureOrder;
 
     SetNewerOperation(Context context, KeyQueue.Batch batch) {
         super(context, batch);
@@ -52,6 +54,7 @@ final class SetNewerOperation extends Operation {
     void run() {
         newest = null;
         ignoredCount = 0;
+        futureOrder = null;
         updateTime();
         if (!now.isKnown()) {
             timeAdmission.deferBatch(batch);
@@ -137,44 +140,49 @@ final class SetNewerOperation extends Operation {
     @Override
     void handleSuperseded(RecordBuffer stored, Version version) {
         KeyRequest report = Objects.requireNonNull(newest);
-        if (Versions.isRestored(report.getRecord().getVersion())
-                || !timeAdmission.isFarInFuture(version.timestampMicros() / 1000, now)) {
+        // A concurrent DEL may have moved the reports to a higher timestamp since the last store.
+        boolean mayPass = futureOrder == null
+                || Versions.getEventTimeMillis(version).orElse(Long.MAX_VALUE) < report.getEventTimeMillis();
+        if (!mayPass || !timeAdmission.isFarInFuture(version.timestampMicros() / 1000, now)) {
             ignoreReports(stored);
             return;
         }
-        // A hash decides between reports of one event time, although the first has raised the date.
-        boolean tied = Versions.getEventTimeMillis(version).equals(OptionalLong.of(report.getEventTimeMillis()));
+        jobWriter.readReservations(
+                batch.getKey().toKey(),
+                batch.getFirst().getDeadlineNanos(),
+                Callback.of(reservations -> checkDate(stored, version, reservations), _ -> batch.failAfterStore()));
+    }
+
+    private void checkDate(RecordBuffer stored, Version found, Reservations reservations) {
+        KeyRequest report = Objects.requireNonNull(newest);
         Consumer<WriteDates.Order> onRead = order -> {
             if (order.undated()) {
-                timeAdmission.refuseUndatedKey(batch, version);
-            } else if (report.getEventTimeMillis() > order.dateMillis() - (tied ? 1 : 0)) {
-                storeAtFutureTimestamp(report, version, order.sharesTimestamp());
+                timeAdmission.refuseUndatedKey(batch, found);
+            } else if (report.getEventTimeMillis() > order.dateMillis()) {
+                storeAtFutureTimestamp(report, found, reservations, order);
             } else {
                 ignoreReports(stored);
             }
         };
         writeDates.readOrder(
                 batch.getKey().toKey(),
-                version,
+                found,
                 batch.getFirst().getDeadlineNanos(),
                 Callback.of(onRead, _ -> batch.failAfterStore()));
     }
 
     /** Reports share their timestamp, also with a concurrent RESTOREREPORT, so that event times decide. */
-    private void storeAtFutureTimestamp(KeyRequest report, Version found, boolean sharesTimestamp) {
+    private void storeAtFutureTimestamp(
+            KeyRequest report, Version found, Reservations reservations, WriteDates.Order order) {
         RecordBuffer record = report.getRecord();
-        Consumer<Reservations> storeAgain = reservations -> {
-            long reservedMicros = reservations.getReportFloorMicros(record.getVersion(), true);
-            Version version = sharesTimestamp
-                    ? Versions.createVersionBeside(record.getVersion(), found, reservedMicros)
-                    : Versions.createVersionAbove(record.getVersion(), found, reservedMicros);
-            record.setVersion(version.timestampMicros(), version.writeId(), record.getExpiresAtMillis());
-            storeReport(report);
-        };
-        jobWriter.readReservations(
-                batch.getKey().toKey(),
-                batch.getFirst().getDeadlineNanos(),
-                Callback.of(storeAgain, _ -> batch.failAfterStore()));
+        var ordinary = new Version(report.getEventTimeMillis() * 1000, record.getWriteId());
+        long reservedMicros = reservations.getReportFloorMicros(ordinary, true);
+        Version version = order.sharesTimestamp()
+                ? Versions.createVersionBeside(ordinary, found, reservedMicros)
+                : Versions.createVersionAbove(ordinary, found, reservedMicros);
+        record.setVersion(version.timestampMicros(), version.writeId(), record.getExpiresAtMillis());
+        futureOrder = order;
+        storeReport(report);
     }
 
     private void ignoreReports(RecordBuffer stored) {
@@ -184,18 +192,15 @@ final class SetNewerOperation extends Operation {
 
     /** A concurrent SET or DEL replaces a report at a future timestamp without knowing it, so the date must reject its repetitions. */
     private void finishBatch(RecordBuffer stored) {
-        KeyRequest report = Objects.requireNonNull(newest);
-        RecordBuffer record = report.getRecord();
-        if (!record.isRestoredValue() || !writeDates.needsDate(record.getTimestampMicros(), now)) {
+        RecordBuffer record = Objects.requireNonNull(newest).getRecord();
+        if (futureOrder == null || !writeDates.needsDate(record.getTimestampMicros(), now)) {
             completeBatch(stored);
             return;
         }
-        // The date of a concurrent SET has the timestamp of the write below the reports, and must win if it is later.
-        writeDates.storeDate(
+        writeDates.storeReportDate(
                 batch.getKey().toKey(),
-                record.getTimestampMicros() - 1,
-                report.getEventTimeMillis(),
-                true,
+                record.getVersion(),
+                futureOrder,
                 batch.getFirst().getDeadlineNanos(),
                 Completions.continueWith(_ -> batch.failAfterStore(), () -> completeBatch(stored)));
     }

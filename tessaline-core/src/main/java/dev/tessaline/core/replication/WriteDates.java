@@ -24,7 +24,8 @@ import java.util.function.Consumer;
  *
  * <pre>
  * timestamp  that of the record which the write replaces, so the tombstone is purged once that is no longer in the future
- * write id   the date, then a 1 if the key has a report history, whose date must be in backups
+ * write id   the date; a 1 if it rejects every report at the date, which only the date of a SETNEWER does not; a 1 if the key has a
+ *            report history, whose date must be in backups
  * </pre>
  *
  * <p>A report may also be ahead within the limit on event times. A write without an event time above it stores its <i>write time</i> in
@@ -32,6 +33,8 @@ import java.util.function.Consumer;
  */
 final class WriteDates {
     private static final long NO_DATE = -1;
+    private static final int TIME_SHIFT = 2;
+    private static final long REJECTS_TIES_BIT = 1 << 1;
 
     private final Coordinator coordinator;
     private final RoundTable rounds;
@@ -49,8 +52,9 @@ final class WriteDates {
      * @param dateMillis the event time up to which the report does not take effect
      * @param sharesTimestamp whether the record is a report with a valid event time, against which versions decide
      * @param undated whether the record may be earlier or later than any report
+     * @param dateRecordMicros the timestamp of the date record, which a later date must reach to replace it
      */
-    record Order(long dateMillis, boolean sharesTimestamp, boolean undated) {}
+    record Order(long dateMillis, boolean sharesTimestamp, boolean undated, long dateRecordMicros) {}
 
     /** Returns whether a write at {@code timestampMicros} must state its date, since some coordinator may find it far in the future. */
     boolean needsDate(long timestampMicros, TimeBounds now) {
@@ -61,6 +65,8 @@ final class WriteDates {
     /**
      * Reads the date of a key whose record was seen to have the version {@code found}. By an outdated time, a valid version would be far in
      * the future. So the time of this read decides, which follows that version and has been checked against another rack's.
+     *
+     * <p>A job raises the date before it reserves a version. So a caller that goes above the reservations must have read them before.
      */
     void readOrder(Key key, Version found, long deadlineNanos, Callback<Order> callback) {
         Consumer<StoredRecord> onRead = stored -> {
@@ -71,12 +77,16 @@ final class WriteDates {
                                 ClusterClock.UNKNOWN_TIME_RETRY_DELAY,
                                 () -> readOrder(key, found, deadlineNanos, callback));
             } else if (!timeAdmission.isFarInFuture(found.timestampMicros() / 1000, now)) {
-                callback.onSuccess(new Order(Long.MAX_VALUE, false, false));
+                callback.onSuccess(new Order(Long.MAX_VALUE, false, false, 0));
             } else if (timeAdmission.hasValidEventTime(found, now)) {
-                callback.onSuccess(new Order(selectTrueDate(decodeDate(stored), now), true, false));
+                long dateMillis = selectTrueDate(decodeDate(stored), now);
+                // A hash decides between reports of one event time, although the first has raised the date.
+                boolean admitsTie = dateMillis == Versions.getOrderTimeMillis(found) && !rejectsTies(stored);
+                callback.onSuccess(new Order(dateMillis - (admitsTie ? 1 : 0), true, false, getRecordMicros(stored)));
             } else {
                 OptionalLong dateMillis = findDate(stored, found, now);
-                callback.onSuccess(new Order(dateMillis.orElse(Long.MAX_VALUE), false, dateMillis.isEmpty()));
+                callback.onSuccess(new Order(
+                        dateMillis.orElse(Long.MAX_VALUE), false, dateMillis.isEmpty(), getRecordMicros(stored)));
             }
         };
         readDateRecord(key, deadlineNanos, Callback.of(onRead, callback::onFailure));
@@ -86,8 +96,9 @@ final class WriteDates {
      * Prepares a write that must ignore the same reports as the record that it replaces, and those up to {@code minDateMillis}.
      *
      * @param replaced the version of that record, or for a key without one, any version with the timestamp that the write exceeds
-     * @param sharesTimestamp whether the write is a report with a valid event time at the timestamp of {@code replaced}. Its date is then
-     *     stored 1 microsecond lower, like those of the later reports at that timestamp, which must be able to replace it.
+     * @param sharesTimestamp whether the write is a report with a valid event time at the timestamp of {@code replaced}. If it is, or if
+     *     {@code replaced} is such a report, the date is stored 1 microsecond lower. Later reports at that timestamp store theirs there, and
+     *     must be able to replace it, also if the write fails.
      */
     void raiseDate(
             Key key,
@@ -101,9 +112,10 @@ final class WriteDates {
         Consumer<StoredRecord> onRead = stored -> {
             // An undated record was written before now.
             long dateMillis = findDate(stored, replaced, now).orElse(now.getLatestMillis());
+            boolean sharedByReports = sharesTimestamp || timeAdmission.hasValidEventTime(replaced, now);
             storeDate(
                     key,
-                    replaced.timestampMicros() - (sharesTimestamp ? 1 : 0),
+                    Math.max(replaced.timestampMicros() - (sharedByReports ? 1 : 0), getRecordMicros(stored)),
                     Math.max(dateMillis, minDateMillis),
                     hasReportHistory,
                     deadlineNanos,
@@ -123,8 +135,22 @@ final class WriteDates {
         storeTimeRecord(
                 ReservationKeys.createDateKey(key),
                 replacedMicros,
-                dateMillis,
+                encodeTime(dateMillis) | REJECTS_TIES_BIT,
                 hasReportHistory,
+                deadlineNanos,
+                outcome);
+    }
+
+    /**
+     * Raises the date to the event time of {@code report}, which was stored after {@code order} was read. The date of a concurrent SET has
+     * the timestamp of the write below the reports, and must win if it is later.
+     */
+    void storeReportDate(Key key, Version report, Order order, long deadlineNanos, Completion outcome) {
+        storeTimeRecord(
+                ReservationKeys.createDateKey(key),
+                Math.max(report.timestampMicros() - 1, order.dateRecordMicros()),
+                encodeTime(Versions.getOrderTimeMillis(report)),
+                true,
                 deadlineNanos,
                 outcome);
     }
@@ -142,7 +168,7 @@ final class WriteDates {
         storeTimeRecord(
                 ReservationKeys.createWriteTimeKey(key),
                 version.timestampMicros(),
-                Math.ceilDiv(now.latestMicros(), 1000),
+                encodeTime(Math.ceilDiv(now.latestMicros(), 1000)),
                 true,
                 deadlineNanos,
                 outcome);
@@ -183,12 +209,12 @@ final class WriteDates {
     private void storeTimeRecord(
             Key hiddenKey,
             long timestampMicros,
-            long timeMillis,
+            long encodedTime,
             boolean permanent,
             long deadlineNanos,
             Completion outcome) {
         WriteKind kind = permanent ? WriteKind.MERGED_WITH_REPORT : WriteKind.PLAIN;
-        long writeId = kind.createWriteId(Math.clamp(timeMillis, 0, EventTimeWrite.MAX_EVENT_TIME_MILLIS) << 1);
+        long writeId = kind.createWriteId(encodedTime);
         Callback<Empty> onStored = Callback.of(_ -> outcome.onComplete(null), outcome::onComplete);
         coordinator.storeRecord(
                 hiddenKey,
@@ -213,9 +239,23 @@ final class WriteDates {
                 ReservationKeys.createDateKey(key), new JobCall<>(rounds, deadlineNanos, null, callback));
     }
 
+    private static long encodeTime(long timeMillis) {
+        return Math.clamp(timeMillis, 0, EventTimeWrite.MAX_EVENT_TIME_MILLIS) << TIME_SHIFT;
+    }
+
+    private static boolean rejectsTies(StoredRecord stored) {
+        return stored.value() != null && (stored.value().version().writeId() & REJECTS_TIES_BIT) != 0;
+    }
+
+    private static long getRecordMicros(StoredRecord stored) {
+        return stored.value() == null ? 0 : stored.getTimestampMicros();
+    }
+
     private static long decodeDate(StoredRecord stored) {
         VersionedValue record = stored.value();
-        return record == null ? NO_DATE : (record.version().writeId() >> 1) & EventTimeWrite.MAX_EVENT_TIME_MILLIS;
+        return record == null
+                ? NO_DATE
+                : (record.version().writeId() >> TIME_SHIFT) & EventTimeWrite.MAX_EVENT_TIME_MILLIS;
     }
 
     private long selectTrueDate(long dateMillis, TimeBounds now) {

@@ -2,6 +2,7 @@ package dev.tessaline.simulator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tessaline.core.messaging.FeatureLevel;
 import dev.tessaline.core.replication.ClientCall;
 import dev.tessaline.core.replication.EventTimeWrite;
 import dev.tessaline.core.replication.Expiry;
@@ -11,7 +12,9 @@ import dev.tessaline.core.replication.RequestException;
 import dev.tessaline.core.replication.Versions;
 import dev.tessaline.core.replication.WriteResult;
 import dev.tessaline.core.replication.context.ReplicationSettings;
+import dev.tessaline.core.replication.protocol.ReplyBatch;
 import dev.tessaline.core.replication.protocol.RequestBatch;
+import dev.tessaline.core.ring.TokenScheme;
 import dev.tessaline.core.runtime.Callback;
 import dev.tessaline.core.store.Key;
 import dev.tessaline.core.store.KeyedValue;
@@ -20,6 +23,7 @@ import dev.tessaline.core.store.VersionedValue;
 import dev.tessaline.core.store.WriteKind;
 import dev.tessaline.simulator.client.SimulatedCall;
 import dev.tessaline.simulator.client.SimulatedJob;
+import dev.tessaline.simulator.cluster.MixedReleases;
 import dev.tessaline.simulator.cluster.SimulatedCluster;
 import dev.tessaline.simulator.environment.NetworkRule;
 import dev.tessaline.simulator.environment.SimulatedHost;
@@ -30,9 +34,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -40,8 +46,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class FutureTimestampTest {
     private static final Key KEY = Key.of("vehicle");
     private static final Duration YEAR = Duration.ofDays(365);
+    private static final int RESERVATION_KEY_TYPE = 1;
+    private static final int DATE_KEY_TYPE = 2;
 
-    private final SimulatedCluster cluster = SimulatedCluster.create(1, 3);
+    private SimulatedCluster cluster = SimulatedCluster.create(1, 3);
 
     @ParameterizedTest
     @ValueSource(strings = {"SET", "DEL", "SETNEWER"})
@@ -442,6 +450,119 @@ class FutureTimestampTest {
         });
     }
 
+    @Test
+    void aRepeatedReportChangesNothingAfterAFailedImportAndAConcurrentDelete() {
+        writeWhileClocksAreAhead("SETNEWER");
+        assertRepetitionsChangeNothingAfterConcurrentDeletes(() -> {
+            runWrite("SET");
+            sendReport(getTrueTimeMillis() + 2000, "kept");
+            // The import stores the date, but times out before its reservation.
+            NetworkRule heldDate = holdHiddenKeyRequests("a1", RequestBatch.STORE_TYPE, DATE_KEY_TYPE);
+            createJob("IMPORT", createJobValue()).startTask(cluster.getNode("a1"));
+            cluster.runUntil("the date is being stored", () -> heldDate.getMatchCount() > 0);
+            NetworkRule lostReplies = cluster.getNetwork()
+                    .drop(packet -> packet.type() == ReplyBatch.TYPE
+                            && packet.destination().equals(cluster.getNode("a1").getHost()));
+            heldDate.release();
+            cluster.runFor(Duration.ofSeconds(3));
+            lostReplies.remove();
+            assertThat(readValue()).hasValue("kept");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SETNEWER", "RESTOREREPORT"})
+    void aLateReportReplacesNoValueOfAConcurrentJob(String command) {
+        writeWhileClocksAreAhead("SETNEWER");
+        runWrite("SET");
+        long eventTimeMillis = getTrueTimeMillis() + 10;
+        cluster.runFor(Duration.ofSeconds(30));
+
+        runDuringReservationRead(command, eventTimeMillis, () -> runWrite("IMPORT"));
+
+        assertThat(readValue()).hasValue("job");
+    }
+
+    @Test
+    void aRestoreThatFoundATombstoneReplacesNoLaterValueOfAJob() {
+        writeWhileClocksAreAhead("SETNEWER");
+        runWrite("DEL");
+
+        runDuringReservationRead("RESTOREREPORT", 1000, () -> {
+            runWrite("SET");
+            runWrite("IMPORT");
+        });
+
+        assertThat(readValue()).hasValue("job");
+    }
+
+    @Test
+    void aSlowReportReplacesAnEarlierOneThatFollowsAConcurrentDelete() {
+        writeWhileClocksAreAhead("SETNEWER");
+        runWrite("SET");
+        long eventTimeMillis = getTrueTimeMillis() + 60_000;
+        var report = new EventTimeWrite(eventTimeMillis, "later".getBytes(StandardCharsets.UTF_8));
+        NetworkRule heldQueries = holdHiddenKeyRequests("c1", RequestBatch.QUERY_TYPE, DATE_KEY_TYPE);
+        List<WriteResult> results = new ArrayList<>();
+        this.<WriteResult>startRequest(
+                "c1", (service, call) -> service.setNewer(KEY, report, call), Callback.of(results::add, _ -> {}));
+        cluster.runUntil("the date is being read", () -> heldQueries.getMatchCount() > 0);
+        runWrite("DEL");
+        sendReport(eventTimeMillis - 1, "earlier");
+
+        heldQueries.release();
+        cluster.runUntil("the report has succeeded", () -> !results.isEmpty());
+
+        assertThat(readValue()).hasValue("later");
+    }
+
+    /** Sends a report through b1, and runs {@code writes} while its read of the key's reservations is delayed. */
+    private void runDuringReservationRead(String command, long eventTimeMillis, Runnable writes) {
+        NetworkRule heldQueries = holdHiddenKeyRequests("b1", RequestBatch.QUERY_TYPE, RESERVATION_KEY_TYPE);
+        var report = new EventTimeWrite(eventTimeMillis, "late".getBytes(StandardCharsets.UTF_8));
+        List<Object> results = new ArrayList<>();
+        if (command.equals("SETNEWER")) {
+            this.<WriteResult>startRequest(
+                    "b1", (service, call) -> service.setNewer(KEY, report, call), Callback.of(results::add, _ -> {}));
+        } else {
+            this.<Boolean>startRequest(
+                    "b1",
+                    (service, call) -> service.restoreReport(KEY, report, call),
+                    Callback.of(results::add, _ -> {}));
+        }
+        cluster.runUntil("the reservations are being read", () -> heldQueries.getMatchCount() > 0);
+        writes.run();
+        heldQueries.release();
+        cluster.runUntil("the report has succeeded", () -> !results.isEmpty());
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"LEVEL_2", "LEVEL_3"})
+    void duringAnUpgradeARestoreResetsTheKeyAndOtherWritesLeaveTheRefusal(FeatureLevel oldLevel) {
+        cluster = new SimulatedCluster(1, ClusterSettings.DEFAULT);
+        MixedReleases releases = MixedReleases.initializeCluster(cluster, 3, TokenScheme.GROUPED, oldLevel);
+        writeWhileClocksAreAhead("SET");
+        for (String name : List.of("a1", "b1")) {
+            releases.upgradeNode(cluster.getNode(name));
+            cluster.awaitSettled();
+        }
+
+        runWrite("DEL");
+        assertReportIsRefused("b1", getTrueTimeMillis() + 10);
+        restoreReport("RESTOREREPORT", getTrueTimeMillis(), "restored");
+        sendReport(getTrueTimeMillis() + 10, "mixed");
+        assertThat(readValue()).hasValue("mixed");
+        runWrite("SET");
+        assertReportIsRefused("b1", getTrueTimeMillis() + 10);
+
+        releases.upgradeNode(cluster.getNode("c1"));
+        cluster.awaitSettled();
+        cluster.runFor(Duration.ofSeconds(10));
+        runWrite("SET");
+        sendReport(getTrueTimeMillis() + 10, "upgraded");
+        assertThat(readValue()).hasValue("upgraded");
+    }
+
     private void assertRepetitionsChangeNothingAfterConcurrentDeletes(Runnable prepareKey) {
         for (int delayMicros = 0; delayMicros < 10_000; delayMicros += 500) {
             prepareKey.run();
@@ -466,9 +587,6 @@ class FutureTimestampTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A date does not record whether a DEL or a report with that event time stored it",
-            withExceptions = AssertionError.class)
     void aDeletedReportReplacesNoRestoredOneWithTheSameEventTime() {
         writeWhileClocksAreAhead("SETNEWER");
         runWrite("SET");
@@ -515,6 +633,16 @@ class FutureTimestampTest {
         });
     }
 
+    private NetworkRule holdHiddenKeyRequests(String name, int messageType, int keyType) {
+        Pattern hiddenKey = Pattern.compile("tessaline-reservation\\{..}\\x0" + keyType, Pattern.DOTALL);
+        return cluster.getNetwork()
+                .hold(packet -> packet.source().equals(cluster.getNode(name).getHost())
+                        && packet.type() == messageType
+                        && hiddenKey
+                                .matcher(new String(packet.payload(), StandardCharsets.ISO_8859_1))
+                                .find());
+    }
+
     private NetworkRule holdStores(String name) {
         return cluster.getNetwork()
                 .hold(packet -> packet.type() == RequestBatch.STORE_TYPE
@@ -539,14 +667,23 @@ class FutureTimestampTest {
     }
 
     private void runJob(String command, VersionedValue record) {
-        var job = new SimulatedJob(
+        SimulatedJob job = createJob(command, record);
+        job.startTask(cluster.getNode("a1"));
+        cluster.runUntil("the job has ended", job::hasEnded);
+    }
+
+    private SimulatedJob createJob(String command, VersionedValue record) {
+        return new SimulatedJob(
                 SimulatedJob.Kind.valueOf(command),
                 new KeyedValue(KEY, record),
                 cluster.getClient(),
                 (_, permit) -> permit.run(),
                 successful -> assertThat(successful).isTrue());
-        job.startTask(cluster.getNode("a1"));
-        cluster.runUntil("the job has ended", job::hasEnded);
+    }
+
+    private static VersionedValue createJobValue() {
+        var version = new Version(1, WriteKind.PLAIN.createWriteId(0));
+        return new VersionedValue(version, "job".getBytes(StandardCharsets.UTF_8), VersionedValue.NO_EXPIRY);
     }
 
     private void writeWhileClocksAreAhead(String command) {
@@ -567,10 +704,7 @@ class FutureTimestampTest {
 
     private void runWrite(String command) {
         if (command.equals("IMPORT") || command.equals("RESTORE")) {
-            var version = new Version(1, WriteKind.PLAIN.createWriteId(0));
-            runJob(
-                    command,
-                    new VersionedValue(version, "job".getBytes(StandardCharsets.UTF_8), VersionedValue.NO_EXPIRY));
+            runJob(command, createJobValue());
             return;
         }
         this.<WriteResult>sendRequest("a1", (service, call) -> {
