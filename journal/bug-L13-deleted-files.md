@@ -11,7 +11,7 @@ write-ahead log, which a clean-up of `*.log` also deletes. Only ENOENT for a fil
 The same mistake was in the reopening after a failed write: it accepted metadata without its write-ahead log, and would have created empty tables without `CURRENT`.
 
 A tester then found that `truncate -s 0 ring.log` went unnoticed. The log's size is now checked every second and before each write (`stopsServingWhenTheLogIsTruncated`). A truncation between that check and
-its write, or of a table, is left to reads and the scrub.
+its write is left to reads and the scrub. Truncated tables were [fixed later](bug-T26-truncated-table.md).
 
 **Not built.** The node could copy the open log back to its path. That needs as much space as the log, and the likely reason for the deletion is a full disk.
 

@@ -136,6 +136,34 @@ class DiskFaultTest {
         }
     }
 
+    /** No record is read, so only the check of the files can find the damage. */
+    @ParameterizedTest
+    @CsvSource({".sst, 0", ".sst, 0.999", ".blob, 0.5"})
+    void stopsServingWhenATableIsTruncated(String suffix, double remainingFraction) throws Exception {
+        writeSmallAndLargeValuesToTables();
+        Path table = TestFiles.findLargestFile(directory.resolve("records/tables"), suffix);
+        try (var store = new TestStore(directory)) {
+            assertThat(store.getCondition()).isEqualTo(DiskCondition.INTACT);
+
+            TestFiles.truncate(table, (long) (remainingFraction * Files.size(table)));
+
+            assertThat(store.corruption.get(10, TimeUnit.SECONDS))
+                    .hasMessageContaining(table.getFileName().toString());
+        }
+        assertRecordsAreQuarantined();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".sst", ".blob"})
+    void reportsATruncatedTableAtTheOpening(String suffix) throws IOException {
+        writeSmallAndLargeValuesToTables();
+        Path table = TestFiles.findLargestFile(directory.resolve("records/tables"), suffix);
+
+        TestFiles.truncate(table, Files.size(table) - 1);
+
+        assertRecordsAreQuarantined();
+    }
+
     /** The renames stand for a volume that is mounted over the directory of a blank node. */
     @ParameterizedTest
     @CsvSource({"'', true", "records, true", "metadata, true", "'', false"})
@@ -650,6 +678,15 @@ class DiskFaultTest {
     private void writeRecordsAndCrash() throws IOException {
         writeRecords();
         Files.write(directory.resolve("MARKER"), DirectoryMarker.EMPTY.encode());
+    }
+
+    private void writeSmallAndLargeValuesToTables() throws IOException {
+        writeRecords();
+        try (var store = new TestStore(directory)) {
+            store.writeAll(TestStore.createRecords(RECORDS.size(), 3, 10_000));
+        }
+        moveRecordsToTables();
+        new TestStore(directory).close();
     }
 
     private void moveRecordsToTables() throws IOException {

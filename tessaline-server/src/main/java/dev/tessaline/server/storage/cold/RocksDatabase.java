@@ -83,7 +83,7 @@ public final class RocksDatabase implements Closeable {
     private static final Pattern OPEN_FAILURE_PATTERN =
             Pattern.compile("While open a file for random read: (/.+?\\.(?:sst|blob)): ");
     private static final Pattern TABLE_NAME_PATTERN = Pattern.compile("\\d+\\.sst");
-    private static final String MISSING_FILE_MESSAGE = "No such file or directory";
+    static final String MISSING_FILE_MESSAGE = "No such file or directory";
     private static final long STALL_CHECK_INTERVAL_MILLIS = 250;
 
     private final Path directory;
@@ -94,6 +94,7 @@ public final class RocksDatabase implements Closeable {
     private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock();
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
     private final ScheduledThreadPoolExecutor stallMonitor = createStallMonitor();
+    private final LiveFileCheck liveFileCheck = new LiveFileCheck(this::listLiveFiles);
     private @Nullable RocksDB database;
     private volatile boolean writeFailed;
     private volatile boolean abandoned;
@@ -256,7 +257,7 @@ public final class RocksDatabase implements Closeable {
     }
 
     /**
-     * Throws {@link CorruptionException} if a file that the next opening needs was deleted. For any thread.
+     * Throws {@link CorruptionException} if a file that the next opening needs was deleted, or a table truncated. For any thread.
      *
      * @param usesWriteAheadLog whether writes are durable before they are flushed
      */
@@ -265,7 +266,7 @@ public final class RocksDatabase implements Closeable {
         try {
             // Otherwise the reopening checks the files.
             if (!writeFailed) {
-                checkLiveFilesExist();
+                liveFileCheck.checkFiles();
                 if (usesWriteAheadLog && listWriteAheadLogs(directory).isEmpty()) {
                     throw CorruptionException.createForMissingFile(
                             directory, "the write-ahead log was deleted while it was open");
@@ -386,8 +387,8 @@ public final class RocksDatabase implements Closeable {
             optionsUpdate.apply(options);
             database = opener.open(options, handle.getPinnedPath().toString());
             // With a limit on open files, RocksDB opens only a few tables at first.
-            checkLiveFilesExist();
             checkLiveFilesAccessible();
+            liveFileCheck.checkFiles();
         } catch (RocksDBException e) {
             throw translateError(e);
         } catch (IOException e) {
@@ -409,19 +410,6 @@ public final class RocksDatabase implements Closeable {
 
     private Path getSpareLink() {
         return handle.getPinnedPath().resolve("INGESTING");
-    }
-
-    /** A compaction may delete a listed file, so only a file that is still listed after it was missed proves a loss. */
-    private void checkLiveFilesExist() throws IOException {
-        List<Path> missingFiles =
-                listLiveFiles().stream().filter(Files::notExists).toList();
-        if (!missingFiles.isEmpty()) {
-            for (Path file : listLiveFiles()) {
-                if (missingFiles.contains(file)) {
-                    throw CorruptionException.createForMissingFile(file, MISSING_FILE_MESSAGE);
-                }
-            }
-        }
     }
 
     private void checkLiveFilesAccessible() throws IOException {

@@ -18,7 +18,7 @@ public final class CorruptionException extends IOException {
         this.missingFile = missingFile;
     }
 
-    /** For a file that its path does not name now. It may be back by the next opening, which therefore looks for itself. */
+    /** For a file that is absent or incomplete at its path now. It may be back by the next opening, which therefore looks for itself. */
     public static CorruptionException createForMissingFile(Path path, String detail) {
         return new CorruptionException(path, detail, true);
     }
